@@ -1,0 +1,161 @@
+// Package link models a node's network interface: it counts the bytes of every connection that it
+// wraps, and can cap them as one first-in, first-out link in each direction. It gives no traffic
+// priority.
+package link
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// SegmentSize is the most that one connection sends or receives before another gets its turn.
+	SegmentSize = 64 << 10
+
+	// timerResolution is how late the Go runtime can wake a sleeping goroutine on an idle process.
+	// A bucket that holds less than this much link time cannot reach the configured rate.
+	timerResolution = time.Millisecond
+)
+
+// Link is safe for concurrent use.
+type Link struct {
+	bytesPerSecond float64
+	send, receive  direction
+}
+
+type direction struct {
+	limiter   *rate.Limiter // nil without a cap
+	byteCount prometheus.Counter
+}
+
+// New returns a link capped at bitsPerSecond in each direction, or uncapped if that is zero.
+func New(bitsPerSecond int64, metrics prometheus.Registerer) *Link {
+	l := &Link{bytesPerSecond: float64(bitsPerSecond) / 8}
+	factory := promauto.With(metrics)
+	l.send.byteCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "burst_link_sent_bytes_total", Help: "Bytes sent on all of the node's connections.",
+	})
+	l.receive.byteCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "burst_link_received_bytes_total", Help: "Bytes received on all of the node's connections.",
+	})
+	if bitsPerSecond > 0 {
+		l.send.limiter = NewLimiter(l.bytesPerSecond)
+		l.receive.limiter = NewLimiter(l.bytesPerSecond)
+	}
+	return l
+}
+
+// NewLimiter returns a token bucket that is just deep enough to sustain bytesPerSecond.
+func NewLimiter(bytesPerSecond float64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), SegmentSize+int(bytesPerSecond*timerResolution.Seconds()))
+}
+
+func (d *direction) transfer(ctx context.Context, byteCount int) error {
+	d.byteCount.Add(float64(byteCount))
+	if d.limiter == nil {
+		return nil
+	}
+	return d.limiter.WaitN(ctx, byteCount)
+}
+
+// Gate blocks the traffic of the connections that share it while it is closed. As with dropped
+// packets under TCP, the peer sees silence, and nothing is lost if the gate opens in time.
+// The zero value and nil are open.
+type Gate struct {
+	opened atomic.Pointer[chan struct{}] // nil while open
+}
+
+// SetClosed closes or opens the gate.
+func (g *Gate) SetClosed(closed bool) {
+	if closed {
+		opened := make(chan struct{})
+		g.opened.CompareAndSwap(nil, &opened)
+	} else if opened := g.opened.Swap(nil); opened != nil {
+		close(*opened)
+	}
+}
+
+// Wait returns when the gate is open or ctx ends.
+func (g *Gate) Wait(ctx context.Context) error {
+	if g == nil {
+		return nil
+	}
+	opened := g.opened.Load()
+	if opened == nil {
+		return nil
+	}
+	select {
+	case <-*opened:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// WrapConn puts inner on the link, behind gate.
+func (l *Link) WrapConn(inner net.Conn, gate *Gate) net.Conn {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &conn{Conn: inner, link: l, gate: gate, ctx: ctx, cancel: cancel}
+}
+
+// WrapListener puts every accepted connection on the link, behind gate.
+func (l *Link) WrapListener(inner net.Listener, gate *Gate) net.Listener {
+	return &listener{Listener: inner, link: l, gate: gate}
+}
+
+type listener struct {
+	net.Listener
+	link *Link
+	gate *Gate
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.link.WrapConn(accepted, l.gate), nil
+}
+
+type conn struct {
+	net.Conn
+	link   *Link
+	gate   *Gate
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), SegmentSize)])
+	if c.gate.Wait(c.ctx) != nil || c.link.receive.transfer(c.ctx, byteCount) != nil {
+		return 0, net.ErrClosed
+	}
+	return byteCount, err
+}
+
+func (c *conn) Write(data []byte) (int, error) {
+	total := 0
+	for total < len(data) {
+		segment := data[total:min(len(data), total+SegmentSize)]
+		if c.gate.Wait(c.ctx) != nil || c.link.send.transfer(c.ctx, len(segment)) != nil {
+			return total, net.ErrClosed
+		}
+		written, err := c.Conn.Write(segment)
+		total += written
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (c *conn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
