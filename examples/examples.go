@@ -1,0 +1,54 @@
+// Package examples makes the example functions deployable from an installed burst binary, which
+// has neither the checkout nor a Go toolchain. The Python source is embedded. The Go handler is
+// linked in, and the running executable doubles as its bootstrap.
+package examples
+
+import (
+	_ "embed"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/burst-runtime/burst/examples/payment/authorize"
+)
+
+const bootstrapName = "bootstrap"
+
+//go:embed seat-hold/app.py
+var seatHoldSource []byte
+
+// Example names an example function and the way to deploy it.
+type Example struct {
+	Name    string `json:"name"`
+	Runtime string `json:"runtime"`
+	Handler string `json:"handler,omitempty"`
+}
+
+// The examples read the same environment and give the same answer to the same event.
+var (
+	SeatHold = Example{Name: "seat-hold", Runtime: "python", Handler: "app.handler"}
+	Payment  = Example{Name: "payment", Runtime: "provided"}
+)
+
+// ServeIfBootstrap serves the payment example, and does not return, if this executable was started
+// as a function's bootstrap. A program that calls WritePackage must call it at the start of main.
+func ServeIfBootstrap() {
+	if filepath.Base(os.Args[0]) == bootstrapName {
+		authorize.Serve()
+	}
+}
+
+// WritePackage writes the example's deployable package into directory, which it creates.
+func (e Example) WritePackage(directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	if e == SeatHold {
+		return os.WriteFile(filepath.Join(directory, "app.py"), seatHoldSource, 0o644)
+	}
+	executable, err := os.ReadFile("/proc/self/exe")
+	if err != nil {
+		return fmt.Errorf("package example %s: %w", e.Name, err)
+	}
+	return os.WriteFile(filepath.Join(directory, bootstrapName), executable, 0o755)
+}
