@@ -1,0 +1,206 @@
+package runtimeapi
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+)
+
+const (
+	pathPrefix = "/2018-06-01/runtime"
+
+	errorTypeHeader  = "Lambda-Runtime-Function-Error-Type"
+	errorBodyTrailer = "Lambda-Runtime-Function-Error-Body"
+
+	// maxHeaderBytes admits the 1 MiB X-Ray header that aws-lambda-go may send.
+	maxHeaderBytes = 1<<20 + 64<<10
+	// maxWireBodyBytes bounds what is read of a body, framing included. An
+	// oversized body within it is discarded and the connection stays usable.
+	maxWireBodyBytes = 64 << 20
+	// readBufferBytes also bounds the trailers that net/http accepts. Every
+	// live sandbox holds one such buffer.
+	readBufferBytes = 2 << 10
+)
+
+var (
+	replyContinue = []byte("HTTP/1.1 100 Continue\r\n\r\n")
+	replyRestored = formatReply(http.StatusOK, nil)
+	replyAccepted = formatReply(http.StatusAccepted, []byte(`{"status":"OK"}`))
+
+	replyMalformed    = formatErrorReply(http.StatusBadRequest, "InvalidRequest", "malformed HTTP request")
+	replyInvalidID    = formatErrorReply(http.StatusBadRequest, "InvalidRequestID", "no running invocation has this request ID")
+	replyInvalidState = formatErrorReply(http.StatusForbidden, "InvalidStateTransition", "the request is not valid in the current state")
+	replyNotFound     = formatErrorReply(http.StatusNotFound, "NotFound", "unknown Runtime API route")
+	replyTooLarge     = formatErrorReply(http.StatusRequestEntityTooLarge, "RequestEntityTooLarge", tooLargeMessage)
+
+	tooLargeMessage = fmt.Sprintf("Response payload size exceeded maximum allowed payload size (%d bytes).", MaxResultBytes)
+	errBodyTooLarge = errors.New("request body too large")
+)
+
+func formatReply(status int, body []byte) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		status, http.StatusText(status), len(body), body)
+}
+
+func formatErrorReply(status int, errorType, message string) []byte {
+	return formatReply(status, encodeError(errorType, message))
+}
+
+// serveConnection uses net/http's parser without its server, which cannot
+// adopt a connection whose request was read by another process. A poll does not
+// block this goroutine: whoever has the answer writes it.
+func (s *Session) serveConnection(conn net.Conn) {
+	defer s.removeConnection(conn)
+	limited := &io.LimitedReader{R: conn}
+	reader := bufio.NewReaderSize(limited, readBufferBytes)
+	for {
+		// Waiting in Peek, not in the parser, keeps an idle goroutine's stack small.
+		limited.N = maxHeaderBytes
+		if _, err := reader.Peek(1); err != nil {
+			return
+		}
+		if !s.serveRequest(conn, reader, limited) {
+			return
+		}
+	}
+}
+
+// serveRequest reports whether the connection can carry another request.
+func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.LimitedReader) bool {
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		_, _ = conn.Write(replyMalformed)
+		return false
+	}
+	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+		_, _ = conn.Write(replyContinue)
+	}
+	limited.N = maxWireBodyBytes
+	body, err := readBody(request)
+	isTooLarge := errors.Is(err, errBodyTooLarge)
+	if err != nil && !isTooLarge {
+		_, _ = conn.Write(replyMalformed)
+		return false
+	}
+
+	reply := s.route(conn, request, body, isTooLarge)
+	if reply == nil {
+		return true
+	}
+	if _, err := conn.Write(reply); err != nil {
+		return false
+	}
+	return !request.Close && limited.N > 0
+}
+
+func readBody(request *http.Request) ([]byte, error) {
+	if request.ContentLength == 0 {
+		return nil, nil
+	}
+	var body bytes.Buffer
+	if request.ContentLength > 0 {
+		body.Grow(int(min(request.ContentLength, MaxResultBytes)) + bytes.MinRead)
+	}
+	_, err := body.ReadFrom(io.LimitReader(request.Body, MaxResultBytes+1))
+	if body.Len() > MaxResultBytes {
+		_, _ = io.Copy(io.Discard, request.Body)
+		return nil, errBodyTooLarge
+	}
+	return body.Bytes(), err
+}
+
+// route returns the reply, or nil if the request is now a pending poll.
+func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isTooLarge bool) []byte {
+	// Clients put the request ID in the path without escaping it.
+	path, ok := strings.CutPrefix(request.RequestURI, pathPrefix)
+	if !ok {
+		return replyNotFound
+	}
+	switch request.Method + " " + path {
+	case "GET " + string(InvocationNext):
+		return s.acceptPoll(conn, InvocationNext)
+	case "GET " + string(RestoreNext):
+		return s.acceptPoll(conn, RestoreNext)
+	case "POST /init/error", "POST /restore/error":
+		return s.acceptStartError(parseErrorObject(request.Header.Get(errorTypeHeader), body))
+	}
+
+	path, ok = strings.CutPrefix(path, "/invocation/")
+	separator := strings.LastIndexByte(path, '/')
+	if !ok || separator < 0 || request.Method != http.MethodPost {
+		return replyNotFound
+	}
+	id, action := path[:separator], path[separator+1:]
+	switch {
+	case action != "response" && action != "error":
+		return replyNotFound
+	case isTooLarge:
+		return s.acceptResult(id, newErrorResult(ErrorTypeResponseTooLarge, "%s", tooLargeMessage), replyTooLarge)
+	default:
+		return s.acceptResult(id, parseResult(request, action == "error", body), replyAccepted)
+	}
+}
+
+func parseResult(request *http.Request, isError bool, body []byte) Result {
+	errorType := request.Header.Get(errorTypeHeader)
+	// A response that fails while it is streamed reports the error in trailers.
+	if trailerType := request.Trailer.Get(errorTypeHeader); trailerType != "" {
+		isError, errorType = true, trailerType
+		body, _ = base64.StdEncoding.DecodeString(request.Trailer.Get(errorBodyTrailer))
+	}
+	if !isError {
+		return Result{Body: body}
+	}
+	return Result{Body: body, FunctionError: parseErrorObject(errorType, body).Type}
+}
+
+func (s *Session) acceptPoll(conn net.Conn, endpoint Endpoint) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.cause != nil || s.poller != nil || s.state == stateRunning:
+		return replyInvalidState
+	case endpoint == InvocationNext:
+		s.setStateLocked(stateIdle)
+	case s.state == stateInitializing || s.state == stateSnapshotPoint:
+		s.setStateLocked(stateSnapshotPoint)
+	default:
+		return replyInvalidState
+	}
+	s.poller = conn
+	return nil
+}
+
+func (s *Session) acceptStartError(object errorObject) []byte {
+	s.mu.Lock()
+	isStarting := s.state == stateInitializing || s.state == stateRestoring
+	s.mu.Unlock()
+	if !isStarting {
+		return replyInvalidState
+	}
+	// Ending the session closes the connection instead of replying. The process
+	// exits only after that, so its own error, not its exit status, is the cause.
+	s.end(&startError{object})
+	return nil
+}
+
+// acceptResult returns reply if id names the running invocation.
+func (s *Session) acceptResult(id string, result Result, reply []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cause != nil || s.state != stateRunning {
+		return replyInvalidState
+	}
+	if id != s.run.id {
+		return replyInvalidID
+	}
+	s.run.result = &result
+	s.state = stateResponded // nobody waits for this state
+	return reply
+}

@@ -1,0 +1,126 @@
+package runtimeapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+)
+
+// restoreTimeout bounds the time from Invoke until the process asks for the
+// event, stall time excluded. Lambda allows after-restore hooks as long.
+const restoreTimeout = 10 * time.Second
+
+var (
+	errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
+	errHandlerTimeout = errors.New("the handler timed out")
+	errNotIdle        = errors.New("the process is not waiting for an event")
+)
+
+// run is an invocation whose event has been sent. Session.mu guards result.
+type run struct {
+	id     string
+	result *Result
+}
+
+// Invoke sends an event to the process and returns its result once the process
+// asks for the next event, exits or times out. Calls must not overlap.
+//
+// A handler that raises, exits or times out, and an after-restore hook that
+// raises, give a Result with FunctionError set. An error means that the platform
+// failed or ctx ended, and that the invocation should run elsewhere. After an
+// error, or a result that is not Reusable, the caller must kill the process.
+func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
+	current, conn, err := s.beginRun(ctx, invocation)
+	if posted, ok := errors.AsType[*startError](err); ok {
+		result := newErrorResult(posted.Type, "%s", posted.Message)
+		result.DeliveredAt, result.LogTail = time.Now(), s.log.take()
+		return result, nil
+	} else if err != nil {
+		return Result{}, fmt.Errorf("deliver invocation %q: %w", invocation.ID, err)
+	}
+
+	// Ending the session closes conn, which also interrupts a blocked write.
+	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, func() { s.end(errHandlerTimeout) })
+	defer stopTimeout()
+	stopCancel := context.AfterFunc(ctx, func() { s.Fail(context.Cause(ctx)) })
+	defer stopCancel()
+
+	deliveredAt := time.Now()
+	reply := net.Buffers{formatEventHeader(invocation, deliveredAt), invocation.Event}
+	_, _ = reply.WriteTo(conn) // a process that closed conn will exit or time out
+	cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
+
+	result, err := s.finishRun(current, cause, invocation.Timeout)
+	if err != nil {
+		return Result{}, fmt.Errorf("run invocation %q: %w", invocation.ID, err)
+	}
+	result.DeliveredAt, result.LogTail = deliveredAt, s.log.take()
+	return result, nil
+}
+
+// beginRun waits for a poll and claims its connection.
+func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, net.Conn, error) {
+	stopTimeout := startTimeout(restoreTimeout, invocation.StallTime, func() { s.end(errRestoreTimeout) })
+	defer stopTimeout()
+	if err := s.waitIdle(ctx); err != nil {
+		return nil, nil, err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	conn := s.poller
+	if conn == nil {
+		return nil, nil, errors.Join(errNotIdle, s.cause)
+	}
+	s.poller, s.run = nil, &run{id: invocation.ID}
+	s.setStateLocked(stateRunning)
+	return s.run, conn, nil
+}
+
+// finishRun decides the outcome. cause is nil if the session is still alive.
+func (s *Session) finishRun(current *run, cause error, timeout time.Duration) (Result, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.run = nil
+	if current.result != nil {
+		current.result.Reusable = cause == nil
+		return *current.result, nil
+	}
+	if exit, ok := errors.AsType[*exitError](cause); ok {
+		return newErrorResult(ErrorTypeExit, "RequestId: %s Error: %v", current.id, exit), nil
+	}
+	if errors.Is(cause, errHandlerTimeout) {
+		return newErrorResult(ErrorTypeTimeout, "RequestId: %s Error: Task timed out after %.2f seconds", current.id, timeout.Seconds()), nil
+	}
+	return Result{}, cause
+}
+
+func formatEventHeader(invocation Invocation, now time.Time) []byte {
+	header := make([]byte, 0, 256+len(invocation.ID)+len(invocation.FunctionARN)+len(invocation.ClientContext))
+	header = append(header, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: "...)
+	header = strconv.AppendInt(header, int64(len(invocation.Event)), 10)
+	header = append(header, "\r\nLambda-Runtime-Deadline-Ms: "...)
+	header = strconv.AppendInt(header, now.Add(invocation.Timeout).UnixMilli(), 10)
+	header = appendHeader(header, "Lambda-Runtime-Aws-Request-Id", invocation.ID)
+	header = appendHeader(header, "Lambda-Runtime-Invoked-Function-Arn", invocation.FunctionARN)
+	header = appendHeader(header, "Lambda-Runtime-Client-Context", invocation.ClientContext)
+	return append(header, "\r\n\r\n"...)
+}
+
+// appendHeader omits an empty value and replaces control characters by spaces.
+func appendHeader(header []byte, name, value string) []byte {
+	if value == "" {
+		return header
+	}
+	header = append(append(append(header, "\r\n"...), name...), ": "...)
+	for _, character := range []byte(value) {
+		if character < ' ' || character == 0x7f {
+			character = ' '
+		}
+		header = append(header, character)
+	}
+	return header
+}

@@ -1,0 +1,98 @@
+// Package runtimeapi serves the AWS Lambda Runtime API to one sandbox.
+//
+// A Session follows one process through these states:
+//
+//	initializing -> snapshot point -> restoring -> idle <-> running
+//
+// A process that never calls /restore/next goes from initializing straight to
+// idle, and its first /invocation/next is its snapshot point.
+//
+// For a fresh process, pass every accepted connection to Serve and call
+// WaitInitialized. For a restored copy, pass the replacement of the held
+// connection to Resume. Every session must end with ReportExit or Fail, which
+// release its connections and goroutines. All methods are safe for concurrent
+// use, and everything that the process sends is treated as untrusted input.
+package runtimeapi
+
+import (
+	"net"
+	"strconv"
+	"time"
+)
+
+const (
+	// Address is where a sandbox finds the Runtime API. It is not 127.0.0.1,
+	// so that an egress rule can name any port of the host's loopback.
+	Address = "127.77.0.1:9001"
+
+	// MaxResultBytes is Lambda's limit on a response or error body.
+	MaxResultBytes = 6<<20 + 100
+
+	// LogTailBytes is how much of the end of a process's output is kept.
+	LogTailBytes = 4 << 10
+)
+
+// Error types that the platform, not the function, puts in Result.FunctionError.
+const (
+	ErrorTypeExit             = "Runtime.ExitError"
+	ErrorTypeTimeout          = "Sandbox.Timeout"
+	ErrorTypeResponseTooLarge = "Function.ResponseSizeTooLarge"
+)
+
+// Invocation is one event for the handler.
+type Invocation struct {
+	ID            string
+	Event         []byte
+	Timeout       time.Duration
+	FunctionARN   string
+	ClientContext string // decoded JSON
+
+	// StallTime, if set, returns a cumulative count of the time that the
+	// platform has kept the sandbox from running. Its growth during the
+	// invocation is added to Timeout.
+	StallTime func() time.Duration
+}
+
+// Result is the outcome of an invocation that the function is responsible for.
+type Result struct {
+	// Body is the response, or a Lambda error object if FunctionError is set.
+	Body []byte
+	// FunctionError is the error type, in printable ASCII; empty on success.
+	FunctionError string
+	// DeliveredAt is when the event was sent to the waiting process.
+	DeliveredAt time.Time
+	// LogTail is the end of the output since the previous invocation ended.
+	LogTail []byte
+	// Reusable reports that the process waits for another event.
+	Reusable bool
+}
+
+// Endpoint is a long-poll request in which a process can be checkpointed.
+type Endpoint string
+
+// The values are stored in snapshots.
+const (
+	InvocationNext Endpoint = "/invocation/next"
+	RestoreNext    Endpoint = "/restore/next"
+)
+
+// Poll is a request that has been read completely and not yet answered.
+type Poll struct {
+	Endpoint Endpoint
+	Conn     net.Conn
+}
+
+// Environment returns the Lambda variables that do not depend on the runtime.
+func Environment(function string, memoryMB int) []string {
+	return []string{
+		"AWS_LAMBDA_RUNTIME_API=" + Address,
+		"AWS_LAMBDA_INITIALIZATION_TYPE=snap-start",
+		"AWS_LAMBDA_FUNCTION_NAME=" + function,
+		"AWS_LAMBDA_FUNCTION_VERSION=$LATEST",
+		"AWS_LAMBDA_FUNCTION_MEMORY_SIZE=" + strconv.Itoa(memoryMB),
+		"AWS_LAMBDA_LOG_GROUP_NAME=/aws/lambda/" + function,
+		"AWS_LAMBDA_LOG_STREAM_NAME=burst",
+		"AWS_REGION=us-east-1",
+		"AWS_DEFAULT_REGION=us-east-1",
+	}
+}

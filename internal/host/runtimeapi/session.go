@@ -1,0 +1,205 @@
+package runtimeapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+)
+
+// maxConnections bounds the descriptors that one sandbox can hold in the host.
+const maxConnections = 16
+
+type state int
+
+const (
+	stateInitializing  state = iota
+	stateSnapshotPoint       // waiting in /restore/next
+	stateRestoring           // running after-restore hooks
+	stateIdle                // waiting in /invocation/next
+	stateRunning             // holding an event
+	stateResponded           // result posted, next poll not yet received
+)
+
+// Session is the Runtime API server of one sandbox.
+type Session struct {
+	log logTail
+
+	mu          sync.Mutex
+	state       state
+	changed     chan struct{} // closed at the next change; nil when nobody waits
+	connections []net.Conn
+	poller      net.Conn // holds the unanswered poll, if any
+	run         *run     // the invocation in progress, if any
+	cause       error    // why the session ended; nil while it is alive
+}
+
+// NewSession returns a session whose process is initializing.
+func NewSession() *Session { return &Session{} }
+
+// Serve answers requests on conn in a new goroutine, and owns conn from now on.
+func (s *Session) Serve(conn net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addConnectionLocked(conn)
+}
+
+// Resume attaches a restored copy. conn replaces the connection on which the
+// checkpointed process had sent a request for endpoint. The copy need not be
+// running yet: replies wait in the socket buffer.
+func (s *Session) Resume(conn net.Conn, endpoint Endpoint) {
+	s.mu.Lock()
+	if !s.addConnectionLocked(conn) {
+		s.mu.Unlock()
+		return
+	}
+	s.poller = conn
+	if endpoint == RestoreNext {
+		s.setStateLocked(stateSnapshotPoint)
+	} else {
+		s.setStateLocked(stateIdle)
+	}
+	s.mu.Unlock()
+	s.startRestoreHooks()
+}
+
+// WaitInitialized waits until a fresh process is at its snapshot point. The
+// poll stays unanswered until WaitIdle or Invoke is called. A failure of the
+// function is an *InitError.
+func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
+	var poll Poll
+	err := s.waitUntil(ctx, func() bool {
+		poll = Poll{Endpoint: InvocationNext, Conn: s.poller}
+		if s.state == stateSnapshotPoint {
+			poll.Endpoint = RestoreNext
+		}
+		return s.poller != nil
+	})
+	if err != nil {
+		return Poll{}, s.convertToInitError(err)
+	}
+	return poll, nil
+}
+
+// WaitIdle lets the after-restore hooks run and waits until the process asks
+// for an event. If a hook fails or the process exits, the error is an *InitError.
+func (s *Session) WaitIdle(ctx context.Context) error {
+	return s.convertToInitError(s.waitIdle(ctx))
+}
+
+// ReportExit ends the session because the process has exited, with cause nil
+// for status 0. An invocation that the process had received gets a function
+// error. It has no effect on a session that has ended.
+func (s *Session) ReportExit(cause error) { s.end(&exitError{cause}) }
+
+// Fail ends the session because of the platform. An invocation whose result
+// has not arrived returns cause, and no later result is accepted. It has no
+// effect on a session that has ended.
+func (s *Session) Fail(cause error) { s.end(fmt.Errorf("sandbox failed: %w", cause)) }
+
+func (s *Session) end(cause error) {
+	s.mu.Lock()
+	if s.cause != nil {
+		s.mu.Unlock()
+		return
+	}
+	s.cause = cause
+	connections := s.connections
+	s.connections, s.poller = nil, nil
+	s.notifyLocked()
+	s.mu.Unlock()
+
+	for _, conn := range connections {
+		conn.Close()
+	}
+	s.log.close()
+}
+
+func (s *Session) waitIdle(ctx context.Context) error {
+	if err := s.waitUntil(ctx, func() bool { return s.state != stateInitializing }); err != nil {
+		return err
+	}
+	s.startRestoreHooks()
+	return s.waitUntil(ctx, func() bool { return s.state == stateIdle && s.poller != nil })
+}
+
+// startRestoreHooks answers a pending /restore/next.
+func (s *Session) startRestoreHooks() {
+	s.mu.Lock()
+	conn := s.poller
+	if s.state != stateSnapshotPoint || conn == nil {
+		s.mu.Unlock()
+		return
+	}
+	s.poller = nil
+	s.setStateLocked(stateRestoring)
+	s.mu.Unlock()
+	_, _ = conn.Write(replyRestored) // the connection's reader sees any failure
+}
+
+func (s *Session) convertToInitError(err error) error {
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		return &InitError{Type: ErrorTypeExit, Message: exit.Error(), LogTail: s.log.take()}
+	}
+	if posted, ok := errors.AsType[*startError](err); ok {
+		return &InitError{Type: posted.Type, Message: posted.Message, LogTail: s.log.take()}
+	}
+	return err
+}
+
+// waitUntil returns nil once condition holds, or the cause with which the
+// session or ctx ended. condition is called with s.mu held.
+func (s *Session) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		s.mu.Lock()
+		if cause := s.cause; cause != nil || condition() {
+			s.mu.Unlock()
+			return cause
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mu.Unlock()
+
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Session) setStateLocked(next state) {
+	s.state = next
+	s.notifyLocked()
+}
+
+func (s *Session) notifyLocked() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (s *Session) addConnectionLocked(conn net.Conn) bool {
+	if s.cause != nil || len(s.connections) >= maxConnections {
+		conn.Close()
+		return false
+	}
+	s.connections = append(s.connections, conn)
+	go s.serveConnection(conn)
+	return true
+}
+
+func (s *Session) removeConnection(conn net.Conn) {
+	conn.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.connections = slices.DeleteFunc(s.connections, func(other net.Conn) bool { return other == conn })
+	if s.poller == conn {
+		s.poller = nil
+	}
+}

@@ -1,0 +1,41 @@
+package runtimeapi
+
+import (
+	"sync"
+	"time"
+)
+
+// minTimeoutExtension keeps a timer from spinning during a long stall.
+const minTimeoutExtension = 10 * time.Millisecond
+
+// startTimeout calls expire once timeout has passed, not counting the growth
+// of stallTime (which may be nil), unless stop is called first.
+func startTimeout(timeout time.Duration, stallTime func() time.Duration, expire func()) (stop func()) {
+	if stallTime == nil {
+		stallTime = func() time.Duration { return 0 }
+	}
+	startedAt, initialStall := time.Now(), stallTime()
+
+	var mu sync.Mutex // guards timer, which is nil once stopped
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(timeout, func() {
+		remaining := timeout - time.Since(startedAt) + stallTime() - initialStall
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case timer == nil:
+		case remaining > 0:
+			timer.Reset(max(remaining, minTimeoutExtension))
+		default:
+			expire()
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
