@@ -1,0 +1,329 @@
+// Package chunklog keeps chunks in append-only segment files with an index in memory.
+//
+// A write or a read costs one system call, and space is reclaimed a whole segment at a time. Every
+// read is verified against the chunk's hash. Appended chunks are durable once Sync returns. Tags and
+// removals are not stored: after Open every tag is zero, and a removed chunk is present again unless
+// its segment was deleted.
+package chunklog
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+)
+
+// Log is safe for concurrent use. The lock order is syncMu, writeMu, indexMu.
+type Log struct {
+	directory   string
+	segmentSize int64
+
+	syncMu          sync.Mutex
+	syncedSegmentID uint64 // newest segment whose directory entry is durable
+
+	writeMu       sync.Mutex
+	active        *segment // nil when the next append starts a segment
+	lastSegmentID uint64
+	writeBuffer   []byte
+	closed        bool
+
+	indexMu  sync.Mutex
+	index    map[chunk.Hash]location
+	segments []*segment // oldest first
+	size     int64
+}
+
+type location struct {
+	segment *segment
+	offset  int64
+	length  uint32
+	tag     uint32
+}
+
+func (l location) read(hash chunk.Hash) ([]byte, error) {
+	stored := make([]byte, l.length)
+	if _, err := l.segment.file.ReadAt(stored, l.offset); err != nil {
+		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
+	}
+	if err := chunk.Verify(hash, stored); err != nil {
+		return nil, err
+	}
+	return stored, nil
+}
+
+// Record describes a chunk in the log. Tag is a value that the caller keeps with it.
+type Record struct {
+	Hash chunk.Hash
+	Tag  uint32
+}
+
+// SegmentInfo describes a segment. LiveBytes excludes removed and superseded records.
+type SegmentInfo struct {
+	ID        uint64
+	SizeBytes int64
+	LiveBytes int64
+}
+
+// Open indexes the segments in directory, which it creates if necessary. A new segment is started
+// when the current one would exceed segmentSize bytes.
+func Open(directory string, segmentSize int64) (*Log, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("open chunk log: %w", err)
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, fmt.Errorf("open chunk log: %w", err)
+	}
+	log := &Log{directory: directory, segmentSize: segmentSize, index: map[chunk.Hash]location{}}
+	for _, entry := range entries {
+		name, isSegment := strings.CutSuffix(entry.Name(), segmentSuffix)
+		id, err := strconv.ParseUint(name, 16, 64)
+		if !isSegment || err != nil {
+			continue
+		}
+		if err := log.loadSegment(id); err != nil {
+			return nil, errors.Join(fmt.Errorf("open chunk log %s: %w", directory, err), log.Close())
+		}
+	}
+	return log, nil
+}
+
+// openSegment requires writeMu.
+func (l *Log) openSegment(id uint64) (*segment, error) {
+	path := filepath.Join(l.directory, fmt.Sprintf("%016x%s", id, segmentSuffix))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	opened := &segment{id: id, file: file}
+	l.lastSegmentID = id
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	l.segments = append(l.segments, opened)
+	return opened, nil
+}
+
+func (l *Log) loadSegment(id uint64) error {
+	loaded, err := l.openSegment(id)
+	if err != nil {
+		return err
+	}
+	loaded.size, err = scanRecords(loaded.file, func(hash chunk.Hash, offset int64, length uint32) error {
+		position := location{segment: loaded, offset: offset, length: length}
+		if _, isDuplicate := l.index[hash]; isDuplicate {
+			// A copy that a power loss damaged must not supersede its durable original.
+			if _, err := position.read(hash); err != nil {
+				return nil
+			}
+		}
+		l.insertLocked(hash, position)
+		return nil
+	})
+	l.size += loaded.size
+	return err
+}
+
+func (l *Log) insertLocked(hash chunk.Hash, position location) {
+	l.removeLocked(hash)
+	l.index[hash] = position
+	position.segment.liveBytes += RecordOverhead + int64(position.length)
+	position.segment.hashes = append(position.segment.hashes, hash)
+}
+
+func (l *Log) removeLocked(hash chunk.Hash) {
+	if position, found := l.index[hash]; found {
+		position.segment.liveBytes -= RecordOverhead + int64(position.length)
+		delete(l.index, hash)
+	}
+}
+
+// Append writes a chunk, superseding any earlier copy. The caller has verified it.
+func (l *Log) Append(hash chunk.Hash, stored []byte, tag uint32) error {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.closed {
+		return fmt.Errorf("append chunk %s: %w", hash, os.ErrClosed)
+	}
+	l.writeBuffer = appendRecord(l.writeBuffer[:0], hash, stored)
+	recordSize := int64(len(l.writeBuffer))
+	if l.active == nil || l.active.size > 0 && l.active.size+recordSize > l.segmentSize {
+		created, err := l.openSegment(l.lastSegmentID + 1)
+		if err != nil {
+			return fmt.Errorf("append chunk %s: %w", hash, err)
+		}
+		l.active = created
+	}
+	target := l.active
+	if _, err := target.file.WriteAt(l.writeBuffer, target.size); err != nil {
+		return fmt.Errorf("append chunk %s: %w", hash, errors.Join(err, target.file.Truncate(target.size)))
+	}
+
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	l.insertLocked(hash, location{segment: target, offset: target.size + RecordOverhead, length: uint32(len(stored)), tag: tag})
+	target.size += recordSize
+	l.size += recordSize
+	return nil
+}
+
+// Read returns a chunk's verified bytes or chunk.ErrNotFound. A chunk that cannot be read or does not
+// match its hash is removed, and the error wraps chunk.ErrCorrupt.
+func (l *Log) Read(hash chunk.Hash) ([]byte, error) {
+	for {
+		l.indexMu.Lock()
+		position, found := l.index[hash]
+		l.indexMu.Unlock()
+		if !found {
+			return nil, chunk.ErrNotFound
+		}
+		stored, err := position.read(hash)
+		if err == nil || l.removeAt(hash, position) {
+			return stored, err
+		}
+		// The segment was deleted during the read, and the chunk may have moved.
+	}
+}
+
+func (l *Log) removeAt(hash chunk.Hash, position location) bool {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	current := l.index[hash]
+	if current.segment != position.segment || current.offset != position.offset {
+		return false
+	}
+	l.removeLocked(hash)
+	return true
+}
+
+// Has reports whether the index lists a chunk, without verifying it.
+func (l *Log) Has(hash chunk.Hash) bool {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	_, found := l.index[hash]
+	return found
+}
+
+// UpdateTag replaces a chunk's tag by the result of update, and reports whether the chunk is present.
+func (l *Log) UpdateTag(hash chunk.Hash, update func(tag uint32) uint32) bool {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	position, found := l.index[hash]
+	if found {
+		position.tag = update(position.tag)
+		l.index[hash] = position
+	}
+	return found
+}
+
+// Remove takes a chunk out of the index. Its space is reclaimed with its segment.
+func (l *Log) Remove(hash chunk.Hash) {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	l.removeLocked(hash)
+}
+
+// SizeBytes returns the total size of the segment files.
+func (l *Log) SizeBytes() int64 {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	return l.size
+}
+
+// ListSegments returns the segments, oldest first.
+func (l *Log) ListSegments() []SegmentInfo {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	infos := make([]SegmentInfo, len(l.segments))
+	for index, listed := range l.segments {
+		infos[index] = SegmentInfo{ID: listed.id, SizeBytes: listed.size, LiveBytes: listed.liveBytes}
+	}
+	return infos
+}
+
+// ListRecords returns the chunks whose current copy is in a segment.
+func (l *Log) ListRecords(segmentID uint64) []Record {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	index, found := l.findSegmentLocked(segmentID)
+	if !found {
+		return nil
+	}
+	listed := l.segments[index]
+	records := make([]Record, 0, len(listed.hashes))
+	for _, hash := range listed.hashes {
+		if position := l.index[hash]; position.segment == listed {
+			records = append(records, Record{Hash: hash, Tag: position.tag})
+		}
+	}
+	return records
+}
+
+func (l *Log) findSegmentLocked(segmentID uint64) (int, bool) {
+	index := slices.IndexFunc(l.segments, func(candidate *segment) bool { return candidate.id == segmentID })
+	return index, index >= 0
+}
+
+// SealSegment ensures that no later append goes to a segment.
+func (l *Log) SealSegment(segmentID uint64) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.active != nil && l.active.id == segmentID {
+		l.active = nil
+	}
+}
+
+// DeleteSegment deletes a segment's file and removes its chunks.
+func (l *Log) DeleteSegment(segmentID uint64) error {
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+	l.SealSegment(segmentID)
+
+	l.indexMu.Lock()
+	index, found := l.findSegmentLocked(segmentID)
+	if !found {
+		l.indexMu.Unlock()
+		return nil
+	}
+	deleted := l.segments[index]
+	l.removeTailLocked(deleted, 0)
+	l.segments = slices.Delete(l.segments, index, index+1)
+	l.size -= deleted.size
+	l.indexMu.Unlock()
+
+	if err := errors.Join(deleted.file.Close(), os.Remove(deleted.file.Name())); err != nil {
+		return fmt.Errorf("delete segment: %w", err)
+	}
+	return nil
+}
+
+// removeTailLocked removes the chunks that lie at or after offset in a segment.
+func (l *Log) removeTailLocked(from *segment, offset int64) {
+	for _, hash := range from.hashes {
+		if position := l.index[hash]; position.segment == from && position.offset >= offset {
+			l.removeLocked(hash)
+		}
+	}
+}
+
+// Close closes the files without syncing them.
+func (l *Log) Close() error {
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	var err error
+	for _, closing := range l.segments {
+		err = errors.Join(err, closing.file.Close())
+	}
+	clear(l.index)
+	l.segments, l.active, l.size, l.closed = nil, nil, 0, true
+	return err
+}
