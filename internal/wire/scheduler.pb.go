@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Warmth tells how fast a cell can start a version. A higher value is faster.
+type Warmth int32
+
+const (
+	Warmth_WARMTH_COLD Warmth = 0
+	// A host with a free slot holds the working set.
+	Warmth_WARMTH_CACHED Warmth = 1
+	// A host with a free slot has an idle sandbox.
+	Warmth_WARMTH_IDLE Warmth = 2
+)
+
+// Enum value maps for Warmth.
+var (
+	Warmth_name = map[int32]string{
+		0: "WARMTH_COLD",
+		1: "WARMTH_CACHED",
+		2: "WARMTH_IDLE",
+	}
+	Warmth_value = map[string]int32{
+		"WARMTH_COLD":   0,
+		"WARMTH_CACHED": 1,
+		"WARMTH_IDLE":   2,
+	}
+)
+
+func (x Warmth) Enum() *Warmth {
+	p := new(Warmth)
+	*p = x
+	return p
+}
+
+func (x Warmth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Warmth) Descriptor() protoreflect.EnumDescriptor {
+	return file_scheduler_proto_enumTypes[0].Descriptor()
+}
+
+func (Warmth) Type() protoreflect.EnumType {
+	return &file_scheduler_proto_enumTypes[0]
+}
+
+func (x Warmth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Warmth.Descriptor instead.
+func (Warmth) EnumDescriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{0}
+}
+
 type PlaceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -101,19 +153,366 @@ func (x *PlaceRequest) GetCell() string {
 	return ""
 }
 
-type Placement struct {
+// DemandHint stands for an arrival that went to another cell only because this one lacked the version.
+type DemandHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	HostEpoch     uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	Cell          string                 `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandHint) Reset() {
+	*x = DemandHint{}
+	mi := &file_scheduler_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandHint) ProtoMessage() {}
+
+func (x *DemandHint) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandHint.ProtoReflect.Descriptor instead.
+func (*DemandHint) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DemandHint) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *DemandHint) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+type Cancellation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	ReservationId uint64                 `protobuf:"fixed64,2,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// Zero when the request is still waiting for a slot.
+	HostEpoch     uint64 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_scheduler_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Cancellation) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Cancellation) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *Cancellation) GetHostEpoch() uint64 {
+	if x != nil {
+		return x.HostEpoch
+	}
+	return 0
+}
+
+type PlacerMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*PlaceRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Cancellations []*Cancellation        `protobuf:"bytes,2,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Hints         []*DemandHint          `protobuf:"bytes,3,rep,name=hints,proto3" json:"hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacerMessage) Reset() {
+	*x = PlacerMessage{}
+	mi := &file_scheduler_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacerMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacerMessage) ProtoMessage() {}
+
+func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacerMessage.ProtoReflect.Descriptor instead.
+func (*PlacerMessage) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlacerMessage) GetRequests() []*PlaceRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *PlacerMessage) GetCancellations() []*Cancellation {
+	if x != nil {
+		return x.Cancellations
+	}
+	return nil
+}
+
+func (x *PlacerMessage) GetHints() []*DemandHint {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+type PlacerUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Responses     []*PlaceResponse       `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	Summaries     []*CellSummary         `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacerUpdate) Reset() {
+	*x = PlacerUpdate{}
+	mi := &file_scheduler_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacerUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacerUpdate) ProtoMessage() {}
+
+func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacerUpdate.ProtoReflect.Descriptor instead.
+func (*PlacerUpdate) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlacerUpdate) GetResponses() []*PlaceResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
+func (x *PlacerUpdate) GetSummaries() []*CellSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+type CellSummary struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Cell           string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	HostCount      uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	Slots          uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	FreeSlots      uint32                 `protobuf:"varint,4,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	RestoringCount uint32                 `protobuf:"varint,5,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
+	RetryAfterMs   uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// Free slots that limited_functions may not take, because those hold their fair share.
+	Headroom         uint32   `protobuf:"varint,7,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	LimitedFunctions []string `protobuf:"bytes,8,rep,name=limited_functions,json=limitedFunctions,proto3" json:"limited_functions,omitempty"`
+	// The distinct CPU feature sets of the hosts.
+	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// Changes since the previous summary of this session, by the first eight bytes of the manifest hash.
+	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellSummary) Reset() {
+	*x = CellSummary{}
+	mi := &file_scheduler_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellSummary) ProtoMessage() {}
+
+func (x *CellSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
+func (*CellSummary) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CellSummary) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellSummary) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
+func (x *CellSummary) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetFreeSlots() uint32 {
+	if x != nil {
+		return x.FreeSlots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetRestoringCount() uint32 {
+	if x != nil {
+		return x.RestoringCount
+	}
+	return 0
+}
+
+func (x *CellSummary) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *CellSummary) GetHeadroom() uint32 {
+	if x != nil {
+		return x.Headroom
+	}
+	return 0
+}
+
+func (x *CellSummary) GetLimitedFunctions() []string {
+	if x != nil {
+		return x.LimitedFunctions
+	}
+	return nil
+}
+
+func (x *CellSummary) GetCpuFeatures() []uint64 {
+	if x != nil {
+		return x.CpuFeatures
+	}
+	return nil
+}
+
+func (x *CellSummary) GetWarmth() map[uint64]Warmth {
+	if x != nil {
+		return x.Warmth
+	}
+	return nil
+}
+
+type Placement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Host      string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	HostEpoch uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
+	Cell      string                 `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Address of the scheduler that made the reservation.
+	Scheduler     string `protobuf:"bytes,5,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_scheduler_proto_msgTypes[1]
+	mi := &file_scheduler_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -125,7 +524,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[1]
+	mi := &file_scheduler_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -138,7 +537,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{1}
+	return file_scheduler_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Placement) GetHost() string {
@@ -169,19 +568,29 @@ func (x *Placement) GetCell() string {
 	return ""
 }
 
+func (x *Placement) GetScheduler() string {
+	if x != nil {
+		return x.Scheduler
+	}
+	return ""
+}
+
 type PlaceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset on a refusal.
 	Placement     *Placement `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
 	RetryAfterMs  uint32     `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	RefusalReason string     `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
+	ReservationId uint64     `protobuf:"fixed64,4,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// The accepted invocation is waiting for a slot. Another response follows.
+	Queued        bool `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceResponse) Reset() {
 	*x = PlaceResponse{}
-	mi := &file_scheduler_proto_msgTypes[2]
+	mi := &file_scheduler_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +602,7 @@ func (x *PlaceResponse) String() string {
 func (*PlaceResponse) ProtoMessage() {}
 
 func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[2]
+	mi := &file_scheduler_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +615,7 @@ func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceResponse.ProtoReflect.Descriptor instead.
 func (*PlaceResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{2}
+	return file_scheduler_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlaceResponse) GetPlacement() *Placement {
@@ -230,6 +639,644 @@ func (x *PlaceResponse) GetRefusalReason() string {
 	return ""
 }
 
+func (x *PlaceResponse) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *PlaceResponse) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
+type HostLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Slots that are reserved or running. Idle sandboxes do not count.
+	BusyCount      uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	RestoringCount uint32 `protobuf:"varint,2,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
+	// The host takes no reservation, whatever its free slots.
+	Exhausted     bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostLoad) Reset() {
+	*x = HostLoad{}
+	mi := &file_scheduler_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostLoad) ProtoMessage() {}
+
+func (x *HostLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
+func (*HostLoad) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HostLoad) GetBusyCount() uint32 {
+	if x != nil {
+		return x.BusyCount
+	}
+	return 0
+}
+
+func (x *HostLoad) GetRestoringCount() uint32 {
+	if x != nil {
+		return x.RestoringCount
+	}
+	return 0
+}
+
+func (x *HostLoad) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
+}
+
+// VersionReport replaces what the scheduler knows about one version on one host.
+type VersionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// First eight bytes of the manifest hash.
+	Key           uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	BusyCount     uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	IdleCount     uint32 `protobuf:"varint,3,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
+	Cached        bool   `protobuf:"varint,4,opt,name=cached,proto3" json:"cached,omitempty"`
+	Loading       bool   `protobuf:"varint,5,opt,name=loading,proto3" json:"loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionReport) Reset() {
+	*x = VersionReport{}
+	mi := &file_scheduler_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionReport) ProtoMessage() {}
+
+func (x *VersionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
+func (*VersionReport) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VersionReport) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *VersionReport) GetBusyCount() uint32 {
+	if x != nil {
+		return x.BusyCount
+	}
+	return 0
+}
+
+func (x *VersionReport) GetIdleCount() uint32 {
+	if x != nil {
+		return x.IdleCount
+	}
+	return 0
+}
+
+func (x *VersionReport) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
+}
+
+func (x *VersionReport) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
+type ReservationAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReservationId uint64                 `protobuf:"fixed64,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	Granted       bool                   `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationAck) Reset() {
+	*x = ReservationAck{}
+	mi := &file_scheduler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationAck) ProtoMessage() {}
+
+func (x *ReservationAck) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationAck.ProtoReflect.Descriptor instead.
+func (*ReservationAck) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReservationAck) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *ReservationAck) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+type PrefetchResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Succeeded     bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefetchResult) Reset() {
+	*x = PrefetchResult{}
+	mi := &file_scheduler_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefetchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefetchResult) ProtoMessage() {}
+
+func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefetchResult.ProtoReflect.Descriptor instead.
+func (*PrefetchResult) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PrefetchResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PrefetchResult) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
+}
+
+// HostReport describes a state that includes the effect of its acknowledgements.
+type HostReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in the first report of a session, which lists every version.
+	Member          *Member           `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Load            *HostLoad         `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	Versions        []*VersionReport  `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	Acks            []*ReservationAck `protobuf:"bytes,4,rep,name=acks,proto3" json:"acks,omitempty"`
+	PrefetchResults []*PrefetchResult `protobuf:"bytes,5,rep,name=prefetch_results,json=prefetchResults,proto3" json:"prefetch_results,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HostReport) Reset() {
+	*x = HostReport{}
+	mi := &file_scheduler_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostReport) ProtoMessage() {}
+
+func (x *HostReport) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
+func (*HostReport) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HostReport) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *HostReport) GetLoad() *HostLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *HostReport) GetVersions() []*VersionReport {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *HostReport) GetAcks() []*ReservationAck {
+	if x != nil {
+		return x.Acks
+	}
+	return nil
+}
+
+func (x *HostReport) GetPrefetchResults() []*PrefetchResult {
+	if x != nil {
+		return x.PrefetchResults
+	}
+	return nil
+}
+
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_scheduler_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Reservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reservation) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+type Prefetch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Idle sandboxes to restore once the working set is cached, and how long to keep them.
+	SandboxCount  uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefetch) Reset() {
+	*x = Prefetch{}
+	mi := &file_scheduler_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefetch) ProtoMessage() {}
+
+func (x *Prefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
+func (*Prefetch) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Prefetch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Prefetch) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Prefetch) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
+}
+
+func (x *Prefetch) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+// HostCommands are executed in the order of their fields.
+type HostCommands struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Reservations            []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	CancelledReservationIds []uint64               `protobuf:"fixed64,2,rep,packed,name=cancelled_reservation_ids,json=cancelledReservationIds,proto3" json:"cancelled_reservation_ids,omitempty"`
+	Prefetches              []*Prefetch            `protobuf:"bytes,3,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *HostCommands) Reset() {
+	*x = HostCommands{}
+	mi := &file_scheduler_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostCommands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostCommands) ProtoMessage() {}
+
+func (x *HostCommands) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostCommands.ProtoReflect.Descriptor instead.
+func (*HostCommands) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HostCommands) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *HostCommands) GetCancelledReservationIds() []uint64 {
+	if x != nil {
+		return x.CancelledReservationIds
+	}
+	return nil
+}
+
+func (x *HostCommands) GetPrefetches() []*Prefetch {
+	if x != nil {
+		return x.Prefetches
+	}
+	return nil
+}
+
+type PrewarmCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	SandboxCount  uint32                 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HoldMs        uint32                 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrewarmCellRequest) Reset() {
+	*x = PrewarmCellRequest{}
+	mi := &file_scheduler_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrewarmCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrewarmCellRequest) ProtoMessage() {}
+
+func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrewarmCellRequest.ProtoReflect.Descriptor instead.
+func (*PrewarmCellRequest) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PrewarmCellRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *PrewarmCellRequest) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *PrewarmCellRequest) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
+}
+
+func (x *PrewarmCellRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+type PrewarmCellResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SandboxCount  uint32                 `protobuf:"varint,1,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HostCount     uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrewarmCellResponse) Reset() {
+	*x = PrewarmCellResponse{}
+	mi := &file_scheduler_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrewarmCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrewarmCellResponse) ProtoMessage() {}
+
+func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrewarmCellResponse.ProtoReflect.Descriptor instead.
+func (*PrewarmCellResponse) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PrewarmCellResponse) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
+}
+
+func (x *PrewarmCellResponse) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
 type PreseedRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Version          *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -240,7 +1287,7 @@ type PreseedRequest struct {
 
 func (x *PreseedRequest) Reset() {
 	*x = PreseedRequest{}
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +1299,7 @@ func (x *PreseedRequest) String() string {
 func (*PreseedRequest) ProtoMessage() {}
 
 func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +1312,7 @@ func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreseedRequest.ProtoReflect.Descriptor instead.
 func (*PreseedRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{3}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PreseedRequest) GetVersion() *Version {
@@ -292,7 +1339,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +1351,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +1364,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{4}
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -342,7 +1389,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +1401,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +1414,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{5}
+	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostStatus) GetName() string {
@@ -428,7 +1475,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +1487,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +1500,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{6}
+	return file_scheduler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -473,17 +1520,102 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\"l\n" +
+	"\x04cell\x18\x05 \x01(\tR\x04cell\"M\n" +
+	"\n" +
+	"DemandHint\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
+	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\"h\n" +
+	"\fCancellation\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12%\n" +
+	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
+	"\n" +
+	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\xad\x01\n" +
+	"\rPlacerMessage\x122\n" +
+	"\brequests\x18\x01 \x03(\v2\x16.burst.v1.PlaceRequestR\brequests\x12<\n" +
+	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\x12*\n" +
+	"\x05hints\x18\x03 \x03(\v2\x14.burst.v1.DemandHintR\x05hints\"z\n" +
+	"\fPlacerUpdate\x125\n" +
+	"\tresponses\x18\x01 \x03(\v2\x17.burst.v1.PlaceResponseR\tresponses\x123\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xb8\x03\n" +
+	"\vCellSummary\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1d\n" +
+	"\n" +
+	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x12'\n" +
+	"\x0frestoring_count\x18\x05 \x01(\rR\x0erestoringCount\x12$\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x1a\n" +
+	"\bheadroom\x18\a \x01(\rR\bheadroom\x12+\n" +
+	"\x11limited_functions\x18\b \x03(\tR\x10limitedFunctions\x12!\n" +
+	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
+	"\x06warmth\x18\n" +
+	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
+	"\vWarmthEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\x12\x12\n" +
-	"\x04cell\x18\x04 \x01(\tR\x04cell\"\x8f\x01\n" +
+	"\x04cell\x18\x04 \x01(\tR\x04cell\x12\x1c\n" +
+	"\tscheduler\x18\x05 \x01(\tR\tscheduler\"\xce\x01\n" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"j\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
+	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"p\n" +
+	"\bHostLoad\x12\x1d\n" +
+	"\n" +
+	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
+	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12\x1c\n" +
+	"\texhausted\x18\x03 \x01(\bR\texhausted\"\x91\x01\n" +
+	"\rVersionReport\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"busy_count\x18\x02 \x01(\rR\tbusyCount\x12\x1d\n" +
+	"\n" +
+	"idle_count\x18\x03 \x01(\rR\tidleCount\x12\x16\n" +
+	"\x06cached\x18\x04 \x01(\bR\x06cached\x12\x18\n" +
+	"\aloading\x18\x05 \x01(\bR\aloading\"Q\n" +
+	"\x0eReservationAck\x12%\n" +
+	"\x0ereservation_id\x18\x01 \x01(\x06R\rreservationId\x12\x18\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\">\n" +
+	"\x0ePrefetchResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\"\x86\x02\n" +
+	"\n" +
+	"HostReport\x12(\n" +
+	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12&\n" +
+	"\x04load\x18\x02 \x01(\v2\x12.burst.v1.HostLoadR\x04load\x123\n" +
+	"\bversions\x18\x03 \x03(\v2\x17.burst.v1.VersionReportR\bversions\x12,\n" +
+	"\x04acks\x18\x04 \x03(\v2\x18.burst.v1.ReservationAckR\x04acks\x12C\n" +
+	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\"J\n" +
+	"\vReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
+	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\"\x85\x01\n" +
+	"\bPrefetch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
+	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xb9\x01\n" +
+	"\fHostCommands\x129\n" +
+	"\freservations\x18\x01 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12:\n" +
+	"\x19cancelled_reservation_ids\x18\x02 \x03(\x06R\x17cancelledReservationIds\x122\n" +
+	"\n" +
+	"prefetches\x18\x03 \x03(\v2\x12.burst.v1.PrefetchR\n" +
+	"prefetches\"\x93\x01\n" +
+	"\x12PrewarmCellRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
+	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
+	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"Y\n" +
+	"\x13PrewarmCellResponse\x12#\n" +
+	"\rsandbox_count\x18\x01 \x01(\rR\fsandboxCount\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\"j\n" +
 	"\x0ePreseedRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
 	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
@@ -502,9 +1634,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"hasVersion\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\"9\n" +
 	"\vFleetStatus\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts2\xc2\x01\n" +
-	"\tScheduler\x128\n" +
-	"\x05Place\x12\x16.burst.v1.PlaceRequest\x1a\x17.burst.v1.PlaceResponse\x124\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*=\n" +
+	"\x06Warmth\x12\x0f\n" +
+	"\vWARMTH_COLD\x10\x00\x12\x11\n" +
+	"\rWARMTH_CACHED\x10\x01\x12\x0f\n" +
+	"\vWARMTH_IDLE\x10\x022\xdf\x02\n" +
+	"\tScheduler\x12H\n" +
+	"\x11OpenPlacerSession\x12\x17.burst.v1.PlacerMessage\x1a\x16.burst.v1.PlacerUpdate(\x010\x01\x12C\n" +
+	"\x0fOpenHostSession\x12\x14.burst.v1.HostReport\x1a\x16.burst.v1.HostCommands(\x010\x01\x12F\n" +
+	"\aPrewarm\x12\x1c.burst.v1.PrewarmCellRequest\x1a\x1d.burst.v1.PrewarmCellResponse\x124\n" +
 	"\aPreseed\x12\x18.burst.v1.PreseedRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetFleetStatus\x12\x1c.burst.v1.FleetStatusRequest\x1a\x15.burst.v1.FleetStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -520,34 +1658,75 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_scheduler_proto_goTypes = []any{
-	(*PlaceRequest)(nil),       // 0: burst.v1.PlaceRequest
-	(*Placement)(nil),          // 1: burst.v1.Placement
-	(*PlaceResponse)(nil),      // 2: burst.v1.PlaceResponse
-	(*PreseedRequest)(nil),     // 3: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil), // 4: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),         // 5: burst.v1.HostStatus
-	(*FleetStatus)(nil),        // 6: burst.v1.FleetStatus
-	(*Version)(nil),            // 7: burst.v1.Version
-	(*Empty)(nil),              // 8: burst.v1.Empty
+	(Warmth)(0),                 // 0: burst.v1.Warmth
+	(*PlaceRequest)(nil),        // 1: burst.v1.PlaceRequest
+	(*DemandHint)(nil),          // 2: burst.v1.DemandHint
+	(*Cancellation)(nil),        // 3: burst.v1.Cancellation
+	(*PlacerMessage)(nil),       // 4: burst.v1.PlacerMessage
+	(*PlacerUpdate)(nil),        // 5: burst.v1.PlacerUpdate
+	(*CellSummary)(nil),         // 6: burst.v1.CellSummary
+	(*Placement)(nil),           // 7: burst.v1.Placement
+	(*PlaceResponse)(nil),       // 8: burst.v1.PlaceResponse
+	(*HostLoad)(nil),            // 9: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 10: burst.v1.VersionReport
+	(*ReservationAck)(nil),      // 11: burst.v1.ReservationAck
+	(*PrefetchResult)(nil),      // 12: burst.v1.PrefetchResult
+	(*HostReport)(nil),          // 13: burst.v1.HostReport
+	(*Reservation)(nil),         // 14: burst.v1.Reservation
+	(*Prefetch)(nil),            // 15: burst.v1.Prefetch
+	(*HostCommands)(nil),        // 16: burst.v1.HostCommands
+	(*PrewarmCellRequest)(nil),  // 17: burst.v1.PrewarmCellRequest
+	(*PrewarmCellResponse)(nil), // 18: burst.v1.PrewarmCellResponse
+	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
+	(*FleetStatusRequest)(nil),  // 20: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 21: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 22: burst.v1.FleetStatus
+	nil,                         // 23: burst.v1.CellSummary.WarmthEntry
+	(*Version)(nil),             // 24: burst.v1.Version
+	(*Member)(nil),              // 25: burst.v1.Member
+	(*Empty)(nil),               // 26: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	7, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	1, // 1: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	7, // 2: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	5, // 3: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	0, // 4: burst.v1.Scheduler.Place:input_type -> burst.v1.PlaceRequest
-	3, // 5: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	4, // 6: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	2, // 7: burst.v1.Scheduler.Place:output_type -> burst.v1.PlaceResponse
-	8, // 8: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	6, // 9: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	24, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	24, // 1: burst.v1.DemandHint.version:type_name -> burst.v1.Version
+	1,  // 2: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
+	3,  // 3: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
+	2,  // 4: burst.v1.PlacerMessage.hints:type_name -> burst.v1.DemandHint
+	8,  // 5: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
+	6,  // 6: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	23, // 7: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	7,  // 8: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	25, // 9: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	9,  // 10: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	10, // 11: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	11, // 12: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
+	12, // 13: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	24, // 14: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	24, // 15: burst.v1.Prefetch.version:type_name -> burst.v1.Version
+	14, // 16: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	15, // 17: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	24, // 18: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	24, // 19: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	21, // 20: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	0,  // 21: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	4,  // 22: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
+	13, // 23: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
+	17, // 24: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	19, // 25: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	20, // 26: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	5,  // 27: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
+	16, // 28: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
+	18, // 29: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	26, // 30: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	22, // 31: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -561,13 +1740,14 @@ func file_scheduler_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_scheduler_proto_goTypes,
 		DependencyIndexes: file_scheduler_proto_depIdxs,
+		EnumInfos:         file_scheduler_proto_enumTypes,
 		MessageInfos:      file_scheduler_proto_msgTypes,
 	}.Build()
 	File_scheduler_proto = out.File

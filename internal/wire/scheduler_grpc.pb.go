@@ -19,9 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Scheduler_Place_FullMethodName          = "/burst.v1.Scheduler/Place"
-	Scheduler_Preseed_FullMethodName        = "/burst.v1.Scheduler/Preseed"
-	Scheduler_GetFleetStatus_FullMethodName = "/burst.v1.Scheduler/GetFleetStatus"
+	Scheduler_OpenPlacerSession_FullMethodName = "/burst.v1.Scheduler/OpenPlacerSession"
+	Scheduler_OpenHostSession_FullMethodName   = "/burst.v1.Scheduler/OpenHostSession"
+	Scheduler_Prewarm_FullMethodName           = "/burst.v1.Scheduler/Prewarm"
+	Scheduler_Preseed_FullMethodName           = "/burst.v1.Scheduler/Preseed"
+	Scheduler_GetFleetStatus_FullMethodName    = "/burst.v1.Scheduler/GetFleetStatus"
 )
 
 // SchedulerClient is the client API for Scheduler service.
@@ -30,7 +32,12 @@ const (
 //
 // Scheduler places invocations on the hosts of its cells.
 type SchedulerClient interface {
-	Place(ctx context.Context, in *PlaceRequest, opts ...grpc.CallOption) (*PlaceResponse, error)
+	// OpenPlacerSession carries a store's placement requests, their answers and the cell summaries.
+	OpenPlacerSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate], error)
+	// OpenHostSession carries a host's reports and the scheduler's commands.
+	OpenHostSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HostReport, HostCommands], error)
+	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
+	Prewarm(ctx context.Context, in *PrewarmCellRequest, opts ...grpc.CallOption) (*PrewarmCellResponse, error)
 	// Preseed puts a new version's working set on some hosts of each cell that the scheduler is active for.
 	Preseed(ctx context.Context, in *PreseedRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
@@ -45,10 +52,36 @@ func NewSchedulerClient(cc grpc.ClientConnInterface) SchedulerClient {
 	return &schedulerClient{cc}
 }
 
-func (c *schedulerClient) Place(ctx context.Context, in *PlaceRequest, opts ...grpc.CallOption) (*PlaceResponse, error) {
+func (c *schedulerClient) OpenPlacerSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PlaceResponse)
-	err := c.cc.Invoke(ctx, Scheduler_Place_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Scheduler_ServiceDesc.Streams[0], Scheduler_OpenPlacerSession_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PlacerMessage, PlacerUpdate]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_OpenPlacerSessionClient = grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate]
+
+func (c *schedulerClient) OpenHostSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HostReport, HostCommands], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Scheduler_ServiceDesc.Streams[1], Scheduler_OpenHostSession_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[HostReport, HostCommands]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_OpenHostSessionClient = grpc.BidiStreamingClient[HostReport, HostCommands]
+
+func (c *schedulerClient) Prewarm(ctx context.Context, in *PrewarmCellRequest, opts ...grpc.CallOption) (*PrewarmCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrewarmCellResponse)
+	err := c.cc.Invoke(ctx, Scheduler_Prewarm_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +114,12 @@ func (c *schedulerClient) GetFleetStatus(ctx context.Context, in *FleetStatusReq
 //
 // Scheduler places invocations on the hosts of its cells.
 type SchedulerServer interface {
-	Place(context.Context, *PlaceRequest) (*PlaceResponse, error)
+	// OpenPlacerSession carries a store's placement requests, their answers and the cell summaries.
+	OpenPlacerSession(grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]) error
+	// OpenHostSession carries a host's reports and the scheduler's commands.
+	OpenHostSession(grpc.BidiStreamingServer[HostReport, HostCommands]) error
+	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
+	Prewarm(context.Context, *PrewarmCellRequest) (*PrewarmCellResponse, error)
 	// Preseed puts a new version's working set on some hosts of each cell that the scheduler is active for.
 	Preseed(context.Context, *PreseedRequest) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
@@ -96,8 +134,14 @@ type SchedulerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSchedulerServer struct{}
 
-func (UnimplementedSchedulerServer) Place(context.Context, *PlaceRequest) (*PlaceResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Place not implemented")
+func (UnimplementedSchedulerServer) OpenPlacerSession(grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]) error {
+	return status.Error(codes.Unimplemented, "method OpenPlacerSession not implemented")
+}
+func (UnimplementedSchedulerServer) OpenHostSession(grpc.BidiStreamingServer[HostReport, HostCommands]) error {
+	return status.Error(codes.Unimplemented, "method OpenHostSession not implemented")
+}
+func (UnimplementedSchedulerServer) Prewarm(context.Context, *PrewarmCellRequest) (*PrewarmCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prewarm not implemented")
 }
 func (UnimplementedSchedulerServer) Preseed(context.Context, *PreseedRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Preseed not implemented")
@@ -126,20 +170,34 @@ func RegisterSchedulerServer(s grpc.ServiceRegistrar, srv SchedulerServer) {
 	s.RegisterService(&Scheduler_ServiceDesc, srv)
 }
 
-func _Scheduler_Place_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PlaceRequest)
+func _Scheduler_OpenPlacerSession_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(SchedulerServer).OpenPlacerSession(&grpc.GenericServerStream[PlacerMessage, PlacerUpdate]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_OpenPlacerSessionServer = grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]
+
+func _Scheduler_OpenHostSession_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(SchedulerServer).OpenHostSession(&grpc.GenericServerStream[HostReport, HostCommands]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Scheduler_OpenHostSessionServer = grpc.BidiStreamingServer[HostReport, HostCommands]
+
+func _Scheduler_Prewarm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrewarmCellRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SchedulerServer).Place(ctx, in)
+		return srv.(SchedulerServer).Prewarm(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Scheduler_Place_FullMethodName,
+		FullMethod: Scheduler_Prewarm_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SchedulerServer).Place(ctx, req.(*PlaceRequest))
+		return srv.(SchedulerServer).Prewarm(ctx, req.(*PrewarmCellRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -188,8 +246,8 @@ var Scheduler_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*SchedulerServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Place",
-			Handler:    _Scheduler_Place_Handler,
+			MethodName: "Prewarm",
+			Handler:    _Scheduler_Prewarm_Handler,
 		},
 		{
 			MethodName: "Preseed",
@@ -200,6 +258,19 @@ var Scheduler_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Scheduler_GetFleetStatus_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "OpenPlacerSession",
+			Handler:       _Scheduler_OpenPlacerSession_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "OpenHostSession",
+			Handler:       _Scheduler_OpenHostSession_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "scheduler.proto",
 }

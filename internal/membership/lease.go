@@ -1,0 +1,191 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// renewalsPerLease leaves four fifths of a lease for a failover of the relay and the catalog.
+	renewalsPerLease = 5
+	// relayTimeout is how long a host waits for its relay before it renews directly.
+	relayTimeout = 400 * time.Millisecond
+	// catalogTimeout bounds one call to the catalog. It exceeds any useful renewal delay, so that an
+	// overloaded catalog is not sent the same request twice.
+	catalogTimeout = 5 * time.Second
+)
+
+// State is what a member knows about its own registration.
+type State struct {
+	// Epoch is zero while the member is not registered. Work of a previous epoch must be discarded.
+	Epoch uint64
+	Cell  string
+	// Valid is false while the lease has lapsed. The same epoch may become valid again.
+	Valid bool
+}
+
+// LeaseConfig configures a Lease.
+type LeaseConfig struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	// Members names the schedulers that relay a host's renewals. Without it, renewals go directly.
+	Members *Watcher
+	// Member describes the role. Its name and address default to the endpoint's.
+	Member *wire.Member
+	// OnChange is called with each new state, one call at a time. It must return quickly.
+	OnChange func(State)
+	Logger   *slog.Logger
+}
+
+// Lease registers one role of this process and keeps its epoch alive.
+type Lease struct {
+	config LeaseConfig
+
+	// changeMu orders the calls of OnChange. It is taken before stateMu.
+	changeMu sync.Mutex
+	stateMu  sync.Mutex
+	state    State
+	expiry   time.Time
+}
+
+// NewLease returns a lease that is not registered yet.
+func NewLease(config LeaseConfig) *Lease {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Member.Name = cmp.Or(config.Member.Name, config.Endpoint.Name())
+	config.Member.Address = cmp.Or(config.Member.Address, config.Endpoint.Address())
+	return &Lease{config: config}
+}
+
+// State returns the current state. It reads the clock, so after a pause of the process it reports a
+// lapse before OnChange does.
+func (l *Lease) State() State {
+	l.stateMu.Lock()
+	defer l.stateMu.Unlock()
+	state := l.state
+	state.Valid = time.Now().Before(l.expiry)
+	return state
+}
+
+// Run registers, renews, and registers again whenever the epoch has ended, until ctx ends.
+func (l *Lease) Run(ctx context.Context) error {
+	for {
+		registration, ok := l.register(ctx)
+		if !ok {
+			return nil
+		}
+		l.renewUntilEnded(ctx, State{Epoch: registration.Epoch, Cell: registration.Cell})
+		l.update(func() (State, time.Time) { return State{}, time.Time{} })
+		if !SleepWithJitter(ctx, retryDelay) {
+			return nil
+		}
+		l.config.Logger.Warn("epoch has ended; registering again", "epoch", registration.Epoch)
+	}
+}
+
+// register repeats the registration until it succeeds. It returns false if ctx ends first.
+func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, ok bool) {
+	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64()}
+	for {
+		err := callCatalog(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
+			response, err = client.Register(ctx, request)
+			return err
+		})
+		if err == nil {
+			return response, true
+		}
+		if !SleepWithJitter(ctx, retryDelay) {
+			return nil, false
+		}
+		l.config.Logger.Warn("registration failed; retrying", "role", request.Member.Role, "error", err)
+	}
+}
+
+// renewUntilEnded returns when the catalog has ended state's epoch or ctx ends.
+func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
+	lapse := time.AfterFunc(catalogTimeout, func() {
+		l.update(func() (State, time.Time) { return l.state, l.expiry })
+	})
+	defer lapse.Stop()
+	request := &wire.RenewRequest{Epochs: []uint64{state.Epoch}}
+	for useRelay := false; ; {
+		// The catalog counts the lease from its receipt of the request, which is later than this.
+		sentAt := time.Now()
+		response, err := l.renew(ctx, request, state.Cell, useRelay)
+		switch {
+		case err != nil && useRelay:
+			useRelay = false
+			continue
+		case err != nil:
+			if !SleepWithJitter(ctx, retryDelay) {
+				return
+			}
+			continue
+		case slices.Contains(response.EndedEpochs, state.Epoch):
+			return
+		}
+		duration := time.Duration(response.LeaseMs) * time.Millisecond
+		l.update(func() (State, time.Time) { return state, sentAt.Add(duration) })
+		lapse.Reset(time.Until(sentAt.Add(duration)))
+		select {
+		case <-time.After(time.Until(sentAt.Add(duration / renewalsPerLease))):
+			// A late renewal has no time left for a detour.
+			useRelay = time.Since(sentAt) < duration/3
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *Lease) renew(ctx context.Context, request *wire.RenewRequest, cell string, useRelay bool) (*wire.RenewResponse, error) {
+	if useRelay && cell != "" && l.config.Members != nil {
+		if relays := l.config.Members.View().SchedulersFor(cell); len(relays) > 0 {
+			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+			defer cancel()
+			conn := l.config.Endpoint.Conn(relays[0].Address, transport.ClassControl)
+			return wire.NewLeaseRelayClient(conn).Renew(ctx, request)
+		}
+	}
+	return renewAtCatalog(ctx, l.config.Router, request)
+}
+
+// update stores the state and expiry that next returns under stateMu, and reports a change.
+func (l *Lease) update(next func() (State, time.Time)) {
+	l.changeMu.Lock()
+	defer l.changeMu.Unlock()
+	l.stateMu.Lock()
+	previous := l.state
+	l.state, l.expiry = next()
+	l.state.Valid = time.Now().Before(l.expiry)
+	current := l.state
+	l.stateMu.Unlock()
+	if current != previous && l.config.OnChange != nil {
+		l.config.OnChange(current)
+	}
+}
+
+func renewAtCatalog(ctx context.Context, groups *router.Router, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
+	err = callCatalog(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
+		response, err = client.Renew(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func callCatalog(ctx context.Context, groups *router.Router, call func(context.Context, wire.MembershipClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	return groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		return call(ctx, wire.NewMembershipClient(conn))
+	})
+}
