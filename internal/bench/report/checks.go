@@ -1,0 +1,135 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The limits that the promises state.
+const (
+	DecisionLimit    = 50 * time.Millisecond
+	OriginRatioLimit = 3
+	startLimitMs     = 300
+	// Larger events get their replication time on top of DecisionLimit.
+	smallEventBytes = 256 << 10
+)
+
+// The names of the profiles.
+const (
+	ProfileBurst     = "burst"
+	ProfileCold      = "cold"
+	ProfileOnsale    = "onsale"
+	ProfileSustained = "sustained"
+	ProfileOverload  = "overload"
+	ProfileBroadcast = "broadcast"
+)
+
+// Kind says what a failed check means.
+type Kind string
+
+// The kinds of checks.
+const (
+	// KindSafety is a promise that must hold on any hardware.
+	KindSafety Kind = "promise"
+	// KindTiming is a promise about time, which needs enough hardware for the load.
+	KindTiming Kind = "timing promise"
+	// KindGoal is a profile's target. A miss is not a violation.
+	KindGoal Kind = "goal"
+)
+
+// Check compares one figure with its limit.
+type Check struct {
+	Kind     Kind    `json:"kind"`
+	Name     string  `json:"name"`
+	Actual   float64 `json:"actual"`
+	Relation string  `json:"relation"`
+	Limit    float64 `json:"limit"`
+	Passed   bool    `json:"passed"`
+}
+
+func checkAtMost[T int | float64](kind Kind, name string, actual, limit T) Check {
+	return Check{kind, name, float64(actual), "<=", float64(limit), actual <= limit}
+}
+
+func checkBelow(kind Kind, name string, actual, limit float64) Check {
+	return Check{kind, name, actual, "<", limit, actual < limit}
+}
+
+func checkAtLeast[T int | float64](kind Kind, name string, actual, limit T) Check {
+	return Check{kind, name, float64(actual), ">=", float64(limit), actual >= limit}
+}
+
+func (r *Report) checkPromises() []Check {
+	main := r.Traffic[ClassMain]
+	checks := []Check{
+		checkAtLeast(KindSafety, "1: invocations that completed", main.CorrectCount, 1),
+		checkAtMost(KindSafety, "1: accepted and lost", r.All.LostCount, 0),
+		checkAtMost(KindSafety, "1: neither accepted nor refused", r.All.UndecidedCount, 0),
+		checkAtMost(KindTiming, "1: decisions over 50 ms", r.SlowDecisionCount, 0),
+		checkAtMost(KindSafety, fmt.Sprintf("2: changed results in %d replays", r.ReplayCount), r.ChangedCount, 0),
+		checkAtMost(KindSafety, "3: wrong answers", r.All.WrongCount, 0),
+	}
+	if r.Deploy != nil {
+		checks = append(checks, checkAtMost(KindSafety, "3: starts on a replaced version", r.StaleCount, 0))
+	}
+	checks = append(checks, checkBelow(KindSafety, "4: origin reads / stored size", r.OriginRatio, OriginRatioLimit))
+	switch r.Settings.Profile {
+	case ProfileBurst, ProfileCold, ProfileOnsale:
+		checks = append(checks, checkBelow(KindTiming, "5: p99 start (ms)", main.Start.P99, startLimitMs))
+	}
+	return checks
+}
+
+func (r *Report) checkGoals() []Check {
+	main := r.Traffic[ClassMain]
+	checkStart := func(limitMs float64) Check { return checkAtMost(KindGoal, "p99 start (ms)", main.Start.P99, limitMs) }
+	checkOverhead := func(limitMs float64) Check {
+		return checkAtMost(KindGoal, "p99 overhead (ms)", main.Overhead.P99, limitMs)
+	}
+	origin := checkAtMost(KindGoal, "origin reads / stored size", r.OriginRatio, 1.1)
+	firstTry := checkAtLeast(KindGoal, "accepted at first try (%)", main.FirstTryPercent, 99.9)
+	concurrency := checkAtLeast(KindGoal, "sandboxes alive at once", r.PeakConcurrency, r.Settings.StartCount)
+	var goals []Check
+	switch r.Settings.Profile {
+	case ProfileBurst:
+		goals = []Check{checkStart(50), checkOverhead(100), origin, firstTry, concurrency}
+	case ProfileCold:
+		goals = []Check{checkStart(150), checkOverhead(300), origin, firstTry, concurrency}
+	case ProfileOnsale:
+		goals = []Check{checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), firstTry, concurrency}
+	case ProfileSustained:
+		goals = []Check{checkStart(100), checkAtLeast(KindGoal, "starts per second", r.StartsPerSecond, 30_000), firstTry}
+	case ProfileOverload:
+		goals = []Check{
+			checkAtLeast(KindGoal, "goodput (% of capacity)", r.GoodputPercent, 90),
+			checkAtLeast(KindGoal, "second function accepted (%)", r.Traffic[ClassBystander].FirstTryPercent, 99),
+			checkAtLeast(KindGoal, "accepted after the overload (%)", r.Traffic[ClassRecovery].FirstTryPercent, 100),
+			checkAtMost(KindGoal, "memory growth in the last third", r.Usage.MemoryGrowth, 1.25),
+		}
+	case ProfileBroadcast:
+		goals = []Check{
+			checkAtMost(KindGoal, "delivery time / link bound", divide(r.DeliveryMs, r.DeliveryBoundMs), 1.5),
+			checkAtLeast(KindGoal, "hosts reached", main.HostCount, r.Usage.NodeCounts["host"]),
+			firstTry,
+		}
+	}
+	if r.Crash != nil {
+		goals = append(goals, checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, 300))
+	}
+	return goals
+}
+
+// GetViolation returns an error that names every broken promise, or nil.
+func (r *Report) GetViolation(ignoreTiming bool) error {
+	var violations []string
+	for _, check := range r.Checks {
+		if !check.Passed && (check.Kind == KindSafety || check.Kind == KindTiming && !ignoreTiming) {
+			violations = append(violations, fmt.Sprintf("%s is %s", check.Name, formatNumber(check.Actual)))
+		}
+	}
+	if len(violations) == 0 {
+		return nil
+	}
+	return fmt.Errorf("violated promise %s", strings.Join(violations, "; promise "))
+}

@@ -1,0 +1,192 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const seriesInterval = 100 * time.Millisecond
+
+// Distribution summarizes durations, in milliseconds. Percentiles use the nearest rank.
+type Distribution struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P90   float64 `json:"p90_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// Summarize sorts durations and returns their distribution.
+func Summarize(durations []time.Duration) Distribution {
+	if len(durations) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(durations)
+	getPercentile := func(perMille int) float64 {
+		return ToMilliseconds(durations[(len(durations)*perMille+999)/1000-1])
+	}
+	return Distribution{len(durations), getPercentile(500), getPercentile(900), getPercentile(990), getPercentile(999), getPercentile(1000)}
+}
+
+// ToMilliseconds converts a duration, to a precision of one microsecond.
+func ToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+func divide(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}
+
+// Traffic summarizes a set of invocations. Latencies cover those with a correct result.
+type Traffic struct {
+	OfferedCount   int `json:"offered"`
+	CorrectCount   int `json:"correct"`
+	RefusedCount   int `json:"refused"`
+	WrongCount     int `json:"wrong"`
+	LostCount      int `json:"lost"`
+	UndecidedCount int `json:"undecided"`
+	RestoreCount   int `json:"restores"`
+	ReuseCount     int `json:"reuses"`
+	RerunCount     int `json:"reruns"`
+	HostCount      int `json:"hosts_used"`
+	// FirstStatusCounts counts the first tries by HTTP status; 0 is a transport error.
+	FirstStatusCounts map[int]int `json:"first_statuses"`
+	// FirstTryPercent is the share of the offered invocations that was accepted at the first try.
+	FirstTryPercent float64      `json:"accepted_first_try_percent"`
+	Start           Distribution `json:"start"`
+	Overhead        Distribution `json:"overhead"`
+	Decision        Distribution `json:"decision"`
+	Lag             Distribution `json:"generator_lag"`
+}
+
+func summarizeTraffic(samples []*Sample) Traffic {
+	traffic := Traffic{OfferedCount: len(samples), FirstStatusCounts: map[int]int{}}
+	outcomeCounts := map[Outcome]int{}
+	hosts := map[string]bool{}
+	var starts, overheads, decisions, lags []time.Duration
+	for _, sample := range samples {
+		outcomeCounts[sample.Outcome]++
+		traffic.FirstStatusCounts[sample.FirstStatus]++
+		decisions, lags = append(decisions, sample.Decision), append(lags, sample.Lag)
+		if sample.Outcome != OutcomeCorrect {
+			continue
+		}
+		starts, overheads = append(starts, sample.Start), append(overheads, sample.Finished-sample.Hold)
+		hosts[sample.Host] = true
+		if sample.Reused {
+			traffic.ReuseCount++
+		}
+		if sample.Attempt > 1 {
+			traffic.RerunCount++
+		}
+	}
+	traffic.CorrectCount, traffic.RefusedCount = outcomeCounts[OutcomeCorrect], outcomeCounts[OutcomeRefused]
+	traffic.WrongCount, traffic.LostCount = outcomeCounts[OutcomeWrong], outcomeCounts[OutcomeLost]
+	traffic.UndecidedCount = outcomeCounts[OutcomeUndecided]
+	traffic.RestoreCount, traffic.HostCount = traffic.CorrectCount-traffic.ReuseCount, len(hosts)
+	acceptedCount := traffic.FirstStatusCounts[http.StatusOK] + traffic.FirstStatusCounts[http.StatusAccepted]
+	traffic.FirstTryPercent = 100 * divide(float64(acceptedCount), float64(len(samples)))
+	traffic.Start, traffic.Overhead = Summarize(starts), Summarize(overheads)
+	traffic.Decision, traffic.Lag = Summarize(decisions), Summarize(lags)
+	return traffic
+}
+
+// Interval summarizes the invocations that were scheduled in one 100 ms interval.
+type Interval struct {
+	AtMs            float64 `json:"at_ms"`
+	OfferedCount    int     `json:"offered"`
+	FirstTryPercent float64 `json:"accepted_first_try_percent"`
+	StartP50        float64 `json:"start_p50_ms"`
+	StartP99        float64 `json:"start_p99_ms"`
+	OverheadP99     float64 `json:"overhead_p99_ms"`
+	GeneratorLagP99 float64 `json:"generator_lag_p99_ms"`
+}
+
+func buildSeries(samples []*Sample) []Interval {
+	var buckets [][]*Sample
+	for _, sample := range samples {
+		index := int(sample.Scheduled / seriesInterval)
+		for len(buckets) <= index {
+			buckets = append(buckets, nil)
+		}
+		buckets[index] = append(buckets[index], sample)
+	}
+	var series []Interval
+	for index, bucket := range buckets {
+		if len(bucket) > 0 {
+			traffic := summarizeTraffic(bucket)
+			series = append(series, Interval{
+				ToMilliseconds(time.Duration(index) * seriesInterval), len(bucket), traffic.FirstTryPercent,
+				traffic.Start.P50, traffic.Start.P99, traffic.Overhead.P99, traffic.Lag.P99,
+			})
+		}
+	}
+	return series
+}
+
+// countPeakConcurrency returns the largest number of handlers that ran at one instant, by their own clocks.
+func countPeakConcurrency(samples []*Sample) int {
+	type change struct {
+		at    time.Duration
+		delta int
+	}
+	var changes []change
+	for _, sample := range samples {
+		if sample.Outcome == OutcomeCorrect {
+			changes = append(changes, change{sample.Scheduled + sample.Entered, 1}, change{sample.Scheduled + sample.Returned, -1})
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), a.delta-b.delta) })
+	runningCount, peakCount := 0, 0
+	for _, change := range changes {
+		runningCount += change.delta
+		peakCount = max(peakCount, runningCount)
+	}
+	return peakCount
+}
+
+// computeGoodputPercent returns the share of the slots' time, during the load, that correct runs used.
+func computeGoodputPercent(samples []*Sample, settings Settings) float64 {
+	var busy time.Duration
+	for _, sample := range samples {
+		if sample.Outcome == OutcomeCorrect {
+			busy += max(0, min(sample.Scheduled+sample.Returned, settings.Duration)-max(sample.Scheduled+sample.Entered, 0))
+		}
+	}
+	return math.Min(100, 100*divide(busy.Seconds(), float64(settings.SlotCount)*settings.Duration.Seconds()))
+}
+
+// summarizeRerunDelays measures from the crash, or from the scheduled time if that is later, to the rerun's entry.
+func summarizeRerunDelays(samples []*Sample, crash Crash) Distribution {
+	crashAt := time.Duration(crash.AtMs * float64(time.Millisecond))
+	var delays []time.Duration
+	for _, sample := range samples {
+		if entered := sample.Scheduled + sample.Entered; sample.Outcome == OutcomeCorrect && sample.Attempt > 1 && entered > crashAt {
+			delays = append(delays, entered-max(crashAt, sample.Scheduled))
+		}
+	}
+	return Summarize(delays)
+}
+
+// computeDeliveryTime returns the time at which the last host had first read the whole working set.
+func computeDeliveryTime(samples []*Sample) time.Duration {
+	firstReads := map[string]time.Duration{}
+	for _, sample := range samples {
+		readAt := sample.Scheduled + sample.Returned - sample.Hold
+		if first, ok := firstReads[sample.Host]; sample.Outcome == OutcomeCorrect && (!ok || readAt < first) {
+			firstReads[sample.Host] = readAt
+		}
+	}
+	var last time.Duration
+	for _, readAt := range firstReads {
+		last = max(last, readAt)
+	}
+	return last
+}

@@ -1,0 +1,125 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// lagWarningMs is the p99 generator lag above which the latencies say little about the cluster.
+const lagWarningMs = 10
+
+var classOrder = []Class{ClassMain, ClassBackground, ClassTail, ClassBystander, ClassRecovery}
+
+// WriteText prints the report for a terminal.
+func (r *Report) WriteText(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, writeSection := range []func(io.Writer){r.writeSetup, r.writeCounts, r.writeLatencies, r.writeCost, r.writeChecks} {
+		writeSection(table)
+		fmt.Fprintln(table)
+	}
+	for _, evidence := range r.Evidence {
+		fmt.Fprintln(table, "Evidence:", evidence)
+	}
+	if r.All.Lag.P99 > lagWarningMs {
+		fmt.Fprintf(table, "Warning: the generator's own p99 lag of %.1f ms is part of every latency above.\n", r.All.Lag.P99)
+	}
+	return table.Flush()
+}
+
+func (r *Report) writeSetup(w io.Writer) {
+	s := r.Settings
+	fmt.Fprintf(w, "Profile\t%s, seed %d: %s invocations in %s, each held for %s\n", s.Profile, s.Seed, humanize.Comma(int64(s.StartCount)), s.Duration, s.Hold)
+	fmt.Fprintf(w, "Functions\t%s with %d MiB of state; warm-up event %t, preseed %t, reuse %t\n", strings.Join(s.Functions, " and "), s.StateMB, s.Warmup, s.Preseed, s.Reuse)
+	fmt.Fprintf(w, "Cluster\t%s; %d slots; link cap %d Mbit/s\n", formatEntries(r.Usage.NodeCounts, func(count int) string { return fmt.Sprint(count) }), s.SlotCount, s.LinkMbit)
+	fmt.Fprintf(w, "Generator\t%d x %s\n", len(r.Generators), r.Generators[0].Hardware)
+	if r.Crash != nil {
+		fmt.Fprintf(w, "Crash\t%s at %.0f ms, after it served %s of chunks\n", r.Crash.Host, r.Crash.AtMs, formatBytes(r.Crash.ServedBytes))
+	}
+	if r.Deploy != nil {
+		fmt.Fprintf(w, "Deploy\tbegan at %.0f ms, acknowledged at %.0f ms\n", r.Deploy.BeganMs, r.Deploy.AcknowledgedMs)
+	}
+}
+
+func (r *Report) writeCounts(w io.Writer) {
+	fmt.Fprintln(w, "Traffic\toffered\tfirst try\tcorrect\trefused\twrong\tlost\trestores\treuses\treruns\thosts")
+	for _, class := range classOrder {
+		if t, ok := r.Traffic[class]; ok {
+			fmt.Fprintf(w, "%s\t%d\t%.2f%%\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n", class, t.OfferedCount, t.FirstTryPercent, t.CorrectCount,
+				t.RefusedCount, t.WrongCount, t.LostCount, t.RestoreCount, t.ReuseCount, t.RerunCount, t.HostCount)
+		}
+	}
+}
+
+func (r *Report) writeLatencies(w io.Writer) {
+	fmt.Fprintln(w, "Latency (ms)\tp50\tp90\tp99\tp99.9\tmax")
+	writeRow := func(name string, d Distribution) {
+		if d.Count > 0 {
+			fmt.Fprintf(w, "%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", name, d.P50, d.P90, d.P99, d.P999, d.Max)
+		}
+	}
+	writeRow("start", r.Traffic[ClassMain].Start)
+	writeRow("overhead", r.Traffic[ClassMain].Overhead)
+	for _, class := range classOrder[1:] {
+		writeRow(string(class)+" start", r.Traffic[class].Start)
+	}
+	writeRow("decision", r.All.Decision)
+	writeRow("rerun delay", r.RerunDelay)
+	writeRow("generator lag", r.All.Lag)
+}
+
+func (r *Report) writeCost(w io.Writer) {
+	fmt.Fprintf(w, "First responses\t%s\n", formatEntries(r.All.FirstStatusCounts, func(count int) string { return fmt.Sprint("x", count) }))
+	fmt.Fprintf(w, "Starts\t%.0f per second; %d sandboxes alive at once\n", r.StartsPerSecond, r.PeakConcurrency)
+	fmt.Fprintf(w, "CPU per start\t%.2f ms in nodes (%s)", r.NodeCPUMs, formatEntries(r.Usage.NodeCPUSeconds, func(seconds float64) string {
+		return fmt.Sprintf("%.2f", divide(1000*seconds, float64(r.All.CorrectCount)))
+	}))
+	if r.MachineCPUMs > 0 {
+		fmt.Fprintf(w, "; %.2f ms on the machine", r.MachineCPUMs)
+	}
+	fmt.Fprintf(w, "\nBytes per start\t%s; %s in all, %s of it chunks from peers\n", formatBytes(r.BytesPerStart), formatBytes(r.Usage.SentBytes), formatBytes(r.Usage.PeerServedBytes))
+	fmt.Fprintf(w, "Busiest link\t%s at %.0f Mbit/s\n", r.Usage.BusiestNode, r.Usage.BusiestLinkMbit)
+	fmt.Fprintf(w, "Largest node\t%s\n", formatEntries(r.Usage.PeakResidentBytes, formatBytes))
+	for _, version := range r.Origin {
+		fmt.Fprintf(w, "Origin reads\t%.2fx of %s (snapshot %s, stored %s)\n", version.GetOriginRatio(), version.Function,
+			humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes))
+	}
+	if r.DeliveryMs > 0 {
+		fmt.Fprintf(w, "Delivery\t%d MB on every host after %.0f ms; one link needs %.0f ms\n", r.Settings.WorkingSetMB, r.DeliveryMs, r.DeliveryBoundMs)
+	}
+}
+
+func (r *Report) writeChecks(w io.Writer) {
+	for _, check := range r.Checks {
+		verdict := "ok"
+		if !check.Passed {
+			verdict = map[Kind]string{KindSafety: "VIOLATED", KindTiming: "EXCEEDED", KindGoal: "missed"}[check.Kind]
+		}
+		label := "promise " + check.Name
+		if check.Kind == KindGoal {
+			label = "goal: " + check.Name
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s %s\n", verdict, label, formatNumber(check.Actual), check.Relation, formatNumber(check.Limit))
+	}
+}
+
+func formatEntries[K string | int, V any](values map[K]V, format func(V) string) string {
+	var entries []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		entries = append(entries, fmt.Sprint(key, " ", format(values[key])))
+	}
+	return strings.Join(entries, ", ")
+}
+
+func formatBytes(byteCount float64) string {
+	return humanize.Bytes(uint64(byteCount))
+}
+
+func formatNumber(value float64) string {
+	return humanize.FtoaWithDigits(value, 2)
+}
