@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Reader reads the records of one group. It is valid only during the call that received it.
+type Reader interface {
+	// Get returns a copy of the value of key, and whether it exists.
+	Get(key []byte) ([]byte, bool)
+	// Scan visits the keys from start up to but excluding end, in order, until visit returns false.
+	// A nil end is unbounded. The slices are valid only during visit.
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+}
+
+// ReadWriter is a Reader that sees its own writes. It copies its arguments.
+type ReadWriter interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes the keys that Scan would visit.
+	DeleteRange(start, end []byte)
+}
+
+// StateMachine is the replicated logic of one group on one store. Load and Apply are called from one
+// goroutine; Lead runs concurrently with them.
+type StateMachine interface {
+	// Load discards the machine's memory and rebuilds it from state. It is called at start, after a
+	// snapshot is installed, and with an empty state when the replica has moved to another store.
+	Load(state Reader) error
+	// Apply executes a committed command deterministically. Its result goes to the local proposer.
+	// Its writes reach Group.Read shortly after it returns, and before the proposer is answered.
+	// Nothing modifies command afterwards.
+	Apply(state ReadWriter, command []byte) any
+	// Lead is called once this store leads the group and has applied all entries of earlier terms.
+	// ctx ends with the leadership. The next Lead is not called before this one has returned.
+	Lead(ctx context.Context, group *Group, term uint64)
+}
+
+// Errors of Group methods, beside router.NotLeaderError, which means that nothing was appended.
+var (
+	// ErrOutcomeUnknown means that leadership ended after the command was appended to the log. The
+	// next leader may or may not apply it.
+	ErrOutcomeUnknown = status.Error(codes.Unavailable, "leadership ended before the command was committed; its outcome is unknown")
+	// ErrOverloaded means that the group has too many uncommitted bytes. Nothing was appended.
+	ErrOverloaded = status.Error(codes.ResourceExhausted, "the group has reached its limit of uncommitted bytes")
+)
+
+// Config configures a Node. Zero values of tuning fields select the defaults.
+type Config struct {
+	Endpoint      *transport.Endpoint
+	DataDirectory string
+	// Stores are the founders of a new cluster, this store among them, and the same on each of them.
+	// A store that joins a running cluster lists any current stores.
+	Stores []*wire.Store
+	// ShardCount is used only when the cluster is founded. The default is 12.
+	ShardCount int
+	// NewStateMachine is called by Run, once for each group from 0 to the shard count, whether or not
+	// this store holds a replica of it.
+	NewStateMachine func(groupID uint32) StateMachine
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+
+	// FailureTimeout is the shortest silence after which a leader is replaced. The default is 140 ms.
+	FailureTimeout time.Duration
+	// DeadStoreTimeout is the silence after which a store's replicas are rebuilt on other stores, if
+	// three others are live. The default is 2 minutes.
+	DeadStoreTimeout time.Duration
+	// MaxLogBytes bounds the log that a group keeps for a lagging replica. The default is 64 MiB.
+	MaxLogBytes int
+	// TrustDisk lets this store vote without an answer from every peer. It is off because a disk that
+	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
+	// restarted while another is lost for good. See journal/store-recovery.md.
+	TrustDisk bool
+	// FileSystem is the operating system's by default.
+	FileSystem vfs.FS
+}

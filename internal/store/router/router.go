@@ -1,0 +1,145 @@
+// Package router sends calls to the leaders of the store's Raft groups.
+//
+// A Router keeps one stream open to every store. Each store announces the member list and the
+// groups that it leads, with their terms; the claim with the highest term wins. A store that dies
+// silently is therefore superseded as soon as its successor announces itself, and the router needs
+// no failure detector of its own. A route is only a hint: the store that receives a call checks its
+// own leadership.
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// CatalogGroup is the group of the catalog. Groups 1 to ShardCount are ledger shards.
+	CatalogGroup = 0
+	// DirectoryGroup is the group in which the stores record their own membership.
+	DirectoryGroup = math.MaxUint32
+
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+)
+
+// Config configures a Router.
+type Config struct {
+	Endpoint *transport.Endpoint
+	// Seeds are addresses of stores. One reachable seed is enough.
+	Seeds  []string
+	Logger *slog.Logger
+}
+
+// Router tracks the stores and their leaders. It is safe for concurrent use.
+type Router struct {
+	config Config
+	table  atomic.Pointer[table]
+
+	mutex sync.Mutex
+	// announcements holds the last message of each open stream, by address. Guarded by mutex.
+	announcements map[string]*wire.LeaderAnnouncement
+}
+
+// New returns a Router, which knows no store until Run is called.
+func New(config Config) (*Router, error) {
+	if len(config.Seeds) == 0 {
+		return nil, errors.New("create router: Seeds is empty; it needs the address of at least one store")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	r := &Router{config: config, announcements: map[string]*wire.LeaderAnnouncement{}}
+	r.table.Store(&table{replaced: make(chan struct{})})
+	return r, nil
+}
+
+// WaitReady blocks until a store has announced the member list and the shard count.
+func (r *Router) WaitReady(ctx context.Context) error {
+	for {
+		current := r.table.Load()
+		if current.shardCount > 0 {
+			return nil
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for an answer from a store at %v: %w", r.config.Seeds, ctx.Err())
+		}
+	}
+}
+
+// Changed returns a channel that is closed at the next change of a leader or of the store list.
+func (r *Router) Changed() <-chan struct{} { return r.table.Load().replaced }
+
+// ShardCount returns the number of ledger shards, or zero before the router is ready.
+func (r *Router) ShardCount() int { return int(r.table.Load().shardCount) }
+
+// Stores returns the current stores sorted by name, reachable or not. The caller must not modify them.
+func (r *Router) Stores() []*wire.Store { return r.table.Load().stores }
+
+// ShardFor returns the group of an invocation, from 1 to ShardCount. The router must be ready.
+// Saved results depend on this mapping, so it must never change.
+func (r *Router) ShardFor(function, invocationID string) uint32 {
+	hash := fnv.New64a()
+	hash.Write([]byte(function))
+	hash.Write([]byte{0})
+	hash.Write([]byte(invocationID))
+	// The low bits of FNV depend only on the low bits of each byte, so fold in the high half.
+	sum := hash.Sum64()
+	return 1 + uint32(sum^sum>>32)%r.table.Load().shardCount
+}
+
+// Call runs call on a connection to the leader of a group. It repeats call after a not-leader or
+// Unavailable error, and cancels and repeats it when another leader is announced, so call must be
+// idempotent. Streams that call opens end when it returns. When ctx ends between tries, the error
+// wraps ctx.Err() and has the matching gRPC code.
+func (r *Router) Call(ctx context.Context, groupID uint32, call func(ctx context.Context, conn grpc.ClientConnInterface) error) error {
+	lastErr := errNoLeader
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		current := r.table.Load()
+		var retry <-chan time.Time
+		if leader := current.routes[groupID]; leader != nil {
+			var isFinal bool
+			if isFinal, lastErr = r.callLeader(ctx, leader, call); isFinal {
+				return lastErr
+			}
+			retry = time.After(delay)
+		}
+		select {
+		case <-current.replaced:
+		case <-retry:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return &expiredError{groupID: groupID, contextErr: ctx.Err(), lastErr: lastErr}
+		}
+	}
+}
+
+func (r *Router) callLeader(ctx context.Context, leader *route, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.current, cancel)()
+	err = call(callContext, r.config.Endpoint.Conn(leader.address, transport.ClassControl))
+	if err == nil {
+		return true, nil
+	}
+	code := status.Code(err)
+	// The cancellation comes from a newer leader or from a closed connection, unless ctx has ended.
+	isInterrupted := (code == codes.Canceled || errors.Is(err, context.Canceled)) && ctx.Err() == nil
+	return code != codes.Unavailable && !isInterrupted, err
+}
