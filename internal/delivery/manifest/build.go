@@ -1,0 +1,165 @@
+package manifest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
+)
+
+const (
+	buildChunkHeight = 4
+	buildChunkSize   = PageSize << buildChunkHeight
+	// rangesPerTask sets the granularity of parallel work within one file.
+	rangesPerTask = (2 << 20) / buildChunkSize
+)
+
+// Summary describes a manifest that Build wrote.
+type Summary struct {
+	Hash chunk.Hash
+	// SnapshotBytes counts file contents without all-zero pages.
+	SnapshotBytes int64
+	// StoredBytes counts each distinct chunk once, in stored form.
+	StoredBytes int64
+}
+
+// encodeTask is a batch of chunk-sized ranges of one file.
+type encodeTask struct {
+	path   string
+	node   *manifestpb.Node
+	ranges []uint32
+	// chunks is the output. It omits the ranges that hold only zeros.
+	chunks []dataChunk
+}
+
+type dataChunk struct {
+	rangeIndex   uint32
+	hash, digest chunk.Hash
+}
+
+type builder struct {
+	chunkWriter
+	snapshotBytes atomic.Int64
+}
+
+// Build writes the tree at directory to sink, using all cores. The tree must not change meanwhile.
+// Hard links become separate files.
+func Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, error) {
+	tree, err := scanTree(directory)
+	if err != nil {
+		return Summary{}, fmt.Errorf("scan snapshot: %w", err)
+	}
+	tasks, err := planTasks(tree)
+	if err != nil {
+		return Summary{}, fmt.Errorf("find holes: %w", err)
+	}
+	b := &builder{chunkWriter: chunkWriter{sink: sink}}
+	err = forEachParallel(ctx, len(tasks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
+		return b.encodeRanges(ctx, &tasks[index])
+	})
+	if err != nil {
+		return Summary{}, fmt.Errorf("encode snapshot: %w", err)
+	}
+	hash, err := b.writeManifest(ctx, tree, tasks)
+	if err != nil {
+		return Summary{}, fmt.Errorf("write manifest: %w", err)
+	}
+	return Summary{Hash: hash, SnapshotBytes: b.snapshotBytes.Load(), StoredBytes: b.storedBytes.Load()}, nil
+}
+
+func planTasks(tree *scannedTree) ([]encodeTask, error) {
+	var tasks []encodeTask
+	for index, node := range tree.nodes {
+		if node.LinkTarget != nil {
+			continue
+		}
+		ranges, err := findDataRanges(tree.paths[index], int64(node.Size), buildChunkSize)
+		if err != nil {
+			return nil, err
+		}
+		for batch := range slices.Chunk(ranges, rangesPerTask) {
+			tasks = append(tasks, encodeTask{path: tree.paths[index], node: node, ranges: batch})
+		}
+	}
+	return tasks, nil
+}
+
+func (b *builder) encodeRanges(ctx context.Context, task *encodeTask) error {
+	file, err := os.Open(task.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, buildChunkSize)
+	for _, rangeIndex := range task.ranges {
+		offset := int64(rangeIndex) * buildChunkSize
+		length := min(buildChunkSize, int(int64(task.node.Size)-offset))
+		if _, err := file.ReadAt(buffer[:length], offset); err != nil {
+			return fmt.Errorf("read %s at offset %d: %w", task.path, offset, err)
+		}
+		clear(buffer[length:])
+		leaves := hashPages(buffer)
+		nonzeroBytes := 0
+		for index, leaf := range leaves {
+			if leaf != zeroPageHash {
+				nonzeroBytes += min(PageSize, length-index*PageSize)
+			}
+		}
+		if nonzeroBytes == 0 {
+			continue
+		}
+		hash, err := b.writeChunk(ctx, buffer[:length])
+		if err != nil {
+			return err
+		}
+		b.snapshotBytes.Add(int64(nonzeroBytes))
+		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, hashSubtree(leaves, buildChunkHeight, 0)})
+	}
+	return nil
+}
+
+// numberChunks records each file's extents and returns the hashes and digests of all data chunks.
+func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash) {
+	var endRange uint32
+	for _, task := range tasks {
+		node := task.node
+		for _, encoded := range task.chunks {
+			if len(node.Extents) == 0 {
+				node.Extents = []uint32{encoded.rangeIndex, 0}
+			} else if encoded.rangeIndex != endRange {
+				node.Extents = append(node.Extents, encoded.rangeIndex-endRange, 0)
+			}
+			node.Extents[len(node.Extents)-1]++
+			endRange = encoded.rangeIndex + 1
+			hashes, digests = append(hashes, encoded.hash), append(digests, encoded.digest)
+		}
+	}
+	return hashes, digests
+}
+
+func (b *builder) writeManifest(ctx context.Context, tree *scannedTree, tasks []encodeTask) (hash chunk.Hash, err error) {
+	hashes, digests := numberChunks(tasks)
+	if len(hashes) > maxDataChunkCount {
+		return hash, fmt.Errorf("snapshot has %d data chunks, limit is %d", len(hashes), maxDataChunkCount)
+	}
+	pageRoot := hashSubtree(digests, getTreeHeight(len(digests)), 0)
+	root := &manifestpb.Root{
+		FormatVersion: formatVersion, ChunkHeight: buildChunkHeight,
+		DataChunkCount: uint32(len(hashes)), PageRoot: pageRoot[:],
+	}
+	if root.TreeChunks, err = b.writeMessageBlob(ctx, &manifestpb.Tree{Nodes: tree.nodes}); err != nil {
+		return hash, err
+	}
+	if root.TableChunks, err = b.writeBlob(ctx, chunk.JoinHashes(hashes)); err != nil {
+		return hash, err
+	}
+	if root.DigestChunks, err = b.writeBlob(ctx, chunk.JoinHashes(digests)); err != nil {
+		return hash, err
+	}
+	return b.writeMessageChunk(ctx, root)
+}
