@@ -1,0 +1,78 @@
+// Package api holds the headers, limits and JSON documents of burst's HTTP API.
+package api
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// Request and response headers.
+const (
+	HeaderIdempotencyKey    = "Idempotency-Key"
+	HeaderInvocationID      = "Burst-Invocation-Id"
+	HeaderVersion           = "Burst-Version"
+	HeaderAcceptLatencyMs   = "Burst-Accept-Latency-Ms"
+	HeaderFunctionError     = "Burst-Function-Error"
+	HeaderHost              = "Burst-Host"
+	HeaderAttempt           = "Burst-Attempt"
+	HeaderStart             = "Burst-Start"
+	HeaderStartLatencyMs    = "Burst-Start-Latency-Ms"
+	HeaderHostClockOffsetNs = "Burst-Host-Clock-Offset-Ns"
+	HeaderRetryAfterMs      = "Retry-After-Ms"
+	// HeaderTimeNs is the cluster time, on /healthz.
+	HeaderTimeNs = "Burst-Time-Ns"
+)
+
+// Values of HeaderStart.
+const (
+	StartRestore = "restore"
+	StartReuse   = "reuse"
+)
+
+// Limits.
+const (
+	MaxEventBytes        = 6 << 20
+	MaxInvocationIDBytes = 255
+	MaxWait              = 15 * time.Minute
+)
+
+// ProblemContentType is the media type of a Problem.
+const ProblemContentType = "application/problem+json"
+
+// Problem is an error response (RFC 9457).
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status) }
+
+// Accepted is the body of a 202 response.
+type Accepted struct {
+	ID      string `json:"id"`
+	Version string `json:"version"`
+}
+
+var functionNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// ValidateFunctionName checks a name against Lambda's rule.
+func ValidateFunctionName(name string) error {
+	if !functionNamePattern.MatchString(name) {
+		return fmt.Errorf("function name %.80q must be 1 to 64 letters, digits, hyphens or underscores", name)
+	}
+	return nil
+}
+
+// ValidateInvocationID checks that an ID can be sent in a header and in a URL path.
+func ValidateInvocationID(id string) error {
+	isValid := id != "" && id != "." && id != ".." && len(id) <= MaxInvocationIDBytes
+	for index := 0; isValid && index < len(id); index++ {
+		isValid = id[index] >= ' ' && id[index] <= '~'
+	}
+	if !isValid {
+		return fmt.Errorf("invocation ID %.80q must be 1 to %d printable ASCII characters, and not . or ..", id, MaxInvocationIDBytes) //nolint:staticcheck // the dots are the value
+	}
+	return nil
+}

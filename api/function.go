@@ -1,0 +1,134 @@
+package api
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Runtimes.
+const (
+	RuntimePython   = "python"
+	RuntimeNodeJS   = "nodejs"
+	RuntimeProvided = "provided"
+)
+
+// Defaults and limits of a FunctionConfig.
+const (
+	DefaultMemoryMB = 1024
+	MinMemoryMB     = 16
+	MaxMemoryMB     = 64 << 10
+	DefaultTimeout  = 30 * time.Second
+	MaxTimeout      = 15 * time.Minute
+
+	MaxEnvBytes        = 64 << 10
+	MaxEgressCount     = 64
+	MaxWarmupEvents    = 32
+	MaxDeploySpecBytes = 16 << 20
+)
+
+// Names of the parts of a deploy request, in their order.
+const (
+	PartSpec   = "spec"
+	PartBundle = "bundle"
+)
+
+// FunctionConfig holds the settings of a version.
+type FunctionConfig struct {
+	Runtime string `json:"runtime"`
+	Handler string `json:"handler,omitempty"`
+	// MemoryMB and TimeoutMs take their defaults when zero.
+	MemoryMB  uint32 `json:"memory_mb,omitempty"`
+	TimeoutMs uint32 `json:"timeout_ms,omitempty"`
+	// MaxConcurrency is a cluster-wide cap on running invocations; zero means none.
+	MaxConcurrency uint32   `json:"max_concurrency,omitempty"`
+	AllowEgress    []string `json:"allow_egress,omitempty"`
+	NoReuse        bool     `json:"no_reuse,omitempty"`
+	NoPreseed      bool     `json:"no_preseed,omitempty"`
+}
+
+// DeploySpec is the first part of a deploy request.
+type DeploySpec struct {
+	FunctionConfig
+	Env          map[string]string `json:"env,omitempty"`
+	WarmupEvents [][]byte          `json:"warmup_events,omitempty"`
+}
+
+// Normalize fills in defaults and checks every setting.
+func (s *DeploySpec) Normalize() error {
+	if s.MemoryMB == 0 {
+		s.MemoryMB = DefaultMemoryMB
+	}
+	if s.TimeoutMs == 0 {
+		s.TimeoutMs = uint32(DefaultTimeout.Milliseconds())
+	}
+	switch timeout := time.Duration(s.TimeoutMs) * time.Millisecond; {
+	case !slices.Contains([]string{RuntimePython, RuntimeNodeJS, RuntimeProvided}, s.Runtime):
+		return fmt.Errorf("runtime %q must be python, nodejs or provided", s.Runtime)
+	case s.Runtime != RuntimeProvided && s.Handler == "":
+		return fmt.Errorf("runtime %s needs a handler, such as app.handler", s.Runtime)
+	case s.MemoryMB < MinMemoryMB || s.MemoryMB > MaxMemoryMB:
+		return fmt.Errorf("memory %d MB must be between %d and %d", s.MemoryMB, MinMemoryMB, MaxMemoryMB)
+	case timeout > MaxTimeout:
+		return fmt.Errorf("timeout %s exceeds %s", timeout, MaxTimeout)
+	case len(s.WarmupEvents) > MaxWarmupEvents:
+		return fmt.Errorf("%d warm-up events exceed the limit of %d", len(s.WarmupEvents), MaxWarmupEvents)
+	}
+	if err := validateEgress(s.AllowEgress); err != nil {
+		return err
+	}
+	return validateEnv(s.Env)
+}
+
+func validateEgress(addresses []string) error {
+	if len(addresses) > MaxEgressCount {
+		return fmt.Errorf("%d egress addresses exceed the limit of %d", len(addresses), MaxEgressCount)
+	}
+	for _, address := range addresses {
+		host, portText, splitErr := net.SplitHostPort(address)
+		port, portErr := strconv.ParseUint(portText, 10, 16)
+		if splitErr != nil || portErr != nil || host == "" || port == 0 {
+			return fmt.Errorf("egress address %q must be HOST:PORT", address)
+		}
+	}
+	return nil
+}
+
+func validateEnv(env map[string]string) error {
+	byteCount := 0
+	for key, value := range env {
+		if key == "" || strings.ContainsAny(key, "=\x00") || strings.Contains(value, "\x00") {
+			return fmt.Errorf("environment variable %q needs a non-empty name without = and no NUL byte", key)
+		}
+		byteCount += len(key) + len(value)
+	}
+	if byteCount > MaxEnvBytes {
+		return fmt.Errorf("environment of %d bytes exceeds the limit of %d", byteCount, MaxEnvBytes)
+	}
+	return nil
+}
+
+// Version describes a deployed snapshot.
+type Version struct {
+	Function string `json:"function"`
+	Version  string `json:"version"`
+	// SnapshotBytes counts memory and disk without all-zero pages.
+	SnapshotBytes uint64 `json:"snapshot_bytes"`
+	// StoredBytes counts the version's chunks as the origin stores them.
+	StoredBytes     uint64 `json:"stored_bytes"`
+	WorkingSetBytes uint64 `json:"working_set_bytes"`
+	// NewBytes, in the response to a deploy, counts the stored bytes that the origin lacked.
+	NewBytes *uint64 `json:"new_bytes,omitempty"`
+	// OriginReadBytes, in the response for one version, counts every byte that the origin sent for it.
+	OriginReadBytes *uint64        `json:"origin_read_bytes,omitempty"`
+	CreatedAt       time.Time      `json:"created_at"`
+	Config          FunctionConfig `json:"config"`
+}
+
+// RollbackRequest names the version to make current. Empty means the previous one.
+type RollbackRequest struct {
+	Version string `json:"version,omitempty"`
+}

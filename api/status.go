@@ -1,0 +1,44 @@
+package api
+
+// Roles of a node.
+const (
+	RoleGateway   = "gateway"
+	RoleScheduler = "scheduler"
+	RoleStore     = "store"
+	RoleHost      = "host"
+)
+
+// Status describes the cluster.
+type Status struct {
+	// FullyReplicated is true when the cluster can lose another node.
+	FullyReplicated bool `json:"fully_replicated"`
+	// Problems says what is missing or did not answer.
+	Problems []string `json:"problems,omitempty"`
+	Nodes    []Node   `json:"nodes"`
+
+	ShardCount int `json:"shard_count"`
+	// UnfinishedCount and OldestUnfinishedMs describe accepted invocations without a result.
+	UnfinishedCount    uint64 `json:"unfinished_count"`
+	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
+}
+
+// Node describes a live member, or a store whether it answers or not.
+type Node struct {
+	Name    string   `json:"name"`
+	Roles   []string `json:"roles"`
+	Address string   `json:"address"`
+	// URL is the base of /metrics and /healthz. It is empty for a store that did not answer.
+	URL      string `json:"url,omitempty"`
+	Draining bool   `json:"draining,omitempty"`
+
+	// The remaining fields describe hosts.
+	Cell      string `json:"cell,omitempty"`
+	Slots     uint32 `json:"slots,omitempty"`
+	BusyCount uint32 `json:"busy_count,omitempty"`
+	IdleCount uint32 `json:"idle_count,omitempty"`
+}
+
+// DrainRequest starts or stops draining a node.
+type DrainRequest struct {
+	Draining bool `json:"draining"`
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// GetStatus describes the cluster.
+func (c *Client) GetStatus(ctx context.Context) (status api.Status, err error) {
+	err = c.callJSON(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// ListFunctions returns the current version of every function.
+func (c *Client) ListFunctions(ctx context.Context) (versions []api.Version, err error) {
+	err = c.callJSON(ctx, http.MethodGet, "/v1/functions", nil, &versions)
+	return versions, err
+}
+
+// ListVersions returns a function's retained versions, the current one first.
+func (c *Client) ListVersions(ctx context.Context, function string) (versions []api.Version, err error) {
+	err = c.callJSON(ctx, http.MethodGet, formatFunctionPath(function)+"/versions", nil, &versions)
+	return versions, err
+}
+
+// GetVersion returns one version, with its origin reads.
+func (c *Client) GetVersion(ctx context.Context, function, versionID string) (version api.Version, err error) {
+	err = c.callJSON(ctx, http.MethodGet, formatFunctionPath(function)+"/versions/"+url.PathEscape(versionID), nil, &version)
+	return version, err
+}
+
+// Rollback makes a retained version current. An empty versionID means the previous one.
+func (c *Client) Rollback(ctx context.Context, function, versionID string) (version api.Version, err error) {
+	if versionID == "" {
+		// Naming the version makes the request safe to repeat on another gateway.
+		versions, err := c.ListVersions(ctx, function)
+		if err != nil {
+			return version, err
+		}
+		if len(versions) > 1 {
+			versionID = versions[1].Version
+		}
+	}
+	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/rollback", api.RollbackRequest{Version: versionID}, &version)
+	return version, err
+}
+
+// DeleteFunction removes a function. Its accepted invocations finish, and its results stay readable.
+func (c *Client) DeleteFunction(ctx context.Context, function string) error {
+	return c.callJSON(ctx, http.MethodDelete, formatFunctionPath(function), nil, nil)
+}
+
+// SetDraining starts or stops moving work away from a node.
+func (c *Client) SetDraining(ctx context.Context, node string, draining bool) error {
+	return c.callJSON(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(node)+"/draining", api.DrainRequest{Draining: draining}, nil)
+}

@@ -1,0 +1,145 @@
+// Package client calls a burst cluster through its gateways.
+//
+//	c, err := client.New(client.Config{Endpoints: []string{"https://burst.example"}, Token: token})
+//	invocation, err := c.Invoke(ctx, client.Request{Function: "payment", ID: orderID, Event: event})
+//
+// An error response is an *api.Problem. A Client is safe for concurrent use.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// maxProblemBytes bounds how much of an error response is read.
+const maxProblemBytes = 1 << 20
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints are gateway URLs. Requests rotate over them.
+	Endpoints []string
+	Token     string
+	// HTTPClient defaults to NewHTTPClient().
+	HTTPClient *http.Client
+}
+
+// Client is a connection to a cluster.
+type Client struct {
+	endpoints     []string
+	authorization string
+	httpClient    *http.Client
+	requestCount  atomic.Uint64
+}
+
+// New checks config and returns a client. It opens no connection.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no gateway endpoint is configured")
+	}
+	c := &Client{authorization: "Bearer " + config.Token, httpClient: config.HTTPClient}
+	for _, endpoint := range config.Endpoints {
+		parsed, err := url.Parse(strings.TrimSpace(endpoint))
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+			return nil, fmt.Errorf("endpoint %q must be an http:// or https:// URL", endpoint)
+		}
+		c.endpoints = append(c.endpoints, strings.TrimSuffix(parsed.String(), "/"))
+	}
+	if c.httpClient == nil {
+		c.httpClient = NewHTTPClient()
+	}
+	return c, nil
+}
+
+// NewHTTPClient returns a client that multiplexes requests over HTTP/2, with prior knowledge on
+// cleartext connections.
+func NewHTTPClient() *http.Client {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{Protocols: protocols, DisableCompression: true}}
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// send makes one request to the next endpoint.
+func (c *Client) send(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	endpoint := c.endpoints[(c.requestCount.Add(1)-1)%uint64(len(c.endpoints))]
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if header != nil {
+		request.Header = header
+	}
+	request.Header.Set("Authorization", c.authorization)
+	return c.httpClient.Do(request)
+}
+
+// tryEndpoints repeats attempt, at most once per endpoint, while it fails to get a response.
+func (c *Client) tryEndpoints(ctx context.Context, attempt func() (*http.Response, error)) (response *http.Response, err error) {
+	for range c.endpoints {
+		if response, err = attempt(); !isNetworkError(err) || ctx.Err() != nil {
+			break
+		}
+	}
+	return response, err
+}
+
+func isNetworkError(err error) bool {
+	_, ok := errors.AsType[*url.Error](err)
+	return ok
+}
+
+// callJSON makes an idempotent request. input and output may be nil.
+func (c *Client) callJSON(ctx context.Context, method, path string, input, output any) error {
+	var body []byte
+	if input != nil {
+		var err error
+		if body, err = json.Marshal(input); err != nil {
+			return err
+		}
+	}
+	response, err := c.tryEndpoints(ctx, func() (*http.Response, error) {
+		return c.send(ctx, method, path, nil, bytes.NewReader(body))
+	})
+	if err != nil {
+		return err
+	}
+	return decodeResponse(response, output)
+}
+
+// decodeResponse closes the response's body.
+func decodeResponse(response *http.Response, output any) error {
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return readProblem(response)
+	}
+	if output == nil {
+		return nil
+	}
+	if err := json.NewDecoder(response.Body).Decode(output); err != nil {
+		return fmt.Errorf("decode response of %s: %w", response.Request.URL.Path, err)
+	}
+	return nil
+}
+
+func readProblem(response *http.Response) *api.Problem {
+	problem := &api.Problem{Detail: http.StatusText(response.StatusCode)}
+	// A proxy's error page is not JSON; the status then stands alone.
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
+	problem.Status = response.StatusCode
+	return problem
+}
+
+func formatFunctionPath(function string) string { return "/v1/functions/" + url.PathEscape(function) }
