@@ -1,0 +1,180 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/delivery/cache"
+)
+
+// Kill sends SIGKILL to a node, whose sandboxes die with it, and waits until it has exited.
+func (c *Cluster) Kill(_ context.Context, name string) error {
+	node, err := c.GetNode(name)
+	if err != nil {
+		return err
+	}
+	return killNodes([]Node{node})
+}
+
+// Pause stops a node and its sandboxes.
+func (c *Cluster) Pause(_ context.Context, name string) error {
+	node, err := c.getRunningNode(name)
+	if err != nil {
+		return err
+	}
+	// The node stops first, so that it starts no sandbox after they are listed.
+	if err := signalProcesses(syscall.SIGSTOP, node.PID); err != nil {
+		return err
+	}
+	return signalProcesses(syscall.SIGSTOP, listDescendants(node.PID)...)
+}
+
+// Resume undoes Pause.
+func (c *Cluster) Resume(_ context.Context, name string) error {
+	node, err := c.getRunningNode(name)
+	if err != nil {
+		return err
+	}
+	// The node continues last, since it may decide to suspend its sandboxes.
+	return signalProcesses(syscall.SIGCONT, append(listDescendants(node.PID), node.PID)...)
+}
+
+// Restart kills a node if it is running, starts it again, and waits until it answers HTTP. The node
+// may still be catching up then, or waiting for other nodes to return.
+func (c *Cluster) Restart(ctx context.Context, name string) error {
+	if err := c.Kill(ctx, name); err != nil {
+		return err
+	}
+	node, err := c.startAgain(name)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return c.waitForNode(ctx, node, func(int) bool { return true })
+}
+
+func (c *Cluster) startAgain(name string) (Node, error) {
+	unlock, err := c.lock()
+	if err != nil {
+		return Node{}, err
+	}
+	defer unlock()
+	description, err := c.Describe()
+	if err != nil {
+		return Node{}, err
+	}
+	node, err := description.findNode(name)
+	if err != nil {
+		return Node{}, err
+	}
+	if node.IsRunning() {
+		return *node, nil // a concurrent restart came first
+	}
+	if err := c.startProcess(node); err != nil {
+		return Node{}, err
+	}
+	return *node, c.writeDescription(description)
+}
+
+// Wipe empties a stopped node's data directory.
+func (c *Cluster) Wipe(_ context.Context, name string) error {
+	if err := c.checkStopped(name); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(c.DataDirectory(name)), os.Mkdir(c.DataDirectory(name), 0o700))
+}
+
+// Corrupt changes bytes in every chunk that a stopped node keeps on disk.
+func (c *Cluster) Corrupt(_ context.Context, name string) error {
+	if err := c.checkStopped(name); err != nil {
+		return err
+	}
+	return cache.Corrupt(c.DataDirectory(name))
+}
+
+// Isolate makes a node silently drop its traffic with all other nodes.
+func (c *Cluster) Isolate(ctx context.Context, name string) error {
+	return c.injectFault(ctx, name, "isolate")
+}
+
+// Heal undoes Isolate.
+func (c *Cluster) Heal(ctx context.Context, name string) error {
+	return c.injectFault(ctx, name, "heal")
+}
+
+// DropCaches makes every running host discard its chunks and idle sandboxes.
+func (c *Cluster) DropCaches(ctx context.Context) error {
+	description, err := c.Describe()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, node := range description.Nodes {
+		if node.HasRole(api.RoleHost) && node.IsRunning() {
+			group.Go(func() error { return c.postFault(ctx, node, "drop-caches") })
+		}
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) injectFault(ctx context.Context, name, fault string) error {
+	node, err := c.getRunningNode(name)
+	if err != nil {
+		return err
+	}
+	return c.postFault(ctx, node, fault)
+}
+
+func (c *Cluster) postFault(ctx context.Context, node Node, fault string) error {
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
+	status, body, err := c.callNode(ctx, node, http.MethodPost, "/faults/"+fault)
+	if err == nil && status != http.StatusNoContent {
+		err = fmt.Errorf("HTTP %d: %s", status, body)
+	}
+	if err != nil {
+		return fmt.Errorf("%s on %s: %w", fault, node.Name, err)
+	}
+	return nil
+}
+
+func (c *Cluster) callNode(ctx context.Context, node Node, method, path string) (status int, body string, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.HTTPAddress+path, nil)
+	if err != nil {
+		return 0, "", err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.initial.Token)
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return 0, "", err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return response.StatusCode, strings.TrimSpace(string(content)), err
+}
+
+func (c *Cluster) getRunningNode(name string) (Node, error) {
+	node, err := c.GetNode(name)
+	if err == nil && !node.IsRunning() {
+		err = fmt.Errorf("%s is not running; restart it first", name)
+	}
+	return node, err
+}
+
+func (c *Cluster) checkStopped(name string) error {
+	node, err := c.GetNode(name)
+	if err == nil && node.IsRunning() {
+		err = fmt.Errorf("%s is running; kill it first", name)
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package localcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// Defaults that survive the loss of any one node.
+const (
+	DefaultHosts      = 4
+	DefaultGateways   = 2
+	DefaultSchedulers = 2
+	DefaultStores     = 3
+)
+
+const (
+	// Each node takes two ports from firstPort up, below the kernel's ephemeral range.
+	firstPort    = 17000
+	maxNodeCount = 4096
+
+	// Go sizes its thread pool and its collector for the whole machine. Hundreds of nodes that each
+	// did so would spend the machine on idle spinning.
+	minThreadsPerNode = 2
+	oversubscription  = 4
+)
+
+// Options describes a cluster. A zero field takes its default.
+type Options struct {
+	Directory string
+	// Binary is the burst executable. The default is this process's.
+	Binary string
+
+	Hosts, Gateways, Schedulers, Stores int
+
+	// Slots and CacheBytes apply to each host, and LinkMbit to every node.
+	Slots      int
+	CacheBytes int64
+	LinkMbit   int
+	Origin     string
+	// NodeFlags are further `burst node` flags for every node.
+	NodeFlags []string
+	// Detach lets the nodes outlive this process.
+	Detach bool
+}
+
+// planNodes names the nodes and fixes their addresses and commands.
+func (c *Cluster) planNodes(options Options) (Description, error) {
+	counts := []struct {
+		role  string
+		count int
+	}{
+		{api.RoleStore, cmp.Or(options.Stores, DefaultStores)},
+		{api.RoleScheduler, cmp.Or(options.Schedulers, DefaultSchedulers)},
+		{api.RoleGateway, cmp.Or(options.Gateways, DefaultGateways)},
+		{api.RoleHost, cmp.Or(options.Hosts, DefaultHosts)},
+	}
+	description := Description{FormatVersion: descriptionVersion, Token: rand.Text(), InvokeToken: rand.Text()}
+	// A loopback address of its own keeps a stopped node's ports free from other clusters.
+	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
+	var stores []string
+	for _, group := range counts {
+		if group.count < 1 || len(description.Nodes)+group.count > maxNodeCount {
+			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.role, group.count, maxNodeCount)
+		}
+		for index := range group.count {
+			port := uint16(firstPort + 2*len(description.Nodes))
+			address := netip.AddrPortFrom(ip, port).String()
+			node := Node{
+				Name:        fmt.Sprintf("%s-%d", group.role, index),
+				Roles:       []string{group.role},
+				HTTPAddress: netip.AddrPortFrom(ip, port+1).String(),
+			}
+			node.MetricsURL = "http://" + node.HTTPAddress + "/metrics"
+			node.Command = []string{
+				options.Binary, "node", "--name", node.Name, "--roles", group.role,
+				"--listen", address, "--http-listen", node.HTTPAddress,
+				"--data-dir", c.DataDirectory(node.Name), "--cert-dir", c.certificateDirectory(node.Name),
+				"--allow-fault-injection",
+			}
+			switch group.role {
+			case api.RoleStore:
+				stores = append(stores, node.Name+"="+address)
+			case api.RoleGateway:
+				node.URL = "http://" + node.HTTPAddress
+				description.Gateways = append(description.Gateways, node.URL)
+			case api.RoleHost:
+				threadCount := min(runtime.NumCPU(), max(minThreadsPerNode, oversubscription*runtime.NumCPU()/group.count))
+				node.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
+			}
+			description.Nodes = append(description.Nodes, node)
+		}
+	}
+	sharedFlags := append([]string{"--stores", strings.Join(stores, ",")}, options.formatFlags()...)
+	for index := range description.Nodes {
+		description.Nodes[index].Command = append(description.Nodes[index].Command, sharedFlags...)
+	}
+	return description, nil
+}
+
+func (o Options) formatFlags() []string {
+	var flags []string
+	if o.Slots != 0 {
+		flags = append(flags, "--slots", strconv.Itoa(o.Slots))
+	}
+	if o.CacheBytes != 0 {
+		flags = append(flags, "--cache-size", strconv.FormatInt(o.CacheBytes, 10))
+	}
+	if o.LinkMbit != 0 {
+		flags = append(flags, "--link-mbit", strconv.Itoa(o.LinkMbit))
+	}
+	if o.Origin != "" {
+		flags = append(flags, "--origin", o.Origin)
+	}
+	return append(flags, o.NodeFlags...)
+}
+
+func (c *Cluster) certificateDirectory(name string) string {
+	return filepath.Join(c.directory, name, "certificates")
+}

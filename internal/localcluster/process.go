@@ -1,0 +1,122 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// exitTimeout allows for the kernel tearing down tens of thousands of sandboxes at once.
+const exitTimeout = 2 * time.Minute
+
+// getStarter returns the queue of a goroutine whose thread never exits. The parent-death signal
+// follows the thread that forked, not its process.
+var getStarter = sync.OnceValue(func() chan<- func() {
+	tasks := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for task := range tasks {
+			task()
+		}
+	}()
+	return tasks
+})
+
+// startProcess starts a node and records its process in node.
+func (c *Cluster) startProcess(node *Node) error {
+	logFile, err := os.OpenFile(c.LogPath(node.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+
+	command := exec.Command(node.Command[0], node.Command[1:]...)
+	command.Dir = c.directory
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(slices.Concat(node.Env, os.Environ()),
+		"BURST_TOKEN="+c.initial.Token, "BURST_INVOKE_TOKEN="+c.initial.InvokeToken)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if !c.detach {
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
+	started := make(chan error)
+	getStarter() <- func() { started <- command.Start() }
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", node.Name, err)
+	}
+	stat, err := readProcessStat(command.Process.Pid)
+	node.PID, node.StartTime = command.Process.Pid, stat.Starttime
+	go command.Wait() //nolint:errcheck // only reaps the process; its log has the cause
+	return err
+}
+
+func readProcessStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// IsRunning reports whether the node's process exists. A paused node is running.
+func (n Node) IsRunning() bool {
+	stat, err := readProcessStat(n.PID)
+	// The main thread is a zombie while other threads still hold the process's sockets and locks.
+	return err == nil && stat.Starttime == n.StartTime && (stat.State != "Z" || stat.NumThreads > 1)
+}
+
+// listDescendants returns the processes below pid, parents first.
+func listDescendants(pid int) []int {
+	var descendants []int
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // the pattern is valid
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // a thread that has exited has no children
+		for field := range strings.FieldsSeq(string(content)) {
+			if child, err := strconv.Atoi(field); err == nil {
+				descendants = append(append(descendants, child), listDescendants(child)...)
+			}
+		}
+	}
+	return descendants
+}
+
+// signalProcesses ignores processes that have exited.
+func signalProcesses(signal syscall.Signal, pids ...int) (err error) {
+	for _, pid := range pids {
+		if signalErr := syscall.Kill(pid, signal); signalErr != nil && !errors.Is(signalErr, syscall.ESRCH) {
+			err = errors.Join(err, fmt.Errorf("send signal %d to process %d: %w", signal, pid, signalErr))
+		}
+	}
+	return err
+}
+
+// killNodes returns when the nodes have exited. A host's sandboxes die with it.
+func killNodes(nodes []Node) error {
+	for _, node := range nodes {
+		if node.IsRunning() {
+			if err := signalProcesses(syscall.SIGKILL, node.PID); err != nil {
+				return err
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
+	defer cancel()
+	for _, node := range nodes {
+		if err := pollUntil(ctx, func() (bool, error) { return !node.IsRunning(), nil }); err != nil {
+			return fmt.Errorf("wait for %s (process %d) to exit: %w", node.Name, node.PID, err)
+		}
+	}
+	return nil
+}
