@@ -182,8 +182,11 @@ func (x *ReleaseRequest) GetClientContext() string {
 }
 
 type ReleaseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
+	// Cluster time at which the handler received the event, or zero if it has not yet. The leader
+	// keeps it, so that the start latency of a rerun refers to the first delivery.
+	StartedUnixNs int64 `protobuf:"varint,2,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *ReleaseResponse) GetStatus() ReleaseStatus {
 		return x.Status
 	}
 	return ReleaseStatus_RELEASE_STATUS_UNSPECIFIED
+}
+
+func (x *ReleaseResponse) GetStartedUnixNs() int64 {
+	if x != nil {
+		return x.StartedUnixNs
+	}
+	return 0
 }
 
 type BuildSpec struct {
@@ -453,9 +463,10 @@ const file_host_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
 	"\x05event\x18\x06 \x01(\fR\x05event\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12%\n" +
-	"\x0eclient_context\x18\b \x01(\tR\rclientContext\"B\n" +
+	"\x0eclient_context\x18\b \x01(\tR\rclientContext\"j\n" +
 	"\x0fReleaseResponse\x12/\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\"\x89\x02\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
+	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\x89\x02\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +

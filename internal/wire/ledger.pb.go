@@ -607,6 +607,1095 @@ func (x *ShardStatus) GetCompletedCount() uint64 {
 	return 0
 }
 
+// TokenHolding is the most invocations of a function that a shard may have unfinished.
+type TokenHolding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The holder's Raft term and a counter within it order its statements. Term zero is no statement.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenHolding) Reset() {
+	*x = TokenHolding{}
+	mi := &file_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenHolding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenHolding) ProtoMessage() {}
+
+func (x *TokenHolding) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
+func (*TokenHolding) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TokenHolding) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TokenHolding) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TokenHolding) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TokenHolding) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type AcquireTokensRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OwnerShard     uint32                 `protobuf:"varint,1,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
+	Function       string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	MaxConcurrency uint32                 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	// What the requester keeps even if it is granted nothing.
+	Holding *TokenHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
+	// Totals, not increments. The owner recalls idle tokens only to reach needed_count.
+	NeededCount   uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
+	DesiredCount  uint32 `protobuf:"varint,6,opt,name=desired_count,json=desiredCount,proto3" json:"desired_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireTokensRequest) Reset() {
+	*x = AcquireTokensRequest{}
+	mi := &file_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireTokensRequest) ProtoMessage() {}
+
+func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
+func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
+	if x != nil {
+		return x.OwnerShard
+	}
+	return 0
+}
+
+func (x *AcquireTokensRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *AcquireTokensRequest) GetMaxConcurrency() uint32 {
+	if x != nil {
+		return x.MaxConcurrency
+	}
+	return 0
+}
+
+func (x *AcquireTokensRequest) GetHolding() *TokenHolding {
+	if x != nil {
+		return x.Holding
+	}
+	return nil
+}
+
+func (x *AcquireTokensRequest) GetNeededCount() uint32 {
+	if x != nil {
+		return x.NeededCount
+	}
+	return 0
+}
+
+func (x *AcquireTokensRequest) GetDesiredCount() uint32 {
+	if x != nil {
+		return x.DesiredCount
+	}
+	return 0
+}
+
+type TokenGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The total that the requester may use. A count below its holding changes nothing.
+	Count         uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenGrant) Reset() {
+	*x = TokenGrant{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenGrant) ProtoMessage() {}
+
+func (x *TokenGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
+func (*TokenGrant) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TokenGrant) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type RecallTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallTokensRequest) Reset() {
+	*x = RecallTokensRequest{}
+	mi := &file_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallTokensRequest) ProtoMessage() {}
+
+func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
+func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecallTokensRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RecallTokensRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+// LedgerSlot is a reservation on a host.
+type LedgerSlot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	HostEpoch     uint64                 `protobuf:"varint,2,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
+	ReservationId uint64                 `protobuf:"fixed64,3,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSlot) Reset() {
+	*x = LedgerSlot{}
+	mi := &file_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSlot) ProtoMessage() {}
+
+func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
+func (*LedgerSlot) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LedgerSlot) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LedgerSlot) GetHostEpoch() uint64 {
+	if x != nil {
+		return x.HostEpoch
+	}
+	return 0
+}
+
+func (x *LedgerSlot) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+// LedgerRecord is an accepted invocation without a result. Its event is stored separately.
+type LedgerRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId  string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	EventHash     []byte                 `protobuf:"bytes,3,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
+	EventBytes    uint32                 `protobuf:"varint,4,opt,name=event_bytes,json=eventBytes,proto3" json:"event_bytes,omitempty"`
+	ClientContext string                 `protobuf:"bytes,5,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
+	ArrivalUnixNs int64                  `protobuf:"varint,6,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	Version       *Version               `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	Assignment    uint32                 `protobuf:"varint,8,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Unset while the invocation waits for a slot.
+	Slot *LedgerSlot `protobuf:"bytes,10,opt,name=slot,proto3" json:"slot,omitempty"`
+	// When the handler of an earlier attempt first received the event; zero if none is known to have.
+	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LedgerRecord) Reset() {
+	*x = LedgerRecord{}
+	mi := &file_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerRecord) ProtoMessage() {}
+
+func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
+func (*LedgerRecord) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LedgerRecord) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *LedgerRecord) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *LedgerRecord) GetEventHash() []byte {
+	if x != nil {
+		return x.EventHash
+	}
+	return nil
+}
+
+func (x *LedgerRecord) GetEventBytes() uint32 {
+	if x != nil {
+		return x.EventBytes
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetClientContext() string {
+	if x != nil {
+		return x.ClientContext
+	}
+	return ""
+}
+
+func (x *LedgerRecord) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *LedgerRecord) GetAssignment() uint32 {
+	if x != nil {
+		return x.Assignment
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetSlot() *LedgerSlot {
+	if x != nil {
+		return x.Slot
+	}
+	return nil
+}
+
+func (x *LedgerRecord) GetFirstStartedUnixNs() int64 {
+	if x != nil {
+		return x.FirstStartedUnixNs
+	}
+	return 0
+}
+
+// LedgerResult is a completed invocation.
+type LedgerResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EventHash     []byte                 `protobuf:"bytes,1,opt,name=event_hash,json=eventHash,proto3" json:"event_hash,omitempty"`
+	State         *InvocationState       `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerResult) Reset() {
+	*x = LedgerResult{}
+	mi := &file_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerResult) ProtoMessage() {}
+
+func (x *LedgerResult) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
+func (*LedgerResult) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LedgerResult) GetEventHash() []byte {
+	if x != nil {
+		return x.EventHash
+	}
+	return nil
+}
+
+func (x *LedgerResult) GetState() *InvocationState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// LedgerMetadata lists a shard's result buckets, oldest first. The last one receives new results.
+type LedgerMetadata struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	FormatVersion uint32                   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Buckets       []*LedgerMetadata_Bucket `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerMetadata) Reset() {
+	*x = LedgerMetadata{}
+	mi := &file_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerMetadata) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerMetadata) ProtoMessage() {}
+
+func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
+func (*LedgerMetadata) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LedgerMetadata) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LedgerMetadata) GetBuckets() []*LedgerMetadata_Bucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// LedgerTokenAccount holds every shard's tokens of one function.
+type LedgerTokenAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holdings      []*TokenHolding        `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerTokenAccount) Reset() {
+	*x = LedgerTokenAccount{}
+	mi := &file_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerTokenAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerTokenAccount) ProtoMessage() {}
+
+func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
+func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+// LedgerCommand is one entry of a shard's log.
+type LedgerCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*LedgerCommand_Accept_
+	//	*LedgerCommand_Move_
+	//	*LedgerCommand_Complete_
+	//	*LedgerCommand_SetFunction
+	//	*LedgerCommand_GrantTokens_
+	//	*LedgerCommand_AdvanceTime_
+	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand) Reset() {
+	*x = LedgerCommand{}
+	mi := &file_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand) ProtoMessage() {}
+
+func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
+func (*LedgerCommand) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetAccept() *LedgerCommand_Accept {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Accept_); ok {
+			return x.Accept
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetMove() *LedgerCommand_Move {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Move_); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetComplete() *LedgerCommand_Complete {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Complete_); ok {
+			return x.Complete
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetSetFunction() *SetFunctionRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_SetFunction); ok {
+			return x.SetFunction
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetGrantTokens() *LedgerCommand_GrantTokens {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_GrantTokens_); ok {
+			return x.GrantTokens
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetAdvanceTime() *LedgerCommand_AdvanceTime {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_AdvanceTime_); ok {
+			return x.AdvanceTime
+		}
+	}
+	return nil
+}
+
+type isLedgerCommand_Kind interface {
+	isLedgerCommand_Kind()
+}
+
+type LedgerCommand_Accept_ struct {
+	Accept *LedgerCommand_Accept `protobuf:"bytes,1,opt,name=accept,proto3,oneof"`
+}
+
+type LedgerCommand_Move_ struct {
+	Move *LedgerCommand_Move `protobuf:"bytes,2,opt,name=move,proto3,oneof"`
+}
+
+type LedgerCommand_Complete_ struct {
+	Complete *LedgerCommand_Complete `protobuf:"bytes,3,opt,name=complete,proto3,oneof"`
+}
+
+type LedgerCommand_SetFunction struct {
+	SetFunction *SetFunctionRequest `protobuf:"bytes,4,opt,name=set_function,json=setFunction,proto3,oneof"`
+}
+
+type LedgerCommand_GrantTokens_ struct {
+	GrantTokens *LedgerCommand_GrantTokens `protobuf:"bytes,5,opt,name=grant_tokens,json=grantTokens,proto3,oneof"`
+}
+
+type LedgerCommand_AdvanceTime_ struct {
+	AdvanceTime *LedgerCommand_AdvanceTime `protobuf:"bytes,6,opt,name=advance_time,json=advanceTime,proto3,oneof"`
+}
+
+func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Complete_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_SetFunction) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
+
+type LedgerMetadata_Bucket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Time since the bucket was opened if it is the last, or else since it was closed.
+	AgeNs         int64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	HasResults    bool  `protobuf:"varint,3,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerMetadata_Bucket) Reset() {
+	*x = LedgerMetadata_Bucket{}
+	mi := &file_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerMetadata_Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerMetadata_Bucket) ProtoMessage() {}
+
+func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
+func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *LedgerMetadata_Bucket) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LedgerMetadata_Bucket) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
+func (x *LedgerMetadata_Bucket) GetHasResults() bool {
+	if x != nil {
+		return x.HasResults
+	}
+	return false
+}
+
+type LedgerCommand_Accept struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without version, assignment and attempt.
+	Record *LedgerRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Event  []byte        `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	// The cap under which the leader admitted the invocation.
+	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Accept) Reset() {
+	*x = LedgerCommand_Accept{}
+	mi := &file_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Accept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Accept) ProtoMessage() {}
+
+func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Accept) GetEvent() []byte {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Accept) GetMaxConcurrency() uint32 {
+	if x != nil {
+		return x.MaxConcurrency
+	}
+	return 0
+}
+
+// Move supersedes the named assignment.
+type LedgerCommand_Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Slot  *LedgerSlot            `protobuf:"bytes,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Whether the superseded assignment may have run.
+	Rerun         bool  `protobuf:"varint,3,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	StartedUnixNs int64 `protobuf:"varint,4,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Move) Reset() {
+	*x = LedgerCommand_Move{}
+	mi := &file_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Move) ProtoMessage() {}
+
+func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16, 1}
+}
+
+func (x *LedgerCommand_Move) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Move) GetSlot() *LedgerSlot {
+	if x != nil {
+		return x.Slot
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Move) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
+	}
+	return false
+}
+
+func (x *LedgerCommand_Move) GetStartedUnixNs() int64 {
+	if x != nil {
+		return x.StartedUnixNs
+	}
+	return 0
+}
+
+type LedgerCommand_Complete struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Complete) Reset() {
+	*x = LedgerCommand_Complete{}
+	mi := &file_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Complete) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Complete) ProtoMessage() {}
+
+func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16, 2}
+}
+
+func (x *LedgerCommand_Complete) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Complete) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+type LedgerCommand_GrantTokens struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *AcquireTokensRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Recalled      []*TokenHolding        `protobuf:"bytes,2,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_GrantTokens) Reset() {
+	*x = LedgerCommand_GrantTokens{}
+	mi := &file_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_GrantTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_GrantTokens) ProtoMessage() {}
+
+func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16, 3}
+}
+
+func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *LedgerCommand_GrantTokens) GetRecalled() []*TokenHolding {
+	if x != nil {
+		return x.Recalled
+	}
+	return nil
+}
+
+// AdvanceTime carries monotonic time, so that a wrong wall clock cannot expire a result early.
+type LedgerCommand_AdvanceTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedNs     int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	RetentionNs   int64                  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_AdvanceTime) Reset() {
+	*x = LedgerCommand_AdvanceTime{}
+	mi := &file_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_AdvanceTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
+
+func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16, 4}
+}
+
+func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *LedgerCommand_AdvanceTime) GetRetentionNs() int64 {
+	if x != nil {
+		return x.RetentionNs
+	}
+	return 0
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -655,7 +1744,90 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10manifests_in_use\x18\x03 \x03(\fR\x0emanifestsInUse\x12%\n" +
 	"\x0eaccepted_count\x18\x04 \x01(\x04R\racceptedCount\x12#\n" +
 	"\rrefused_count\x18\x05 \x01(\x04R\frefusedCount\x12'\n" +
-	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount*\x8d\x02\n" +
+	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\"j\n" +
+	"\fTokenHolding\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xf6\x01\n" +
+	"\x14AcquireTokensRequest\x12\x1f\n" +
+	"\vowner_shard\x18\x01 \x01(\rR\n" +
+	"ownerShard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12'\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
+	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
+	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12#\n" +
+	"\rdesired_count\x18\x06 \x01(\rR\fdesiredCount\"\"\n" +
+	"\n" +
+	"TokenGrant\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\"G\n" +
+	"\x13RecallTokensRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"l\n" +
+	"\n" +
+	"LedgerSlot\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa2\x03\n" +
+	"\fLedgerRecord\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
+	"\n" +
+	"event_hash\x18\x03 \x01(\fR\teventHash\x12\x1f\n" +
+	"\vevent_bytes\x18\x04 \x01(\rR\n" +
+	"eventBytes\x12%\n" +
+	"\x0eclient_context\x18\x05 \x01(\tR\rclientContext\x12&\n" +
+	"\x0farrival_unix_ns\x18\x06 \x01(\x03R\rarrivalUnixNs\x12+\n" +
+	"\aversion\x18\a \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1e\n" +
+	"\n" +
+	"assignment\x18\b \x01(\rR\n" +
+	"assignment\x12\x18\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\x12(\n" +
+	"\x04slot\x18\n" +
+	" \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x121\n" +
+	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\"^\n" +
+	"\fLedgerResult\x12\x1d\n" +
+	"\n" +
+	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc4\x01\n" +
+	"\x0eLedgerMetadata\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
+	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x1aP\n" +
+	"\x06Bucket\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
+	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
+	"\vhas_results\x18\x03 \x01(\bR\n" +
+	"hasResults\"H\n" +
+	"\x12LedgerTokenAccount\x122\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xd0\a\n" +
+	"\rLedgerCommand\x128\n" +
+	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
+	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
+	"\bcomplete\x18\x03 \x01(\v2 .burst.v1.LedgerCommand.CompleteH\x00R\bcomplete\x12A\n" +
+	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
+	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
+	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x1aw\n" +
+	"\x06Accept\x12.\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x1a\x91\x01\n" +
+	"\x04Move\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
+	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
+	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
+	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1aW\n" +
+	"\bComplete\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
+	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x1a{\n" +
+	"\vGrantTokens\x128\n" +
+	"\arequest\x18\x01 \x01(\v2\x1e.burst.v1.AcquireTokensRequestR\arequest\x122\n" +
+	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1aO\n" +
+	"\vAdvanceTime\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
+	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNsB\x06\n" +
+	"\x04kind*\x8d\x02\n" +
 	"\x10InvocationStatus\x12!\n" +
 	"\x1dINVOCATION_STATUS_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aINVOCATION_STATUS_ACCEPTED\x10\x01\x12\x1f\n" +
@@ -663,13 +1835,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x19INVOCATION_STATUS_REFUSED\x10\x03\x12&\n" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
-	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x062\xbd\x02\n" +
+	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x062\xcb\x03\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x126\n" +
 	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
-	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
+	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
+	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHoldingB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -684,42 +1858,81 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_proto_goTypes = []any{
-	(InvocationStatus)(0),      // 0: burst.v1.InvocationStatus
-	(*SubmitRequest)(nil),      // 1: burst.v1.SubmitRequest
-	(*GetRequest)(nil),         // 2: burst.v1.GetRequest
-	(*InvocationState)(nil),    // 3: burst.v1.InvocationState
-	(*CompleteRequest)(nil),    // 4: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil), // 5: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil), // 6: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),        // 7: burst.v1.ShardStatus
-	(*Result)(nil),             // 8: burst.v1.Result
-	(*RunID)(nil),              // 9: burst.v1.RunID
-	(*Version)(nil),            // 10: burst.v1.Version
-	(*Empty)(nil),              // 11: burst.v1.Empty
+	(InvocationStatus)(0),             // 0: burst.v1.InvocationStatus
+	(*SubmitRequest)(nil),             // 1: burst.v1.SubmitRequest
+	(*GetRequest)(nil),                // 2: burst.v1.GetRequest
+	(*InvocationState)(nil),           // 3: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 4: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 5: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 6: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 7: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 8: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 9: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 10: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 11: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 12: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 13: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 14: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 15: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 16: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 17: burst.v1.LedgerCommand
+	(*LedgerMetadata_Bucket)(nil),     // 18: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 19: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 20: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 21: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_GrantTokens)(nil), // 22: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 23: burst.v1.LedgerCommand.AdvanceTime
+	(*Result)(nil),                    // 24: burst.v1.Result
+	(*RunID)(nil),                     // 25: burst.v1.RunID
+	(*Version)(nil),                   // 26: burst.v1.Version
+	(*Empty)(nil),                     // 27: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	8,  // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	9,  // 2: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	8,  // 3: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	10, // 4: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	1,  // 5: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	2,  // 6: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	4,  // 7: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	5,  // 8: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	6,  // 9: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	3,  // 10: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	3,  // 11: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	11, // 12: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	11, // 13: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	7,  // 14: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	24, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	25, // 2: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	24, // 3: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	26, // 4: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	8,  // 5: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	26, // 6: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	12, // 7: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	3,  // 8: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	18, // 9: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	8,  // 10: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	19, // 11: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	20, // 12: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	21, // 13: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	5,  // 14: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	22, // 15: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	23, // 16: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	13, // 17: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	25, // 18: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	12, // 19: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	25, // 20: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	24, // 21: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	9,  // 22: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	8,  // 23: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	1,  // 24: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	2,  // 25: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	4,  // 26: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	5,  // 27: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	6,  // 28: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	9,  // 29: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	11, // 30: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	3,  // 31: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	3,  // 32: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	27, // 33: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	27, // 34: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	7,  // 35: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	10, // 36: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	8,  // 37: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -728,13 +1941,21 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_ledger_proto_msgTypes[16].OneofWrappers = []any{
+		(*LedgerCommand_Accept_)(nil),
+		(*LedgerCommand_Move_)(nil),
+		(*LedgerCommand_Complete_)(nil),
+		(*LedgerCommand_SetFunction)(nil),
+		(*LedgerCommand_GrantTokens_)(nil),
+		(*LedgerCommand_AdvanceTime_)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

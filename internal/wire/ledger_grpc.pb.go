@@ -24,6 +24,8 @@ const (
 	Ledger_Complete_FullMethodName       = "/burst.v1.Ledger/Complete"
 	Ledger_SetFunction_FullMethodName    = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName = "/burst.v1.Ledger/GetShardStatus"
+	Ledger_AcquireTokens_FullMethodName  = "/burst.v1.Ledger/AcquireTokens"
+	Ledger_RecallTokens_FullMethodName   = "/burst.v1.Ledger/RecallTokens"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -33,7 +35,8 @@ const (
 // Ledger is served by the leader of each shard.
 type LedgerClient interface {
 	// Submit sends the decision first. With wait set, an accepted invocation is followed by its result.
-	// An error before the first message means that the outcome is unknown.
+	// The first message may already be the result. After a not-leader error nothing was recorded; any
+	// other error before the first message means that this request may still be accepted.
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InvocationState], error)
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error)
@@ -43,6 +46,10 @@ type LedgerClient interface {
 	// an equal generation only replaces the working sets.
 	SetFunction(ctx context.Context, in *SetFunctionRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetShardStatus(ctx context.Context, in *ShardStatusRequest, opts ...grpc.CallOption) (*ShardStatus, error)
+	// AcquireTokens is served by the shard that owns a function's concurrency cap.
+	AcquireTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*TokenGrant, error)
+	// RecallTokens makes a shard give up the tokens of a function that it is not using.
+	RecallTokens(ctx context.Context, in *RecallTokensRequest, opts ...grpc.CallOption) (*TokenHolding, error)
 }
 
 type ledgerClient struct {
@@ -112,6 +119,26 @@ func (c *ledgerClient) GetShardStatus(ctx context.Context, in *ShardStatusReques
 	return out, nil
 }
 
+func (c *ledgerClient) AcquireTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*TokenGrant, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TokenGrant)
+	err := c.cc.Invoke(ctx, Ledger_AcquireTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest, opts ...grpc.CallOption) (*TokenHolding, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TokenHolding)
+	err := c.cc.Invoke(ctx, Ledger_RecallTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -119,7 +146,8 @@ func (c *ledgerClient) GetShardStatus(ctx context.Context, in *ShardStatusReques
 // Ledger is served by the leader of each shard.
 type LedgerServer interface {
 	// Submit sends the decision first. With wait set, an accepted invocation is followed by its result.
-	// An error before the first message means that the outcome is unknown.
+	// The first message may already be the result. After a not-leader error nothing was recorded; any
+	// other error before the first message means that this request may still be accepted.
 	Submit(*SubmitRequest, grpc.ServerStreamingServer[InvocationState]) error
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(context.Context, *GetRequest) (*InvocationState, error)
@@ -129,6 +157,10 @@ type LedgerServer interface {
 	// an equal generation only replaces the working sets.
 	SetFunction(context.Context, *SetFunctionRequest) (*Empty, error)
 	GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error)
+	// AcquireTokens is served by the shard that owns a function's concurrency cap.
+	AcquireTokens(context.Context, *AcquireTokensRequest) (*TokenGrant, error)
+	// RecallTokens makes a shard give up the tokens of a function that it is not using.
+	RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -153,6 +185,12 @@ func (UnimplementedLedgerServer) SetFunction(context.Context, *SetFunctionReques
 }
 func (UnimplementedLedgerServer) GetShardStatus(context.Context, *ShardStatusRequest) (*ShardStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardStatus not implemented")
+}
+func (UnimplementedLedgerServer) AcquireTokens(context.Context, *AcquireTokensRequest) (*TokenGrant, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcquireTokens not implemented")
+}
+func (UnimplementedLedgerServer) RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecallTokens not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -258,6 +296,42 @@ func _Ledger_GetShardStatus_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_AcquireTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcquireTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AcquireTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AcquireTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AcquireTokens(ctx, req.(*AcquireTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_RecallTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecallTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).RecallTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_RecallTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).RecallTokens(ctx, req.(*RecallTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -280,6 +354,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetShardStatus",
 			Handler:    _Ledger_GetShardStatus_Handler,
+		},
+		{
+			MethodName: "AcquireTokens",
+			Handler:    _Ledger_AcquireTokens_Handler,
+		},
+		{
+			MethodName: "RecallTokens",
+			Handler:    _Ledger_RecallTokens_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

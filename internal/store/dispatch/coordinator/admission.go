@@ -1,0 +1,227 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxPendingBytes bounds the memory of a shard's invocations between arrival and first release.
+	maxPendingBytes = 32 << 20
+	// Events up to smallEventBytes may use smallEventReserveBytes more, so that a function with large
+	// events cannot starve the others.
+	smallEventBytes        = 16 << 10
+	smallEventReserveBytes = 16 << 20
+	// invocationOverheadBytes is charged in addition to the event, which also bounds the count.
+	invocationOverheadBytes = 4 << 10
+
+	// maxUnplacedCount bounds the invocations that are accepted while their scheduler is silent. None
+	// is accepted within fullFleetInterval of a scheduler's refusal.
+	maxUnplacedCount  = 256
+	fullFleetInterval = time.Second
+
+	defaultDecisionTimeout = 50 * time.Millisecond
+	// A refusal that no scheduler has estimated asks for a retry after one to two times this delay.
+	baseRetryAfterMs = 100
+)
+
+// refusalCause is a metric label and the default reason that the caller sees.
+type refusalCause struct{ label, reason string }
+
+var (
+	causeMemory      = refusalCause{"memory", "the shard has too many event bytes in flight"}
+	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
+	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
+	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
+	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
+)
+
+type admissionStage int
+
+const (
+	stageLookup admissionStage = iota
+	stageToken
+	stagePlacement
+	stageProposal
+)
+
+// admission is the state of an invocation between its first request and the decision.
+type admission struct {
+	stage     admissionStage
+	submitter *Caller
+	// draft is the record to propose.
+	draft *wire.LedgerRecord
+	// version is the function's version at admission. The ledger may choose a later one.
+	version *wire.Version
+	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
+	maxConcurrency uint32
+	isOverBudget   bool
+	// waitTime is how long admission waits for a token and a slot. The rest of the decision timeout
+	// is left for the commit or the confirmation.
+	waitTime  time.Duration
+	stopTimer func() bool
+}
+
+func (inv *invocation) isAtStage(stage admissionStage) bool {
+	return inv.admission != nil && inv.admission.stage == stage
+}
+
+func (inv *invocation) endAdmission() {
+	if inv.admission != nil && inv.admission.stopTimer != nil {
+		inv.admission.stopTimer()
+	}
+	inv.admission = nil
+}
+
+// Submit decides a request. The coordinator keeps request.Event but not request.
+func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
+	if inv := c.invocations[caller.Key]; inv != nil {
+		c.attachCaller(inv, caller)
+		return
+	}
+	inv := &invocation{key: caller.Key, callers: []*Caller{caller}}
+	inv.admission = &admission{
+		submitter:    caller,
+		isOverBudget: !c.cacheEvent(inv, request.Event),
+		waitTime:     cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout) / 2,
+		draft: &wire.LedgerRecord{
+			Function:      request.Function,
+			InvocationId:  request.InvocationId,
+			EventHash:     caller.EventHash,
+			EventBytes:    uint32(len(request.Event)),
+			ClientContext: request.ClientContext,
+			ArrivalUnixNs: request.ArrivalUnixNs,
+		},
+	}
+	c.invocations[inv.key] = inv
+	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
+		if result != nil {
+			c.metrics.attachments.Inc()
+			c.finishInvocation(inv, result)
+			return
+		}
+		c.admitInvocation(inv)
+	})
+}
+
+// cacheEvent charges event to the shard's memory budget, and reports whether it fits.
+func (c *Coordinator) cacheEvent(inv *invocation, event []byte) bool {
+	limit := maxPendingBytes
+	if len(event) <= smallEventBytes {
+		limit += smallEventReserveBytes
+	}
+	byteCount := len(event) + invocationOverheadBytes
+	if c.pendingBytes+byteCount > limit {
+		return false
+	}
+	inv.event, inv.pendingBytes = event, byteCount
+	c.pendingBytes += byteCount
+	return true
+}
+
+// admitInvocation decides a new ID. The checks that need no other node come first.
+func (c *Coordinator) admitInvocation(inv *invocation) {
+	state := inv.admission
+	state.version = c.config.Ledger.GetVersion(inv.key.Function)
+	switch {
+	case state.version == nil:
+		c.announceRefusal(inv, stateUnknownFunction)
+	case state.isOverBudget:
+		c.refuseInvocation(inv, causeMemory, nil)
+	case c.isWaitingForCapacity(state.version):
+		c.refuseInvocation(inv, causeBacklog, nil)
+	default:
+		state.stopTimer = c.env.StartTimer(state.waitTime, func() { c.expireAdmission(inv) })
+		if state.version.GetConfig().GetMaxConcurrency() == 0 {
+			c.placeArrival(inv)
+		} else {
+			c.requestToken(inv)
+		}
+	}
+}
+
+func (c *Coordinator) placeArrival(inv *invocation) {
+	inv.admission.stage = stagePlacement
+	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version}, func(call *placement) {
+		switch {
+		case call.response == nil:
+			c.refuseInvocation(inv, causeScheduler, nil)
+		case call.response.Placement == nil:
+			c.refuseInvocation(inv, causeCapacity, call.response)
+		default:
+			c.proposeAcceptance(inv, call)
+		}
+	})
+}
+
+// expireAdmission ends the wait for a token or a slot. A slow or failed scheduler is no evidence of
+// a full fleet, so a bounded number of invocations are accepted first and get their slot later.
+func (c *Coordinator) expireAdmission(inv *invocation) {
+	switch {
+	case inv.isAtStage(stageToken):
+		c.refuseTokenWaiter(inv)
+	case !inv.isAtStage(stagePlacement):
+	case c.unplacedCount >= maxUnplacedCount || c.env.Now().Sub(c.lastFullTime) < fullFleetInterval:
+		c.abandonPlacement(inv)
+		c.refuseInvocation(inv, causeScheduler, nil)
+	default:
+		inv.placement.done = nil
+		c.setUnplaced(inv, true)
+		c.metrics.unplacedAcceptances.Inc()
+		c.proposeAcceptance(inv, nil)
+	}
+}
+
+// proposeAcceptance commits the record, with the slot of call unless that is nil.
+func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
+	state := inv.admission
+	state.stage = stageProposal
+	state.stopTimer()
+	state.draft.Slot = call.getSlot()
+	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency}
+	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
+		c.cancelUnusedSlot(call, outcome)
+		if outcome.Record != nil {
+			c.acceptedCount++
+			c.metrics.acceptances.Inc()
+			inv.endAdmission()
+			c.startAssignment(inv, outcome.Record)
+			c.announceAcceptance(inv, state.submitter)
+			return
+		}
+		c.abandonPlacement(inv)
+		if outcome.Result != nil {
+			c.finishInvocation(inv, outcome.Result)
+			return
+		}
+		// The function was deleted, or its cap changed, between admission and the commit.
+		c.setUnplaced(inv, false)
+		c.returnToken(inv)
+		state.maxConcurrency = 0
+		c.admitInvocation(inv)
+	})
+}
+
+// refuseInvocation prefers the reason and delay in the scheduler's response, which may be nil.
+func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, response *wire.PlaceResponse) {
+	c.refusedCount++
+	c.metrics.refusals.WithLabelValues(cause.label).Inc()
+	c.announceRefusal(inv, &wire.InvocationState{
+		Status:        wire.InvocationStatus_INVOCATION_STATUS_REFUSED,
+		RefusalReason: cmp.Or(response.GetRefusalReason(), cause.reason),
+		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), uint32(baseRetryAfterMs+c.env.DrawRandom()%baseRetryAfterMs)),
+	})
+}
+
+func (c *Coordinator) setUnplaced(inv *invocation, isUnplaced bool) {
+	switch {
+	case isUnplaced && !inv.isUnplaced:
+		c.unplacedCount++
+	case !isUnplaced && inv.isUnplaced:
+		c.unplacedCount--
+	}
+	inv.isUnplaced = isUnplaced
+}

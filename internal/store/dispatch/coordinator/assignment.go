@@ -1,0 +1,240 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// AttemptsExhaustedError is the function error of an invocation whose every attempt failed.
+const AttemptsExhaustedError = "Platform.AttemptsExhausted"
+
+const (
+	// The first immediateMoveCount assignments move without delay. Later moves, and repeated releases,
+	// back off from minRetryDelay.
+	immediateMoveCount = 3
+	minRetryDelay      = 10 * time.Millisecond
+	maxMoveDelay       = 2 * time.Second
+	maxReleaseDelay    = 320 * time.Millisecond
+)
+
+// runState is what the leader knows about an accepted invocation beyond its record.
+type runState struct {
+	// isLeaving is set once a move or a final error for the current assignment is under way.
+	isLeaving bool
+	// mayHaveRun makes the next move count as an attempt.
+	mayHaveRun bool
+	// avoidEpoch is the host that last failed the invocation.
+	avoidEpoch uint64
+	// startedUnixNs is the first delivery to a handler that a host has reported.
+	startedUnixNs int64
+	// failureTime is when the first failure since the last acknowledged release became known.
+	failureTime time.Time
+}
+
+// startAssignment acts on a newly committed or inherited record.
+func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
+	inv.record = record
+	inv.run.isLeaving, inv.run.mayHaveRun = false, false
+	if record.Slot == nil {
+		c.leaveAssignment(inv)
+		return
+	}
+	c.setUnplaced(inv, false)
+	c.releaseEvent(inv, 0)
+}
+
+// releaseEvent repeats the release until the host answers for it or the assignment is obsolete.
+func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
+	record := inv.record
+	if c.env.IsEpochEnded(record.Slot.HostEpoch) {
+		c.handleEpochEnd(inv)
+		return
+	}
+	request := &wire.ReleaseRequest{
+		Run:           c.buildRunID(record),
+		Term:          c.config.Term,
+		HostEpoch:     record.Slot.HostEpoch,
+		ReservationId: record.Slot.ReservationId,
+		Version:       record.Version,
+		Event:         inv.event,
+		Attempt:       record.Attempt,
+		ClientContext: record.ClientContext,
+	}
+	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(inv.event), func(response *wire.ReleaseResponse) {
+		c.dropEvent(inv)
+		if inv.record != record || inv.run.isLeaving {
+			return
+		}
+		switch response.GetStatus() {
+		case wire.ReleaseStatus_RELEASE_STATUS_RUNNING:
+			c.noteRunning(inv, response)
+		case wire.ReleaseStatus_RELEASE_STATUS_REJECTED:
+			c.metrics.rejectedReleases.Inc()
+			c.leaveAssignment(inv)
+		default:
+			c.env.StartTimer(computeBackoff(failureCount, maxReleaseDelay), func() {
+				if inv.record == record && !inv.run.isLeaving {
+					c.releaseEvent(inv, failureCount+1)
+				}
+			})
+		}
+	})
+}
+
+func (c *Coordinator) noteRunning(inv *invocation, response *wire.ReleaseResponse) {
+	inv.run.startedUnixNs = cmp.Or(inv.run.startedUnixNs, response.StartedUnixNs)
+	if !inv.run.failureTime.IsZero() {
+		c.metrics.rerunDelay.Observe(c.env.Now().Sub(inv.run.failureTime).Seconds())
+		inv.run.failureTime = time.Time{}
+	}
+}
+
+// CheckEpochs reruns the invocations whose host has lost its epoch. Call it after each change of
+// the member view.
+func (c *Coordinator) CheckEpochs() {
+	var lost []*invocation
+	for _, inv := range c.invocations {
+		if slot := inv.record.GetSlot(); slot != nil && !inv.run.isLeaving && c.env.IsEpochEnded(slot.HostEpoch) {
+			lost = append(lost, inv)
+		}
+	}
+	slices.SortFunc(lost, func(a, b *invocation) int { return compareArrival(a.record, b.record) })
+	for _, inv := range lost {
+		c.handleEpochEnd(inv)
+	}
+}
+
+// handleEpochEnd finds the new slot first, so that the rerun costs one commit.
+func (c *Coordinator) handleEpochEnd(inv *invocation) {
+	if inv.record.Attempt >= c.config.MaxAttempts {
+		inv.run.isLeaving = true
+		command := c.buildFinalError(inv.record, "the host stopped")
+		c.env.Propose(command, func(outcome ledger.Outcome) { c.observeOutcome(inv, outcome) })
+		return
+	}
+	c.noteFailure(inv, "epoch_ended")
+	inv.run.mayHaveRun = true
+	c.leaveAssignment(inv)
+}
+
+func (c *Coordinator) noteFailure(inv *invocation, cause string) {
+	c.metrics.reruns.WithLabelValues(cause).Inc()
+	inv.run.avoidEpoch = inv.record.Slot.GetHostEpoch()
+	if inv.run.failureTime.IsZero() {
+		inv.run.failureTime = c.env.Now()
+	}
+}
+
+// leaveAssignment starts the search for another slot.
+func (c *Coordinator) leaveAssignment(inv *invocation) {
+	record := inv.record
+	inv.run.isLeaving = true
+	inv.run.avoidEpoch = cmp.Or(record.Slot.GetHostEpoch(), inv.run.avoidEpoch)
+	if record.Assignment <= immediateMoveCount {
+		c.findSlot(inv)
+		return
+	}
+	c.env.StartTimer(computeBackoff(int(record.Assignment-immediateMoveCount), maxMoveDelay), func() {
+		if inv.record == record {
+			c.findSlot(inv)
+		}
+	})
+}
+
+// findSlot places an accepted invocation, then moves it there or queues it. It reuses a placement
+// that admission stopped waiting for.
+func (c *Coordinator) findSlot(inv *invocation) {
+	record := inv.record
+	done := func(call *placement) {
+		switch {
+		case inv.record != record:
+			c.cancelReservation(call)
+		case call.response.GetPlacement() == nil:
+			// The avoided host may be the only one with room.
+			inv.run.avoidEpoch = 0
+			c.dropEvent(inv)
+			c.enqueueForSlot(inv, call.response != nil)
+		default:
+			c.env.Propose(c.buildMove(inv, call.getSlot(), inv.run.mayHaveRun), func(outcome ledger.Outcome) {
+				c.cancelUnusedSlot(call, outcome)
+				c.observeOutcome(inv, outcome)
+			})
+			c.expandProbes(record.Version)
+		}
+	}
+	if inv.placement != nil {
+		inv.awaitPlacement(done)
+		return
+	}
+	request := &wire.PlaceRequest{Version: record.Version, Accepted: true}
+	if inv.run.avoidEpoch != 0 {
+		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}
+	}
+	c.startPlacement(inv, request, done)
+}
+
+// Complete handles a host's report about a run, and calls done when the host may forget the run.
+func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
+	inv := c.invocations[ledger.GetRunKey(request.Run)]
+	if inv == nil || !isCurrentRun(inv.record, request) {
+		// Under a deposed leader the run may be current, and the host would drop its only result.
+		c.env.ConfirmLeader(func() {
+			c.metrics.supersededReports.Inc()
+			done()
+		})
+		return
+	}
+	var command *wire.LedgerCommand
+	switch {
+	case request.Result != nil:
+		command = buildComplete(request.Run, request.Result)
+	case inv.record.Attempt >= c.config.MaxAttempts:
+		command = c.buildFinalError(inv.record, request.PlatformError)
+	default:
+		// The host forgets the run after done, so the failure must commit before a slot is found.
+		c.noteFailure(inv, "platform_error")
+		command = c.buildMove(inv, nil, true)
+	}
+	c.env.Propose(command, func(outcome ledger.Outcome) {
+		c.observeOutcome(inv, outcome)
+		done()
+	})
+}
+
+func isCurrentRun(record *wire.LedgerRecord, request *wire.CompleteRequest) bool {
+	return record.GetSlot() != nil && record.Assignment == request.Run.Assignment && record.Slot.HostEpoch == request.HostEpoch
+}
+
+func (c *Coordinator) buildRunID(record *wire.LedgerRecord) *wire.RunID {
+	return &wire.RunID{Shard: c.config.Shard, Function: record.Function, InvocationId: record.InvocationId, Assignment: record.Assignment}
+}
+
+func (c *Coordinator) buildMove(inv *invocation, slot *wire.LedgerSlot, isRerun bool) *wire.LedgerCommand {
+	move := &wire.LedgerCommand_Move{Run: c.buildRunID(inv.record), Slot: slot, Rerun: isRerun, StartedUnixNs: inv.run.startedUnixNs}
+	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
+}
+
+// buildFinalError saves an error object in Lambda's format as the result.
+func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *wire.LedgerCommand {
+	// A map of strings always encodes.
+	body, _ := json.Marshal(map[string]string{
+		"errorType":    AttemptsExhaustedError,
+		"errorMessage": fmt.Sprintf("the platform failed in each of %d attempts; the last failure was: %s", record.Attempt, cause),
+	})
+	return buildComplete(c.buildRunID(record), &wire.Result{Body: body, FunctionError: AttemptsExhaustedError, Attempt: record.Attempt})
+}
+
+func buildComplete(run *wire.RunID, result *wire.Result) *wire.LedgerCommand {
+	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: &wire.LedgerCommand_Complete{Run: run, Result: result}}}
+}
+
+// computeBackoff returns minRetryDelay doubled exponent times, up to limit.
+func computeBackoff(exponent int, limit time.Duration) time.Duration {
+	return min(minRetryDelay<<min(exponent, 16), limit)
+}

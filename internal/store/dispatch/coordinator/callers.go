@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+var (
+	stateUnknownFunction   = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION}
+	stateUnknownInvocation = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
+	stateEventMismatch     = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH}
+)
+
+// Caller is one request about an invocation.
+type Caller struct {
+	Key ledger.Key
+	// EventHash is the hash of a submitted event, and nil for a read.
+	EventHash []byte
+	// Wait asks for the result to follow an answer of ACCEPTED.
+	Wait bool
+	// Reply receives at most two states, which it must not modify. It must not block.
+	Reply func(*wire.InvocationState)
+
+	isDone bool
+}
+
+// IsFinal reports whether no reply follows state.
+func (caller *Caller) IsFinal(state *wire.InvocationState) bool {
+	return !caller.Wait || state.Status != wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
+}
+
+func (caller *Caller) reply(state *wire.InvocationState) {
+	if !caller.isDone {
+		caller.isDone = caller.IsFinal(state)
+		caller.Reply(state)
+	}
+}
+
+func (caller *Caller) replyResult(result *wire.LedgerResult) {
+	switch {
+	case result == nil:
+		caller.reply(stateUnknownInvocation)
+	case caller.isMismatch(result.EventHash):
+		caller.reply(stateEventMismatch)
+	default:
+		caller.reply(result.State)
+	}
+}
+
+func (caller *Caller) isMismatch(eventHash []byte) bool {
+	return caller.EventHash != nil && !bytes.Equal(caller.EventHash, eventHash)
+}
+
+// Get answers a read. A read of an ID under admission waits for the decision.
+func (c *Coordinator) Get(caller *Caller) {
+	if inv := c.invocations[caller.Key]; inv != nil {
+		c.attachCaller(inv, caller)
+		return
+	}
+	c.env.FindResult(caller.Key, func(result *wire.LedgerResult) {
+		if result != nil {
+			caller.replyResult(result)
+			return
+		}
+		c.env.ConfirmLeader(func() { caller.reply(stateUnknownInvocation) })
+	})
+}
+
+// Detach stops the replies to a caller. It has no effect on the invocation.
+func (c *Coordinator) Detach(caller *Caller) {
+	caller.isDone = true
+	if inv := c.invocations[caller.Key]; inv != nil {
+		inv.callers = slices.DeleteFunc(inv.callers, func(other *Caller) bool { return other == caller })
+	}
+}
+
+// attachCaller adds a request for an ID that is already in the invocation table.
+func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
+	record := inv.record
+	if record != nil && caller.isMismatch(record.EventHash) {
+		caller.reply(stateEventMismatch)
+		return
+	}
+	inv.callers = append(inv.callers, caller)
+	if record == nil {
+		return
+	}
+	c.metrics.attachments.Inc()
+	// A deposed leader must not report as unfinished what its successor has completed.
+	c.env.ConfirmLeader(func() {
+		caller.reply(ledger.DescribeRecord(record))
+		if caller.isDone {
+			c.Detach(caller)
+		}
+	})
+}
+
+// announceAcceptance answers the callers that waited for the decision. The commit has confirmed the
+// leader only for the submitter, whose request preceded the proposal.
+func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
+	callers := inv.callers
+	inv.callers = nil
+	for _, caller := range callers {
+		if caller != submitter || caller.isMismatch(inv.record.EventHash) {
+			c.attachCaller(inv, caller)
+			continue
+		}
+		caller.reply(ledger.DescribeRecord(inv.record))
+		if !caller.isDone {
+			inv.callers = append(inv.callers, caller)
+		}
+	}
+}
+
+// announceRefusal forgets an invocation that has no record and no proposal in flight.
+func (c *Coordinator) announceRefusal(inv *invocation, state *wire.InvocationState) {
+	callers := c.removeInvocation(inv)
+	c.env.ConfirmLeader(func() {
+		for _, caller := range callers {
+			if caller.EventHash == nil {
+				caller.reply(stateUnknownInvocation)
+			} else {
+				caller.reply(state)
+			}
+		}
+	})
+}

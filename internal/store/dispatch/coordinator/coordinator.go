@@ -1,0 +1,190 @@
+// Package coordinator decides what the leader of a ledger shard does during one Raft term. It
+// performs no I/O: it asks an Environment for each effect and continues in a callback, so the same
+// code runs under the production driver and in a seeded simulation.
+//
+// An invocation passes through admission (admission.go), which ends in a refusal or a committed
+// record, and then through assignments (assignment.go) until a result commits. The invariants are:
+//
+//   - The invocation table holds every unfinished record of the shard and every ID under admission.
+//     An ID leaves it only when it is refused or its result is readable, so a second request for the
+//     ID attaches to the first and never takes a slot.
+//   - A request is refused only if no proposal for its ID is in flight.
+//   - An answer that a later leader could contradict (refused, unknown, still unfinished, superseded)
+//     waits for a leadership confirmation that began after the request arrived.
+//   - An event goes only to the slot in the committed record. The record moves only when that host
+//     has rejected the release, has reported a platform error, or has lost its epoch.
+//
+// A Coordinator is not safe for concurrent use: the environment serializes methods and callbacks.
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Environment performs a coordinator's effects. No method blocks or calls its callback before it
+// returns. Each callback is called exactly once, in any order, unless the term ends first.
+type Environment interface {
+	// Now returns monotonic time.
+	Now() time.Time
+	// StartTimer calls expire after delay. After stop, expire may still be called.
+	StartTimer(delay time.Duration, expire func()) (stop func() bool)
+	DrawRandom() uint64
+	IsEpochEnded(epoch uint64) bool
+
+	// Propose commits command and calls done when its writes are readable.
+	Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
+	// ConfirmLeader calls done once a quorum has confirmed the term at some time after the call.
+	ConfirmLeader(done func())
+	// FindResult passes nil to done if the invocation has no result.
+	FindResult(key ledger.Key, done func(*wire.LedgerResult))
+
+	// Place passes nil to done if no scheduler answered.
+	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
+	CancelReservation(placement *wire.Placement, reservationID uint64)
+	// Release first reads storedEventBytes of request.Event from storage, unless that is zero. It
+	// passes nil to done if the host did not answer.
+	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))
+
+	// AcquireTokens sets request.OwnerShard and calls that shard. It passes zero to done on failure.
+	AcquireTokens(request *wire.AcquireTokensRequest, done func(grantedCount uint32))
+	// RecallTokens passes nil to done if the shard did not answer.
+	RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding))
+}
+
+// Config configures a Coordinator. All fields are required.
+type Config struct {
+	Shard uint32
+	Term  uint64
+	// Ledger has applied every entry of earlier terms.
+	Ledger      *ledger.Ledger
+	Environment Environment
+	Metrics     *Metrics
+	// MaxAttempts is the number of failed runs after which a platform error is the result.
+	MaxAttempts uint32
+}
+
+// Coordinator is the decision logic of one shard leader.
+type Coordinator struct {
+	config  Config
+	env     Environment
+	metrics *Metrics
+
+	invocations map[ledger.Key]*invocation
+	// slotQueues is keyed by manifest hash.
+	slotQueues map[string]*slotQueue
+	// tokenPools is keyed by function.
+	tokenPools    map[string]*tokenPool
+	tokenSequence uint64
+
+	// pendingBytes is the sum of invocation.pendingBytes.
+	pendingBytes int
+	// unplacedCount is the number of invocations with isUnplaced set.
+	unplacedCount int
+	// lastFullTime is when a scheduler last refused a placement.
+	lastFullTime time.Time
+
+	acceptedCount, refusedCount, completedCount uint64
+}
+
+// invocation is the leader's state for one ID.
+type invocation struct {
+	key ledger.Key
+	// callers wait for the decision while record is nil, and afterwards for the result.
+	callers []*Caller
+	// event is cached from arrival until the first release, and charged as pendingBytes.
+	event        []byte
+	pendingBytes int
+	// admission is nil once the invocation is refused or recorded.
+	admission *admission
+	// record is the committed record. It is nil before acceptance and after completion, so a callback
+	// compares it with the record that it was started for to learn whether it is obsolete.
+	record *wire.LedgerRecord
+	// pool is set while the invocation holds a token.
+	pool *tokenPool
+	// placement is a scheduler call whose answer has not been used yet.
+	placement *placement
+	// isUnplaced is set from an acceptance without a slot until the first slot.
+	isUnplaced bool
+	run        runState
+}
+
+// New returns a coordinator that has begun to adopt the unfinished invocations of earlier terms.
+func New(config Config) *Coordinator {
+	c := &Coordinator{
+		config:      config,
+		env:         config.Environment,
+		metrics:     config.Metrics,
+		invocations: map[ledger.Key]*invocation{},
+		slotQueues:  map[string]*slotQueue{},
+		tokenPools:  map[string]*tokenPool{},
+	}
+	records := config.Ledger.ListRecords()
+	slices.SortFunc(records, compareArrival)
+	for _, record := range records {
+		inv := &invocation{key: ledger.GetRecordKey(record)}
+		c.invocations[inv.key] = inv
+		if record.Version.GetConfig().GetMaxConcurrency() != 0 {
+			c.getTokenPool(record.Function).takeToken(inv)
+		}
+		c.startAssignment(inv, record)
+	}
+	c.metrics.adoptions.Add(float64(len(records)))
+	return c
+}
+
+// compareArrival orders records oldest first, with no ties, so that no effect depends on map order.
+func compareArrival(a, b *wire.LedgerRecord) int {
+	if a.ArrivalUnixNs != b.ArrivalUnixNs {
+		return cmp.Compare(a.ArrivalUnixNs, b.ArrivalUnixNs)
+	}
+	return cmp.Or(cmp.Compare(a.Function, b.Function), cmp.Compare(a.InvocationId, b.InvocationId))
+}
+
+// CopyTotals sets the totals of this term in status.
+func (c *Coordinator) CopyTotals(status *wire.ShardStatus) {
+	status.AcceptedCount, status.RefusedCount, status.CompletedCount = c.acceptedCount, c.refusedCount, c.completedCount
+}
+
+// observeOutcome follows the ledger after a move or a completion. Callbacks may run out of log
+// order, so it ignores an outcome that is older than what the coordinator knows.
+func (c *Coordinator) observeOutcome(inv *invocation, outcome ledger.Outcome) {
+	switch {
+	case inv.record == nil:
+	case outcome.Record == nil:
+		c.completedCount++
+		c.metrics.observeCompletion(outcome.Result.GetState())
+		c.finishInvocation(inv, outcome.Result)
+	case outcome.Record.Assignment > inv.record.Assignment:
+		c.startAssignment(inv, outcome.Record)
+	}
+}
+
+// finishInvocation forgets an invocation and gives its result to every caller.
+func (c *Coordinator) finishInvocation(inv *invocation, result *wire.LedgerResult) {
+	for _, caller := range c.removeInvocation(inv) {
+		caller.replyResult(result)
+	}
+}
+
+// removeInvocation frees everything that inv holds, and returns its callers.
+func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
+	delete(c.invocations, inv.key)
+	inv.endAdmission()
+	inv.record = nil
+	c.dropEvent(inv)
+	c.setUnplaced(inv, false)
+	c.returnToken(inv)
+	callers := inv.callers
+	inv.callers = nil
+	return callers
+}
+
+func (c *Coordinator) dropEvent(inv *invocation) {
+	c.pendingBytes -= inv.pendingBytes
+	inv.event, inv.pendingBytes = nil, 0
+}

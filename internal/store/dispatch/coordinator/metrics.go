@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// LatencyBuckets are histogram bounds in seconds, from 250 µs to 16 s.
+var LatencyBuckets = prometheus.ExponentialBuckets(250e-6, 2, 17)
+
+// Metrics is shared by the coordinators of one node.
+type Metrics struct {
+	acceptances         prometheus.Counter
+	unplacedAcceptances prometheus.Counter
+	attachments         prometheus.Counter
+	adoptions           prometheus.Counter
+	rejectedReleases    prometheus.Counter
+	supersededReports   prometheus.Counter
+	refusals            *prometheus.CounterVec
+	reruns              *prometheus.CounterVec
+	successes           prometheus.Counter
+	functionErrors      prometheus.Counter
+	platformErrors      prometheus.Counter
+	rerunDelay          prometheus.Histogram
+	startLatency        prometheus.Histogram
+}
+
+// NewMetrics registers the metrics with registerer, which may be nil.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: LatencyBuckets})
+	}
+	completions := newCounterVector("burst_ledger_completed_total", "Committed results.", "outcome")
+	return &Metrics{
+		acceptances:         newCounter("burst_ledger_accepted_total", "Committed acceptances."),
+		unplacedAcceptances: newCounter("burst_ledger_accepted_unplaced_total", "Acceptances proposed before a scheduler had answered."),
+		attachments:         newCounter("burst_ledger_attached_total", "Requests answered from an existing invocation."),
+		adoptions:           newCounter("burst_ledger_adopted_total", "Unfinished invocations inherited from an earlier leader."),
+		rejectedReleases:    newCounter("burst_ledger_rejected_releases_total", "Releases that a host rejected without running them."),
+		supersededReports:   newCounter("burst_ledger_superseded_reports_total", "Repeated or fenced reports from hosts."),
+		refusals:            newCounterVector("burst_ledger_refused_total", "Invocations refused with nothing recorded.", "cause"),
+		reruns:              newCounterVector("burst_ledger_reruns_total", "Runs given up and started again.", "cause"),
+		successes:           completions.WithLabelValues("success"),
+		functionErrors:      completions.WithLabelValues("function_error"),
+		platformErrors:      completions.WithLabelValues("attempts_exhausted"),
+		rerunDelay:          newHistogram("burst_ledger_rerun_delay_seconds", "Time from learning of a failed run until a host runs the invocation again."),
+		startLatency:        newHistogram("burst_ledger_start_latency_seconds", "Time from arrival at a gateway to a handler's entry, observed at completion."),
+	}
+}
+
+func (m *Metrics) observeCompletion(state *wire.InvocationState) {
+	switch state.GetResult().GetFunctionError() {
+	case "":
+		m.successes.Inc()
+	case AttemptsExhaustedError:
+		m.platformErrors.Inc()
+	default:
+		m.functionErrors.Inc()
+	}
+	if latency := time.Duration(state.GetStartLatencyNs()); latency > 0 {
+		m.startLatency.Observe(latency.Seconds())
+	}
+}

@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// stageMetrics times the blocking steps of an invocation.
+type stageMetrics struct {
+	acquireTokens, place, commitAccept, release, commitResult, commitOther, confirm prometheus.Observer
+}
+
+func newStageMetrics(registerer prometheus.Registerer) *stageMetrics {
+	stages := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "burst_ledger_stage_seconds",
+		Help:    "Duration of each step of a shard leader. A release lasts until the handler has the event.",
+		Buckets: coordinator.LatencyBuckets,
+	}, []string{"stage"})
+	return &stageMetrics{
+		acquireTokens: stages.WithLabelValues("acquire_tokens"),
+		place:         stages.WithLabelValues("place"),
+		commitAccept:  stages.WithLabelValues("commit_accept"),
+		release:       stages.WithLabelValues("release"),
+		commitResult:  stages.WithLabelValues("commit_result"),
+		commitOther:   stages.WithLabelValues("commit_other"),
+		confirm:       stages.WithLabelValues("confirm_leader"),
+	}
+}
+
+func (m *stageMetrics) selectCommitStage(command *wire.LedgerCommand) prometheus.Observer {
+	switch command.Kind.(type) {
+	case *wire.LedgerCommand_Accept_:
+		return m.commitAccept
+	case *wire.LedgerCommand_Complete_:
+		return m.commitResult
+	default:
+		return m.commitOther
+	}
+}
+
+func observeSince(observer prometheus.Observer, start time.Time) {
+	observer.Observe(time.Since(start).Seconds())
+}
+
+// registerBacklogMetrics counts only the shards that this node leads, so a sum over the stores
+// counts each invocation once.
+func (s *Service) registerBacklogMetrics() {
+	registerGauge := func(name, help string, fold func(total float64, backlog *wire.ShardStatus) float64) {
+		promauto.With(s.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (total float64) {
+			for _, value := range s.leaders.Range {
+				if backlog := value.(*leader).describeBacklog(); backlog.UnfinishedCount > 0 {
+					total = fold(total, backlog)
+				}
+			}
+			return total
+		})
+	}
+	registerGauge("burst_ledger_backlog", "Accepted invocations without a result.",
+		func(total float64, backlog *wire.ShardStatus) float64 {
+			return total + float64(backlog.UnfinishedCount)
+		})
+	registerGauge("burst_ledger_backlog_age_seconds", "Age of the oldest accepted invocation without a result.",
+		func(oldest float64, backlog *wire.ShardStatus) float64 {
+			return max(oldest, s.config.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs)).Seconds())
+		})
+}

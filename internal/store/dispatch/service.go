@@ -1,0 +1,144 @@
+// Package dispatch runs the ledger shards of a store node and serves them over gRPC.
+//
+// Every replica of a shard applies its log to a ledger.Ledger. While the node leads the shard, a
+// leader connects a coordinator.Coordinator, which makes every decision, to Raft, the schedulers,
+// the hosts and the other shards. All of a leader's work ends with its term; the next leader
+// continues from the ledger alone.
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// DefaultResultRetention is the least time for which a result is kept.
+	DefaultResultRetention = 24 * time.Hour
+	// DefaultMaxAttempts is the number of runs that the platform may fail.
+	DefaultMaxAttempts = 6
+
+	// maxStoredEventBytes bounds the events that a node has read back for releases in flight. A new
+	// leader repeats the release of every unfinished invocation at once.
+	maxStoredEventBytes = 128 << 20
+)
+
+// Placer reserves slots. *placer.Placer implements it.
+type Placer interface {
+	// Place returns a *placer.RefusedError if there is no slot.
+	Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error)
+	Cancel(placement *wire.Placement, reservationID uint64)
+}
+
+// Config configures a Service. Zero values of the fields after Placer select the defaults.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	Members  *membership.Watcher
+	Placer   Placer
+
+	// Clock only dates the backlog for its metric.
+	Clock           *clock.Clock
+	ResultRetention time.Duration
+	MaxAttempts     int
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+}
+
+// Service holds the shards of one store node.
+type Service struct {
+	config             Config
+	stages             *stageMetrics
+	coordinatorMetrics *coordinator.Metrics
+	storedEventBytes   *semaphore.Weighted
+
+	// leaders maps a shard's group ID to its *leader while this node leads it.
+	leaders sync.Map
+}
+
+// New registers the Ledger service on the endpoint.
+func New(config Config) (*Service, error) {
+	if config.ResultRetention < 0 || config.MaxAttempts < 0 {
+		return nil, fmt.Errorf("result retention %v and max attempts %d must not be negative", config.ResultRetention, config.MaxAttempts)
+	}
+	if config.Endpoint == nil || config.Router == nil || config.Members == nil || config.Placer == nil {
+		return nil, errors.New("dispatch needs an endpoint, a router, a member watcher and a placer")
+	}
+	config.ResultRetention = cmp.Or(config.ResultRetention, DefaultResultRetention)
+	config.MaxAttempts = cmp.Or(config.MaxAttempts, DefaultMaxAttempts)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Service{
+		config:             config,
+		stages:             newStageMetrics(config.Metrics),
+		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
+		storedEventBytes:   semaphore.NewWeighted(maxStoredEventBytes),
+	}
+	s.registerBacklogMetrics()
+	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
+	return s, nil
+}
+
+// NewStateMachine returns the state machine of the shard with groupID.
+func (s *Service) NewStateMachine(groupID uint32) replication.StateMachine {
+	return &shard{service: s, groupID: groupID, ledger: ledger.New()}
+}
+
+// Run keeps a connection open to every host until ctx ends, so that no release waits for a
+// handshake, not even the first one after this node has become a leader.
+func (s *Service) Run(ctx context.Context) error {
+	connected := map[string]bool{}
+	s.config.Members.Follow(ctx, func(view *membership.View) {
+		current := make(map[string]bool, len(view.Hosts()))
+		for _, host := range view.Hosts() {
+			current[host.Address] = true
+			s.config.Endpoint.Conn(host.Address, transport.ClassControl)
+		}
+		for address := range connected {
+			if !current[address] && !s.hasOtherRole(view, address) {
+				s.config.Endpoint.Disconnect(address)
+			}
+		}
+		connected = current
+	})
+	return nil
+}
+
+// hasOtherRole reports whether the node at address is also a store or a scheduler, whose
+// connections other parts of this node use.
+func (s *Service) hasOtherRole(view *membership.View, address string) bool {
+	for _, store := range s.config.Router.Stores() {
+		if store.Address == address {
+			return true
+		}
+	}
+	for _, scheduler := range view.Schedulers() {
+		if scheduler.Address == address {
+			return true
+		}
+	}
+	return false
+}
+
+// getLeader returns a not-leader error unless this node leads the shard.
+func (s *Service) getLeader(groupID uint32) (*leader, error) {
+	if value, found := s.leaders.Load(groupID); found && value.(*leader).ctx.Err() == nil {
+		return value.(*leader), nil
+	}
+	return nil, router.NotLeaderError(groupID)
+}

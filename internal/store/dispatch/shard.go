@@ -1,0 +1,97 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A leader advances the ledger's time ticksPerRetention times in each retention time, and at least
+// every maxTickInterval. A change of leader delays expiry by up to one interval.
+const (
+	ticksPerRetention = 16
+	maxTickInterval   = time.Minute
+)
+
+// shard is one replica's replication.StateMachine.
+type shard struct {
+	service *Service
+	groupID uint32
+	ledger  *ledger.Ledger
+}
+
+func (s *shard) Load(state replication.Reader) error {
+	return s.ledger.Load(state)
+}
+
+// Apply returns a ledger.Outcome.
+func (s *shard) Apply(state replication.ReadWriter, encoded []byte) any {
+	command := &wire.LedgerCommand{}
+	if err := proto.Unmarshal(encoded, command); err != nil {
+		panic(fmt.Sprintf("shard %d: decode committed command: %v", s.groupID, err))
+	}
+	return s.ledger.Apply(state, command)
+}
+
+func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64) {
+	l := &leader{shard: s, ctx: ctx, group: group}
+	l.call(func() {
+		l.coordinator = coordinator.New(coordinator.Config{
+			Shard:       s.groupID,
+			Term:        term,
+			Ledger:      s.ledger,
+			Environment: l,
+			Metrics:     s.service.coordinatorMetrics,
+			MaxAttempts: uint32(s.service.config.MaxAttempts),
+		})
+	})
+	s.service.leaders.Store(s.groupID, l)
+	defer s.service.leaders.Delete(s.groupID)
+
+	go l.advanceTime()
+	s.service.config.Members.Follow(ctx, func(*membership.View) {
+		l.call(func() { l.coordinator.CheckEpochs() })
+	})
+}
+
+// advanceTime reports elapsed time to the ledger until the term ends. Each interval starts after
+// the previous command was applied, so a bucket is never credited with time before it was closed.
+func (l *leader) advanceTime() {
+	retention := l.service.config.ResultRetention
+	interval := min(retention/ticksPerRetention, maxTickInterval)
+	advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(retention)}
+	for l.sleep(interval) {
+		if !l.ledger.HasResults() {
+			continue
+		}
+		if _, err := l.commit(&wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
+			return
+		}
+	}
+}
+
+// describeBacklog returns a status without totals. It reads the ledger, not the coordinator, which
+// may not have heard of the latest acceptance yet.
+func (s *shard) describeBacklog() *wire.ShardStatus {
+	records := s.ledger.ListRecords()
+	status := &wire.ShardStatus{UnfinishedCount: uint64(len(records))}
+	isListed := map[string]bool{}
+	for index, record := range records {
+		if index == 0 || record.ArrivalUnixNs < status.OldestArrivalUnixNs {
+			status.OldestArrivalUnixNs = record.ArrivalUnixNs
+		}
+		if manifest := record.Version.GetManifest(); !isListed[string(manifest)] {
+			isListed[string(manifest)] = true
+			status.ManifestsInUse = append(status.ManifestsInUse, manifest)
+		}
+	}
+	return status
+}

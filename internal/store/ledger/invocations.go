@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// ListRecords returns the unfinished invocations in no particular order.
+func (l *Ledger) ListRecords() []*wire.LedgerRecord {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.AppendSeq(make([]*wire.LedgerRecord, 0, len(l.records)), maps.Values(l.records))
+}
+
+// ReadEvent returns a copy of an unfinished invocation's event.
+func ReadEvent(state Reader, key Key) (event []byte, found bool) {
+	return state.Get(encodeInvocationKey(tableEvents, key))
+}
+
+func (l *Ledger) findInvocation(state Reader, key Key) Outcome {
+	if record := l.records[key]; record != nil {
+		return Outcome{Record: record}
+	}
+	return Outcome{Result: l.FindResult(state, key)}
+}
+
+// applyAccept records nothing if the function is unknown, or if a deploy has set a cap for which
+// the leader took no token.
+func (l *Ledger) applyAccept(state ReadWriter, accept *wire.LedgerCommand_Accept) Outcome {
+	record := accept.Record
+	key := GetRecordKey(record)
+	if known := l.findInvocation(state, key); known != (Outcome{}) {
+		return known
+	}
+	version := l.GetVersion(key.Function)
+	if version == nil {
+		return Outcome{}
+	}
+	if limit := version.GetConfig().GetMaxConcurrency(); limit != 0 && limit != accept.MaxConcurrency {
+		return Outcome{}
+	}
+	record.Version, record.Assignment, record.Attempt = version, 1, 1
+	state.Set(encodeInvocationKey(tableEvents, key), accept.Event)
+	l.saveRecord(state, key, record)
+	return Outcome{Record: record}
+}
+
+func (l *Ledger) applyMove(state ReadWriter, move *wire.LedgerCommand_Move) Outcome {
+	key := GetRunKey(move.Run)
+	current := l.findInvocation(state, key)
+	if current.Record == nil || current.Record.Assignment != move.Run.Assignment {
+		return current
+	}
+	record := proto.CloneOf(current.Record)
+	record.Assignment++
+	record.Slot = move.Slot
+	record.FirstStartedUnixNs = cmp.Or(record.FirstStartedUnixNs, move.StartedUnixNs)
+	if move.Rerun {
+		record.Attempt++
+	}
+	l.saveRecord(state, key, record)
+	return Outcome{Record: record}
+}
+
+func (l *Ledger) applyComplete(state ReadWriter, complete *wire.LedgerCommand_Complete) Outcome {
+	key := GetRunKey(complete.Run)
+	current := l.findInvocation(state, key)
+	record := current.Record
+	if record == nil || record.Assignment != complete.Run.Assignment {
+		return current
+	}
+	result := &wire.LedgerResult{
+		EventHash: record.EventHash,
+		State:     DescribeRecord(record),
+	}
+	result.State.Status = wire.InvocationStatus_INVOCATION_STATUS_COMPLETED
+	result.State.Result = complete.Result
+	if started := cmp.Or(record.FirstStartedUnixNs, complete.Result.GetStartedUnixNs()); started != 0 {
+		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
+	}
+	l.saveResult(state, key, result)
+	state.Delete(encodeInvocationKey(tableRecords, key))
+	state.Delete(encodeInvocationKey(tableEvents, key))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.records, key)
+	return Outcome{Result: result}
+}
+
+func (l *Ledger) saveRecord(state ReadWriter, key Key, record *wire.LedgerRecord) {
+	state.Set(encodeInvocationKey(tableRecords, key), encodeMessage(record))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.records[key] = record
+}
+
+// DescribeRecord returns a new message that tells a caller about an unfinished invocation.
+func DescribeRecord(record *wire.LedgerRecord) *wire.InvocationState {
+	return &wire.InvocationState{
+		Status:     wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED,
+		Manifest:   record.Version.GetManifest(),
+		Generation: record.Version.GetGeneration(),
+	}
+}

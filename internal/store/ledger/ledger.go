@@ -1,0 +1,152 @@
+// Package ledger is the replicated state machine of one shard: its function table, its unfinished
+// invocations, its results and the concurrency tokens that it owns.
+//
+// Apply is deterministic and reaches storage only through its argument. It guarantees that:
+//
+//   - an invocation ID has at most one record and then at most one result, until that result expires;
+//   - an invocation's version is the function's current one at the log position of its acceptance;
+//   - only the current assignment can move or complete an invocation;
+//   - a result is kept for at least the retention time;
+//   - no grant takes the tokens of a function above its cap.
+//
+// Returned messages are shared and must not be modified.
+package ledger
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Key identifies an invocation.
+type Key struct {
+	Function     string
+	InvocationID string
+}
+
+// GetRecordKey returns the key of a record.
+func GetRecordKey(record *wire.LedgerRecord) Key {
+	return Key{record.Function, record.InvocationId}
+}
+
+// GetRunKey returns the key of a run's invocation.
+func GetRunKey(run *wire.RunID) Key {
+	return Key{run.GetFunction(), run.GetInvocationId()}
+}
+
+// Outcome describes the state after a command, whether or not the command changed it. For a command
+// about an invocation, neither Record nor Result is set if the ledger does not know the invocation.
+type Outcome struct {
+	Record *wire.LedgerRecord
+	Result *wire.LedgerResult
+	// GrantedCount answers GrantTokens.
+	GrantedCount uint32
+}
+
+// Ledger caches everything in a shard's storage except events and results. One goroutine calls Load
+// and Apply; any goroutine may call the other methods.
+type Ledger struct {
+	// mu guards the fields below, whose messages are replaced and never modified. The goroutine that
+	// calls Apply is their only writer, so it reads them without mu.
+	mu        sync.RWMutex
+	functions map[string]*wire.SetFunctionRequest
+	records   map[Key]*wire.LedgerRecord
+	accounts  map[string]*wire.LedgerTokenAccount
+	metadata  *wire.LedgerMetadata
+}
+
+// New returns the ledger of an empty shard.
+func New() *Ledger {
+	return &Ledger{
+		functions: map[string]*wire.SetFunctionRequest{},
+		records:   map[Key]*wire.LedgerRecord{},
+		accounts:  map[string]*wire.LedgerTokenAccount{},
+		metadata:  &wire.LedgerMetadata{FormatVersion: formatVersion, Buckets: []*wire.LedgerMetadata_Bucket{{}}},
+	}
+}
+
+// Load replaces the ledger's memory with the contents of state.
+func (l *Ledger) Load(state Reader) error {
+	loaded := New()
+	if err := loaded.readTables(state); err != nil {
+		return fmt.Errorf("load ledger: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.functions, l.records, l.accounts, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.metadata
+	return nil
+}
+
+func (l *Ledger) readTables(state Reader) error {
+	err := scanTable(state, tableMetadata, func(_ string, metadata *wire.LedgerMetadata) { l.metadata = metadata })
+	if err != nil {
+		return err
+	}
+	if l.metadata.FormatVersion != formatVersion {
+		return fmt.Errorf("stored format version is %d, expected %d", l.metadata.FormatVersion, formatVersion)
+	}
+	err = scanTable(state, tableFunctions, func(name string, entry *wire.SetFunctionRequest) { l.functions[name] = entry })
+	if err != nil {
+		return err
+	}
+	err = scanTable(state, tableAccounts, func(name string, account *wire.LedgerTokenAccount) { l.accounts[name] = account })
+	if err != nil {
+		return err
+	}
+	return scanTable(state, tableRecords, func(_ string, record *wire.LedgerRecord) { l.records[GetRecordKey(record)] = record })
+}
+
+// Apply executes one committed command. It panics on a command that this build does not know,
+// because skipping it would make the replicas diverge.
+func (l *Ledger) Apply(state ReadWriter, command *wire.LedgerCommand) Outcome {
+	switch kind := command.Kind.(type) {
+	case *wire.LedgerCommand_Accept_:
+		return l.applyAccept(state, kind.Accept)
+	case *wire.LedgerCommand_Move_:
+		return l.applyMove(state, kind.Move)
+	case *wire.LedgerCommand_Complete_:
+		return l.applyComplete(state, kind.Complete)
+	case *wire.LedgerCommand_GrantTokens_:
+		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
+	case *wire.LedgerCommand_SetFunction:
+		l.applySetFunction(state, kind.SetFunction)
+	case *wire.LedgerCommand_AdvanceTime_:
+		l.applyAdvanceTime(state, kind.AdvanceTime)
+	default:
+		panic(fmt.Sprintf("ledger: unknown command %v: a newer release wrote this log", command))
+	}
+	return Outcome{}
+}
+
+// GetVersion returns a function's current version, or nil if it is unknown or deleted.
+func (l *Ledger) GetVersion(function string) *wire.Version {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if entry := l.functions[function]; !entry.GetDeleted() {
+		return entry.GetVersion()
+	}
+	return nil
+}
+
+// applySetFunction keeps a deletion as an entry, so that a delayed older version stays superseded.
+func (l *Ledger) applySetFunction(state ReadWriter, entry *wire.SetFunctionRequest) {
+	function := entry.GetVersion().GetFunction()
+	if current := l.functions[function]; current != nil && !isNewer(entry, current) {
+		return
+	}
+	if len(l.functions) == 0 {
+		l.saveMetadata(state, l.metadata)
+	}
+	state.Set(encodeFunctionKey(tableFunctions, function), encodeMessage(entry))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.functions[function] = entry
+}
+
+func isNewer(entry, current *wire.SetFunctionRequest) bool {
+	if entry.Version.GetGeneration() != current.Version.GetGeneration() {
+		return entry.Version.GetGeneration() > current.Version.GetGeneration()
+	}
+	return !current.Deleted && len(entry.Version.GetWorkingSets()) >= len(current.Version.GetWorkingSets())
+}

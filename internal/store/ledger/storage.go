@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Reader reads one shard's keys. Get returns a copy; the arguments of visit are valid only during the call.
+type Reader interface {
+	Get(key []byte) ([]byte, bool)
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+}
+
+// ReadWriter reads and writes one shard's keys. A read observes earlier writes.
+type ReadWriter interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(start, end []byte)
+}
+
+// formatVersion identifies the key layout below and the meaning of the stored messages.
+const formatVersion = 1
+
+// The first byte of a key selects a table. An invocation is encoded as the length of the function
+// name, the name and the invocation ID.
+const (
+	tableMetadata  byte = 'm' // (nothing) -> LedgerMetadata
+	tableFunctions byte = 'f' // function -> SetFunctionRequest
+	tableAccounts  byte = 't' // function -> LedgerTokenAccount
+	tableRecords   byte = 'u' // invocation -> LedgerRecord
+	tableEvents    byte = 'e' // invocation -> event
+	tableResults   byte = 'r' // bucket ID, invocation -> LedgerResult
+)
+
+const bucketPrefixBytes = 1 + 8
+
+func encodeFunctionKey(table byte, function string) []byte {
+	return append([]byte{table}, function...)
+}
+
+func encodeInvocationKey(table byte, key Key) []byte {
+	return appendInvocation(append(allocateKey(key), table), key)
+}
+
+func encodeResultKey(bucketID uint64, key Key) []byte {
+	return appendInvocation(appendBucketPrefix(allocateKey(key), bucketID), key)
+}
+
+func allocateKey(key Key) []byte {
+	return make([]byte, 0, bucketPrefixBytes+binary.MaxVarintLen16+len(key.Function)+len(key.InvocationID))
+}
+
+func appendBucketPrefix(buffer []byte, bucketID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, tableResults), bucketID)
+}
+
+func appendInvocation(buffer []byte, key Key) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(key.Function)))
+	return append(append(buffer, key.Function...), key.InvocationID...)
+}
+
+// encodeMessage panics on failure: every stored field was decoded from a command, so it is valid.
+func encodeMessage(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("ledger: encode %T: %v", message, err))
+	}
+	return encoded
+}
+
+// scanTable decodes every value of a table and passes it to visit with the rest of its key.
+func scanTable[T any, P interface {
+	*T
+	proto.Message
+}](state Reader, table byte, visit func(suffix string, message P)) (err error) {
+	state.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+		message := P(new(T))
+		if err = proto.Unmarshal(value, message); err != nil {
+			err = fmt.Errorf("decode value of key %q: %w", key, err)
+			return false
+		}
+		visit(string(key[1:]), message)
+		return true
+	})
+	return err
+}

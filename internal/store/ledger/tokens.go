@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Holdings lists the tokens of one function, with at most one entry for each shard.
+type Holdings []*wire.TokenHolding
+
+// GetHoldings returns the holdings of a function whose cap this shard owns.
+func (l *Ledger) GetHoldings(function string) Holdings {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.accounts[function].GetHoldings()
+}
+
+// Merge returns the holdings with statement in place of its shard's entry. It returns them
+// unchanged, and false, if that entry is as recent as statement.
+func (h Holdings) Merge(statement *wire.TokenHolding) (merged Holdings, changed bool) {
+	index := slices.IndexFunc(h, func(held *wire.TokenHolding) bool { return held.Shard == statement.Shard })
+	if index < 0 {
+		return append(slices.Clip(h), statement), true
+	}
+	if held := h[index]; statement.Term < held.Term || statement.Term == held.Term && statement.Sequence <= held.Sequence {
+		return h, false
+	}
+	merged = slices.Clone(h)
+	merged[index] = statement
+	return merged, true
+}
+
+// CountAvailable returns how many tokens the other shards leave for the requester.
+func (h Holdings) CountAvailable(request *wire.AcquireTokensRequest) uint32 {
+	available := request.MaxConcurrency
+	for _, held := range h {
+		if held.Shard != request.Holding.GetShard() {
+			available -= min(available, held.Count)
+		}
+	}
+	return available
+}
+
+// applyGrantTokens grants nothing to a request that a later statement of its shard has superseded.
+func (l *Ledger) applyGrantTokens(state ReadWriter, grant *wire.LedgerCommand_GrantTokens) uint32 {
+	request := grant.Request
+	holdings := l.GetHoldings(request.Function)
+	for _, statement := range grant.Recalled {
+		holdings, _ = holdings.Merge(statement)
+	}
+	grantedCount := min(request.DesiredCount, holdings.CountAvailable(request))
+	holdings, isCurrent := holdings.Merge(&wire.TokenHolding{
+		Shard:    request.Holding.GetShard(),
+		Term:     request.Holding.GetTerm(),
+		Sequence: request.Holding.GetSequence(),
+		Count:    max(grantedCount, request.Holding.GetCount()),
+	})
+	account := &wire.LedgerTokenAccount{Holdings: holdings}
+	state.Set(encodeFunctionKey(tableAccounts, request.Function), encodeMessage(account))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accounts[request.Function] = account
+	if !isCurrent {
+		return 0
+	}
+	return grantedCount
+}
