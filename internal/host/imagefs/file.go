@@ -1,0 +1,51 @@
+package imagefs
+
+import (
+	"io"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+)
+
+// Open implements fs.FS for regular files, without using the mount. It does not follow symbolic links.
+// The file also implements io.ReaderAt and io.Seeker.
+func (v *Volume) Open(name string) (fs.File, error) {
+	id, found := v.manifest.FindPath(name)
+	if !found {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+	}
+	node := v.manifest.Node(id)
+	if node.Type() != syscall.S_IFREG {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrInvalid}
+	}
+	return file{io.NewSectionReader(fileReader{v, id}, 0, node.Size), fileInfo{node}}, nil
+}
+
+// fileReader relies on its SectionReader to report the end of the file.
+type fileReader struct {
+	volume *Volume
+	id     manifest.NodeID
+}
+
+func (r fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.volume.readFile(r.id, buffer, offset, false)
+}
+
+type file struct {
+	*io.SectionReader
+	info fileInfo
+}
+
+func (f file) Stat() (fs.FileInfo, error) { return f.info, nil }
+func (f file) Close() error               { return nil }
+
+type fileInfo struct{ node *manifest.Node }
+
+func (i fileInfo) Name() string       { return i.node.Name }
+func (i fileInfo) Size() int64        { return i.node.Size }
+func (i fileInfo) Mode() fs.FileMode  { return fs.FileMode(i.node.Mode).Perm() }
+func (i fileInfo) ModTime() time.Time { return time.Unix(0, i.node.ModifiedUnixNs) }
+func (i fileInfo) IsDir() bool        { return false }
+func (i fileInfo) Sys() any           { return nil }

@@ -1,0 +1,170 @@
+// Package imagefs serves snapshots as directories of one read-only FUSE file system.
+//
+// Each open version is a Volume. Its contents never change, so the kernel caches its attributes,
+// names, links and pages without expiry and a warm restore sends no request. Kernel readahead is
+// off: the volume pushes its working set into the page cache as it arrives, and decides for itself
+// when a fault installs more than one page.
+//
+// Other code in this process must not access the mount, and reads a Volume as an fs.FS instead.
+// A thread that waits for its own server survives SIGKILL; see notifier.
+package imagefs
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+)
+
+const (
+	devicePath          = "/dev/fuse"
+	defaultFetchTimeout = 15 * time.Second
+	// maxRangeInstalls bounds the chunks that are being fetched or installed ahead of a fault.
+	maxRangeInstalls = 64
+)
+
+// Config configures a FileSystem.
+type Config struct {
+	// Directory is the mount point. It is created if it does not exist.
+	Directory string
+	// FetchTimeout is how long a chunk is retried before it counts as unfetchable.
+	FetchTimeout time.Duration
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// FileSystem is one mount. Concurrent use is safe.
+type FileSystem struct {
+	directory    string
+	fetchTimeout time.Duration
+	logger       *slog.Logger
+	metrics      *metrics
+	notifier     *notifier
+	installSlots *semaphore.Weighted
+	served       chan struct{}
+
+	mutex         sync.RWMutex
+	lastVolumeID  uint32
+	volumesByID   map[uint32]*Volume
+	volumesByName map[string]*Volume
+}
+
+// Mount mounts an empty file system and starts serving it. It needs CAP_SYS_ADMIN.
+func Mount(config Config) (*FileSystem, error) {
+	directory, err := filepath.Abs(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	f := &FileSystem{
+		directory:     directory,
+		fetchTimeout:  cmp.Or(config.FetchTimeout, defaultFetchTimeout),
+		logger:        cmp.Or(config.Logger, slog.Default()),
+		metrics:       newMetrics(config.Metrics),
+		installSlots:  semaphore.NewWeighted(maxRangeInstalls),
+		served:        make(chan struct{}),
+		volumesByID:   map[uint32]*Volume{},
+		volumesByName: map[string]*Volume{},
+	}
+	device, err := mountDevice(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.startServer(device); err != nil {
+		_ = unmount(directory)
+		return nil, err
+	}
+	if f.notifier, err = startNotifier(device); err != nil {
+		_ = unmount(directory)
+		return nil, err
+	}
+	return f, nil
+}
+
+// mountDevice opens the device itself, because go-fuse neither sets O_CLOEXEC atomically nor
+// exposes the descriptor.
+func mountDevice(directory string) (int, error) {
+	_ = unmount(directory) // A killed process outside EnterMountNamespace leaves a dead mount.
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return 0, fmt.Errorf("create mount point: %w", err)
+	}
+	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s (run `modprobe fuse`; in a container, pass the device): %w", devicePath, err)
+	}
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other,default_permissions",
+		device, unix.S_IFDIR, os.Geteuid(), os.Getegid(), chunk.Size)
+	if err := unix.Mount("burst", directory, "fuse.burst", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
+		unix.Close(device)
+		return 0, fmt.Errorf("mount FUSE on %s (a host must run as root): %w", directory, err)
+	}
+	return device, nil
+}
+
+func (f *FileSystem) startServer(device int) error {
+	server, err := fuse.NewServer(newServer(f), fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+		MaxWrite: chunk.Size,
+		// Less than one page turns kernel readahead off.
+		MaxReadAhead: 1,
+		// The notifier's guarantee depends on every locked page having a killable owner.
+		SyncRead:                 true,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		DisableReadDirPlus:       true,
+		DisableXAttrs:            true,
+		DisableSplice:            true,
+		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+		Logger:                   slog.NewLogLogger(f.logger.Handler(), slog.LevelDebug),
+	})
+	if err != nil {
+		return fmt.Errorf("start FUSE server: %w", err)
+	}
+	go func() {
+		defer close(f.served)
+		server.Serve()
+	}()
+	return nil
+}
+
+// unmount detaches the mount and aborts its connection, which fails every request in flight.
+func unmount(directory string) error {
+	return unix.Unmount(directory, unix.MNT_FORCE|unix.MNT_DETACH)
+}
+
+// Close unmounts the file system. The caller closes every Volume first.
+func (f *FileSystem) Close() error {
+	if err := unmount(f.directory); err != nil {
+		return fmt.Errorf("unmount %s: %w", f.directory, err)
+	}
+	f.notifier.stop()
+	<-f.served
+	return nil
+}
+
+func (f *FileSystem) addVolume(volume *Volume) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lastVolumeID++
+	volume.id = f.lastVolumeID
+	f.volumesByID[volume.id], f.volumesByName[volume.name] = volume, volume
+	f.metrics.volumes.Inc()
+}
+
+// removeVolume makes the kernel drop the volume's names, inodes and pages.
+func (f *FileSystem) removeVolume(volume *Volume) {
+	f.mutex.Lock()
+	delete(f.volumesByID, volume.id)
+	delete(f.volumesByName, volume.name)
+	f.mutex.Unlock()
+	f.metrics.volumes.Dec()
+	f.notifier.run(func(device notifyDevice) { _ = device.invalidateEntry(fuse.FUSE_ROOT_ID, volume.name) })
+}

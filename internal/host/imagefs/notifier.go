@@ -1,0 +1,150 @@
+package imagefs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// notifierThreadCount is two so that one locked page does not hold up every notification.
+	notifierThreadCount = 2
+	// ioctlCloneDevice is FUSE_DEV_IOC_CLONE.
+	ioctlCloneDevice = 0x8004e500
+)
+
+// notifier runs every system call with which this process can wait for its own server: lookups on
+// the mount, and notifications, which take page and inode locks that a request in flight may hold.
+//
+// The kernel makes those waits uninterruptible. On an ordinary thread, SIGKILL would end the server
+// but not the waiter, and the waiter would keep the descriptor table alive, so that the device and
+// the node's sockets never closed. A notifier thread therefore has a private descriptor table, with
+// its own clone of the device. After SIGKILL the shared table closes, which fails the requests that
+// the server had read. The rest are withdrawn as their sandboxes die. That ends the wait.
+type notifier struct {
+	jobs    chan func(notifyDevice)
+	stopped chan struct{}
+	threads sync.WaitGroup
+}
+
+// notifyDevice is a descriptor that is valid only on the notifier thread that opened it.
+type notifyDevice int
+
+func startNotifier(serverDevice int) (*notifier, error) {
+	n := &notifier{jobs: make(chan func(notifyDevice)), stopped: make(chan struct{})}
+	for range notifierThreadCount {
+		started := make(chan error)
+		n.threads.Go(func() { n.runThread(serverDevice, started) })
+		if err := <-started; err != nil {
+			n.stop()
+			return nil, fmt.Errorf("start FUSE notifier: %w", err)
+		}
+	}
+	return n, nil
+}
+
+// runThread returns with its thread locked, so that the runtime destroys the thread and its table.
+func (n *notifier) runThread(serverDevice int, started chan<- error) {
+	runtime.LockOSThread()
+	if unix.Gettid() == os.Getpid() {
+		// The main thread cannot exit, and /proc/self shows its table. Occupy it while another starts.
+		defer runtime.UnlockOSThread()
+		forwarded := make(chan error)
+		n.threads.Go(func() { n.runThread(serverDevice, forwarded) })
+		started <- <-forwarded
+		return
+	}
+	device, err := isolateThread(serverDevice)
+	started <- err
+	for err == nil {
+		select {
+		case job := <-n.jobs:
+			job(device)
+		case <-n.stopped:
+			return
+		}
+	}
+}
+
+// isolateThread gives the calling thread a table with only a clone of serverDevice and the
+// descriptors that the Go runtime uses from any thread: standard error and those of its poller.
+func isolateThread(serverDevice int) (notifyDevice, error) {
+	// Opening a file also starts the poller, whose descriptors must precede the copy of the table.
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(reader.Close(), writer.Close(), unix.Unshare(unix.CLONE_FILES)); err != nil {
+		return 0, fmt.Errorf("unshare descriptor table: %w", err)
+	}
+	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", devicePath, err)
+	}
+	if err := unix.IoctlSetPointerInt(device, ioctlCloneDevice, serverDevice); err != nil {
+		return 0, fmt.Errorf("clone FUSE device: %w", err)
+	}
+	entries, err := os.ReadDir("/proc/thread-self/fd")
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		target, err := os.Readlink("/proc/thread-self/fd/" + entry.Name())
+		isPoller := target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
+		if err == nil && !isPoller && descriptor != unix.Stderr && descriptor != device {
+			unix.Close(descriptor)
+		}
+	}
+	return notifyDevice(device), nil
+}
+
+// run calls job on a notifier thread and waits for it. It does nothing after stop.
+// job must not use any descriptor but the given one, so it must not log.
+func (n *notifier) run(job func(notifyDevice)) {
+	done := make(chan struct{})
+	select {
+	case n.jobs <- func(device notifyDevice) { job(device); close(done) }:
+		<-done
+	case <-n.stopped:
+	}
+}
+
+func (n *notifier) stop() {
+	close(n.stopped)
+	n.threads.Wait()
+}
+
+// storePages puts data in the page cache. It returns ENOENT if the kernel does not have the inode.
+func (d notifyDevice) storePages(inode uint64, offset int64, data []byte) error {
+	return d.writeNotification(fuse.NOTIFY_STORE_CACHE, data, inode, uint64(offset), uint64(len(data)))
+}
+
+func (d notifyDevice) invalidatePages(inode uint64, offset int64, length int) error {
+	return d.writeNotification(fuse.NOTIFY_INVAL_INODE, nil, inode, uint64(offset), uint64(length))
+}
+
+func (d notifyDevice) invalidateEntry(parentInode uint64, name string) error {
+	return d.writeNotification(fuse.NOTIFY_INVAL_ENTRY, append([]byte(name), 0), parentInode, uint64(len(name)))
+}
+
+// writeNotification sends a fuse_out_header, fields and payload. A 32-bit field and the padding
+// after it are one little-endian element of fields. go-fuse defines each code as its negation.
+func (d notifyDevice) writeNotification(code int32, payload []byte, fields ...uint64) error {
+	const headerSize = 16
+	message := make([]byte, headerSize, headerSize+3*8)
+	for _, field := range fields {
+		message = binary.LittleEndian.AppendUint64(message, field)
+	}
+	binary.LittleEndian.PutUint32(message, uint32(len(message)+len(payload)))
+	binary.LittleEndian.PutUint32(message[4:], uint32(-code))
+	_, err := unix.Writev(int(d), [][]byte{message, payload})
+	return err
+}

@@ -1,0 +1,65 @@
+package imagefs
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+)
+
+// serveFault answers a read by the kernel.
+func (v *Volume) serveFault(id manifest.NodeID, buffer []byte, offset int64) (int, error) {
+	start := v.stall.begin()
+	byteCount, err := v.readFile(id, buffer, offset, true)
+	v.fileSystem.metrics.faultSeconds.Observe(v.stall.end().Sub(start).Seconds())
+	if err != nil {
+		v.fileSystem.metrics.readErrors.Inc()
+		v.config.OnReadError(err)
+	}
+	return byteCount, err
+}
+
+// readFile fills buffer from offset up to the end of the file.
+func (v *Volume) readFile(id manifest.NodeID, buffer []byte, offset int64, isFault bool) (int, error) {
+	buffer = buffer[:max(0, min(int64(len(buffer)), v.manifest.Node(id).Size-offset))]
+	for remaining := buffer; len(remaining) > 0; {
+		page := manifest.Page{Node: id, Index: uint32(offset / manifest.PageSize)}
+		pageOffset := int(offset % manifest.PageSize)
+		length := min(len(remaining), manifest.PageSize-pageOffset)
+		if err := v.readPage(page, remaining[:length], pageOffset, isFault); err != nil {
+			return 0, fmt.Errorf("read %s at offset %d: %w", v.manifest.GetPath(id), offset, err)
+		}
+		remaining, offset = remaining[length:], offset+int64(length)
+	}
+	return len(buffer), nil
+}
+
+// readPage never waits for the notifier, which may itself be waiting for this page.
+func (v *Volume) readPage(page manifest.Page, buffer []byte, pageOffset int, isFault bool) error {
+	if key, found := v.findPack(page); found {
+		position := slices.Index(key.set.GetPackPages(key.index), page)
+		if v.copyFromBlock(key, buffer, position*manifest.PageSize+pageOffset) == nil {
+			return nil
+		}
+	}
+	v.recordPages(page)
+	if isFault && !v.config.DisableReadahead {
+		v.startReadahead(page)
+	}
+	chunkIndex, found := v.manifest.FindChunk(page)
+	if !found {
+		clear(buffer)
+		return nil
+	}
+	return v.copyFromBlock(blockKey{index: chunkIndex}, buffer, int(page.Offset()%int64(v.manifest.ChunkSize()))+pageOffset)
+}
+
+func (v *Volume) copyFromBlock(key blockKey, buffer []byte, offset int) error {
+	b, err := v.acquireBlock(key)
+	if err != nil {
+		return err
+	}
+	defer v.blocks.release(b)
+	copy(buffer, (*b.data)[offset:])
+	return nil
+}

@@ -1,0 +1,137 @@
+package imagefs
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+)
+
+// SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives, in any order.
+type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+
+// VolumeConfig names a version and says where its chunks come from.
+type VolumeConfig struct {
+	Manifest chunk.Hash
+	// WorkingSets are installed in this order. One that is missing or invalid is skipped.
+	WorkingSets []chunk.Hash
+	// Source serves faults.
+	Source chunk.Source
+	// Subscribe, if set, serves the hot part of the manifest and the working sets.
+	Subscribe SubscribeFunc
+	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
+	// not wait for the reader, which cannot exit until then.
+	OnReadError func(error)
+	// DisableReadahead makes every fault install one page only, so that a trace is exact.
+	DisableReadahead bool
+}
+
+// Volume is one version's directory tree, with page cache of its own. Concurrent use is safe.
+type Volume struct {
+	fileSystem *FileSystem
+	config     VolumeConfig
+	id         uint32
+	name       string
+	// ctx ends at Close.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	source   *prefetchSource
+	manifest *manifest.Manifest
+	blocks   blockCache
+	stall    stallClock
+
+	// indexed is closed when pendingPages covers the initial working sets.
+	indexed chan struct{}
+	// startable is closed when their first startPackCount packs are installed, and installed when all are.
+	startable, installed chan struct{}
+
+	mutex sync.Mutex
+	// pendingPages maps each working-set page that is not installed yet to its pack.
+	pendingPages map[manifest.Page]blockKey
+	// startPacks holds the first packs until WaitStartable, for reads through Open.
+	startPacks []*block
+	// workingSetPages holds the pages of each working set that has been requested.
+	workingSetPages map[chunk.Hash][]manifest.Page
+	// ranges is keyed by the first page of a chunk-sized range.
+	ranges map[manifest.Page]rangeState
+	trace  *pageTrace
+}
+
+// OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.
+// It takes two serial fetches: all roots, then one subscription to everything that they name.
+func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volume, error) {
+	v := &Volume{
+		fileSystem: f, config: config, name: rand.Text(),
+		source:  newPrefetchSource(config.Source, config.Subscribe, f.fetchTimeout),
+		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
+		workingSetPages: map[chunk.Hash][]manifest.Page{},
+		ranges:          map[manifest.Page]rangeState{},
+	}
+	v.ctx, v.cancel = context.WithCancel(context.Background())
+	defer context.AfterFunc(ctx, v.cancel)()
+
+	setsLoaded := make(chan []workingSetRoot, 1)
+	go func() { setsLoaded <- v.loadWorkingSetRoots(v.claimWorkingSets(config.WorkingSets)) }()
+	root, err := manifest.LoadRoot(v.ctx, v.source, config.Manifest)
+	var sets []workingSetRoot
+	if err == nil {
+		sets = <-setsLoaded
+		v.source.startPrefetch(v.ctx, planSubscription(root, sets))
+		v.manifest, err = root.LoadTree(v.ctx, v.source)
+	}
+	if err != nil {
+		v.cancel()
+		return nil, fmt.Errorf("open volume: %w", err)
+	}
+	f.addVolume(v)
+	go v.installInitialSets(sets)
+	return v, nil
+}
+
+// Directory returns the path at which other processes find the tree.
+func (v *Volume) Directory() string { return filepath.Join(v.fileSystem.directory, v.name) }
+
+// Manifest returns the volume's manifest.
+func (v *Volume) Manifest() *manifest.Manifest { return v.manifest }
+
+// StallTime returns the total time for which at least one reader has been waiting for a page.
+func (v *Volume) StallTime() time.Duration { return v.stall.getTotal() }
+
+// WaitStartable blocks until the first few megabytes of the working sets are in the page cache.
+// A process that started earlier would fault on them one at a time.
+func (v *Volume) WaitStartable(ctx context.Context) error {
+	if err := waitClosed(ctx, v.startable); err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	packs := v.startPacks
+	v.startPacks = nil
+	v.mutex.Unlock()
+	for _, pack := range packs {
+		v.blocks.release(pack)
+	}
+	return nil
+}
+
+// WaitInstalled blocks until the working sets of the VolumeConfig are installed or skipped.
+func (v *Volume) WaitInstalled(ctx context.Context) error { return waitClosed(ctx, v.installed) }
+
+// Close removes the directory and frees its page cache. Processes that use it must be dead.
+func (v *Volume) Close() {
+	v.cancel()
+	v.fileSystem.removeVolume(v)
+}
+
+func waitClosed(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,191 @@
+package imagefs
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+)
+
+const (
+	// startPackCount packs (4 MiB) precede the first start. The rest overlap with it.
+	startPackCount = 64
+	// packConcurrency is the number of packs that are awaited, decompressed or installed at once.
+	packConcurrency = 4
+	// maxEagerTableChunks is the largest chunk table (512 KiB) that is fetched ahead of faults.
+	maxEagerTableChunks = 8
+)
+
+type workingSetRoot struct {
+	hash chunk.Hash
+	*manifest.WorkingSetRoot
+}
+
+// AddWorkingSets installs, in the background, those working sets that the volume does not know yet.
+func (v *Volume) AddWorkingSets(hashes []chunk.Hash) {
+	if hashes = v.claimWorkingSets(hashes); len(hashes) == 0 {
+		return
+	}
+	go func() {
+		roots := v.loadWorkingSetRoots(hashes)
+		v.source.startPrefetch(v.ctx, listSetChunks(roots))
+		v.installPacks(v.indexWorkingSets(roots), false)
+	}()
+}
+
+// claimWorkingSets returns the hashes that no earlier call has returned.
+func (v *Volume) claimWorkingSets(hashes []chunk.Hash) (claimed []chunk.Hash) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, hash := range hashes {
+		if _, isKnown := v.workingSetPages[hash]; !isKnown {
+			v.workingSetPages[hash] = nil
+			claimed = append(claimed, hash)
+		}
+	}
+	return claimed
+}
+
+func (v *Volume) loadWorkingSetRoots(hashes []chunk.Hash) []workingSetRoot {
+	roots := make([]workingSetRoot, len(hashes))
+	var group sync.WaitGroup
+	for index, hash := range hashes {
+		group.Go(func() {
+			root, err := manifest.LoadWorkingSetRoot(v.ctx, v.source, hash)
+			roots[index] = workingSetRoot{hash, root}
+			v.reportSkippedHint(err)
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(roots, func(root workingSetRoot) bool { return root.WorkingSetRoot == nil })
+}
+
+// planSubscription lists what a start needs, in the order in which it is needed.
+func planSubscription(root *manifest.Root, sets []workingSetRoot) []chunk.Hash {
+	hashes := slices.Concat(root.TreeChunks, listSetChunks(sets))
+	if len(root.TableChunks) <= maxEagerTableChunks {
+		hashes = append(hashes, root.TableChunks...)
+	}
+	return hashes
+}
+
+func listSetChunks(sets []workingSetRoot) []chunk.Hash {
+	var indexes, packs []chunk.Hash
+	for _, set := range sets {
+		indexes, packs = append(indexes, set.IndexChunks...), append(packs, set.PackChunks...)
+	}
+	return append(indexes, packs...)
+}
+
+func (v *Volume) installInitialSets(roots []workingSetRoot) {
+	packs := v.indexWorkingSets(roots)
+	close(v.indexed)
+	startCount := min(len(packs), startPackCount)
+	v.installPacks(packs[:startCount], true)
+	close(v.startable)
+	v.installPacks(packs[startCount:], false)
+	if len(v.manifest.TableChunks) <= maxEagerTableChunks {
+		v.reportSkippedHint(v.manifest.LoadTable(v.ctx))
+	}
+	close(v.installed)
+}
+
+// indexWorkingSets verifies working sets, marks their pages as pending and returns their packs.
+func (v *Volume) indexWorkingSets(roots []workingSetRoot) (packs []blockKey) {
+	for _, root := range roots {
+		set, err := v.manifest.LoadWorkingSet(v.ctx, root.WorkingSetRoot)
+		if err != nil {
+			v.reportSkippedHint(err)
+			for _, hash := range listSetChunks([]workingSetRoot{root}) {
+				v.source.takeDelivery(hash)
+			}
+			continue
+		}
+		v.mutex.Lock()
+		v.workingSetPages[root.hash] = set.Pages
+		if v.pendingPages == nil {
+			v.pendingPages = make(map[manifest.Page]blockKey, len(set.Pages))
+		}
+		for index := range set.PackChunks {
+			pack := blockKey{set, index}
+			packs = append(packs, pack)
+			for _, page := range set.GetPackPages(index) {
+				v.pendingPages[page] = pack
+			}
+		}
+		v.mutex.Unlock()
+	}
+	return packs
+}
+
+// installPacks stops fetching at the first error, so that a lost working set costs one timeout.
+func (v *Volume) installPacks(packs []blockKey, isStart bool) {
+	group, ctx := errgroup.WithContext(v.ctx)
+	group.SetLimit(packConcurrency)
+	for _, key := range packs {
+		group.Go(func() error {
+			defer v.clearPendingPages(key)
+			if ctx.Err() != nil {
+				v.source.takeDelivery(key.set.PackChunks[key.index])
+				return nil
+			}
+			return v.installPack(key, isStart)
+		})
+	}
+	v.reportSkippedHint(group.Wait())
+}
+
+func (v *Volume) installPack(key blockKey, isStart bool) error {
+	pack, err := v.acquireBlock(key)
+	if err != nil {
+		return err
+	}
+	pages := key.set.GetPackPages(key.index)
+	v.storePages(pages, *pack.data)
+	v.fileSystem.metrics.workingSetPages.Add(float64(len(pages)))
+	if !isStart {
+		v.blocks.release(pack)
+		return nil
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.startPacks = append(v.startPacks, pack)
+	return nil
+}
+
+func (v *Volume) clearPendingPages(key blockKey) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, page := range key.set.GetPackPages(key.index) {
+		delete(v.pendingPages, page)
+	}
+	if len(v.pendingPages) == 0 {
+		v.pendingPages = nil
+	}
+}
+
+// findPack returns a pack that holds page and is either on its way or in memory.
+func (v *Volume) findPack(page manifest.Page) (blockKey, bool) {
+	<-v.indexed
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if key, isPending := v.pendingPages[page]; isPending {
+		return key, true
+	}
+	for _, pack := range v.startPacks {
+		if slices.Contains(pack.key.set.GetPackPages(pack.key.index), page) {
+			return pack.key, true
+		}
+	}
+	return blockKey{}, false
+}
+
+func (v *Volume) reportSkippedHint(err error) {
+	if err != nil && v.ctx.Err() == nil {
+		v.fileSystem.metrics.skippedWorkingSets.Inc()
+		v.fileSystem.logger.Warn("working set skipped", "version", v.config.Manifest, "error", err)
+	}
+}
