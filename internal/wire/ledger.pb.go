@@ -684,9 +684,8 @@ type AcquireTokensRequest struct {
 	MaxConcurrency uint32                 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
 	// What the requester keeps even if it is granted nothing.
 	Holding *TokenHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
-	// Totals, not increments. The owner recalls idle tokens only to reach needed_count.
+	// A total, not an increment.
 	NeededCount   uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
-	DesiredCount  uint32 `protobuf:"varint,6,opt,name=desired_count,json=desiredCount,proto3" json:"desired_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,13 +751,6 @@ func (x *AcquireTokensRequest) GetHolding() *TokenHolding {
 func (x *AcquireTokensRequest) GetNeededCount() uint32 {
 	if x != nil {
 		return x.NeededCount
-	}
-	return 0
-}
-
-func (x *AcquireTokensRequest) GetDesiredCount() uint32 {
-	if x != nil {
-		return x.DesiredCount
 	}
 	return 0
 }
@@ -1749,15 +1741,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xf6\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xd1\x01\n" +
 	"\x14AcquireTokensRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
-	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12#\n" +
-	"\rdesired_count\x18\x06 \x01(\rR\fdesiredCount\"\"\n" +
+	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\"\"\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"G\n" +

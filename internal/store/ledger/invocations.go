@@ -17,6 +17,13 @@ func (l *Ledger) ListRecords() []*wire.LedgerRecord {
 	return slices.AppendSeq(make([]*wire.LedgerRecord, 0, len(l.records)), maps.Values(l.records))
 }
 
+// HasRecord reports whether an invocation is accepted and unfinished.
+func (l *Ledger) HasRecord(key Key) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.records[key] != nil
+}
+
 // ReadEvent returns a copy of an unfinished invocation's event.
 func ReadEvent(state Reader, key Key) (event []byte, found bool) {
 	return state.Get(encodeInvocationKey(tableEvents, key))

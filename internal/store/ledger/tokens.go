@@ -6,6 +6,10 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// A grant includes 1/spareTokenDivisor of the tokens that would be left. A function far below its
+// cap therefore rarely waits for the owner, and one near its cap has few idle tokens to recall.
+const spareTokenDivisor = 32
+
 // Holdings lists the tokens of one function, with at most one entry for each shard.
 type Holdings []*wire.TokenHolding
 
@@ -49,7 +53,9 @@ func (l *Ledger) applyGrantTokens(state ReadWriter, grant *wire.LedgerCommand_Gr
 	for _, statement := range grant.Recalled {
 		holdings, _ = holdings.Merge(statement)
 	}
-	grantedCount := min(request.DesiredCount, holdings.CountAvailable(request))
+	availableCount := holdings.CountAvailable(request)
+	grantedCount := min(request.NeededCount, availableCount)
+	grantedCount += (availableCount - grantedCount) / spareTokenDivisor
 	holdings, isCurrent := holdings.Merge(&wire.TokenHolding{
 		Shard:    request.Holding.GetShard(),
 		Term:     request.Holding.GetTerm(),

@@ -91,6 +91,10 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	c.metrics.attachments.Inc()
 	// A deposed leader must not report as unfinished what its successor has completed.
 	c.env.ConfirmLeader(func() {
+		if !c.config.Ledger.HasRecord(inv.key) {
+			// The result has committed, and the callback of its proposal answers the caller.
+			return
+		}
 		caller.reply(ledger.DescribeRecord(record))
 		if caller.isDone {
 			c.Detach(caller)

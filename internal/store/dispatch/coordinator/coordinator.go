@@ -38,7 +38,8 @@ type Environment interface {
 
 	// Propose commits command and calls done when its writes are readable.
 	Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
-	// ConfirmLeader calls done once a quorum has confirmed the term at some time after the call.
+	// ConfirmLeader calls done once a quorum has confirmed the term at some time after the call,
+	// and the ledger has applied what was committed by then.
 	ConfirmLeader(done func())
 	// FindResult passes nil to done if the invocation has no result.
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))

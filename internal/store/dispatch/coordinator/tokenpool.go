@@ -10,11 +10,10 @@ import (
 const (
 	// maxTokenWaiterCount bounds a pool's queue, as does the cap itself.
 	maxTokenWaiterCount = 256
-	// tokenRetryDelay separates requests to the owner while it has too few tokens.
-	tokenRetryDelay = 5 * time.Millisecond
-	// A request asks for 1/spareTokenDivisor of the cap more than it needs, so that a function far
-	// below its cap rarely waits for the owner.
-	spareTokenDivisor = 32
+	// Each consecutive denial adds tokenRetryStep to the delay before the next request to the owner.
+	// The first retry is immediate, because a denial may only mean that a token was in transit.
+	tokenRetryStep     = time.Millisecond
+	maxTokenRetryDelay = 8 * time.Millisecond
 )
 
 // tokenPool is this shard's share of one function's concurrency cap. An invocation holds a token
@@ -33,6 +32,7 @@ type tokenPool struct {
 	waiters        []*invocation
 	isAcquiring    bool
 	isBackingOff   bool
+	retryDelay     time.Duration
 }
 
 func (c *Coordinator) getTokenPool(function string) *tokenPool {
@@ -57,8 +57,7 @@ func (c *Coordinator) returnToken(inv *invocation) {
 	}
 }
 
-// requestToken continues the admission of inv once it has a token. It waits until the admission
-// expires instead of refusing at the owner's first denial, which may be due to a token in transit.
+// requestToken continues the admission of inv once it has a token. It waits until the admission expires.
 func (c *Coordinator) requestToken(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)
 	limit := inv.admission.version.Config.MaxConcurrency
@@ -102,21 +101,30 @@ func (c *Coordinator) acquireTokens(pool *tokenPool) {
 		MaxConcurrency: limit,
 		Holding:        c.stateHolding(pool.usedCount),
 		NeededCount:    neededCount,
-		DesiredCount:   neededCount + limit/spareTokenDivisor,
 	}, func(grantedCount uint32) {
 		pool.isAcquiring = false
 		if pool.maxConcurrency == limit {
 			pool.usableCount = max(pool.usableCount, grantedCount)
 		}
 		if grantedCount < neededCount {
-			pool.isBackingOff = true
-			c.env.StartTimer(tokenRetryDelay, func() {
-				pool.isBackingOff = false
-				c.serveTokenWaiters(pool)
-			})
+			c.delayNextAcquisition(pool)
+		} else {
+			pool.retryDelay = 0
 		}
 		c.serveTokenWaiters(pool)
 	})
+}
+
+func (c *Coordinator) delayNextAcquisition(pool *tokenPool) {
+	pool.isBackingOff = true
+	c.env.StartTimer(pool.retryDelay, func() {
+		pool.isBackingOff = false
+		if len(pool.waiters) == 0 {
+			pool.retryDelay = 0
+		}
+		c.serveTokenWaiters(pool)
+	})
+	pool.retryDelay = min(pool.retryDelay+tokenRetryStep, maxTokenRetryDelay)
 }
 
 // RecallTokens gives up a function's idle tokens and returns the statement of what remains. While

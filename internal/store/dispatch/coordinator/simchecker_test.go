@@ -1,0 +1,233 @@
+package coordinator
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	statusAccepted          = wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
+	statusCompleted         = wire.InvocationStatus_INVOCATION_STATUS_COMPLETED
+	statusRefused           = wire.InvocationStatus_INVOCATION_STATUS_REFUSED
+	statusUnknownFunction   = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION
+	statusUnknownInvocation = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION
+	statusEventMismatch     = wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH
+)
+
+// simRequest is one submit or read, as its client sees it.
+type simRequest struct {
+	// name is unique. It travels as the client context, so a host reveals which request was accepted.
+	name string
+	key  ledger.Key
+	// event is nil for a read.
+	event   []byte
+	replies []*wire.InvocationState
+	// These describe the committed state when the request was sent.
+	wasAccepted, wasCompleted bool
+	deployedGeneration        uint64
+}
+
+func (r *simRequest) getLastReply() *wire.InvocationState {
+	if len(r.replies) == 0 {
+		return nil
+	}
+	return r.replies[len(r.replies)-1]
+}
+
+type simRun struct {
+	host      *simHost
+	hasFailed bool
+}
+
+// history is everything that has happened to one invocation ID.
+type history struct {
+	// record is the acceptance.
+	record *wire.LedgerRecord
+	result *wire.LedgerResult
+	runs   []*simRun
+}
+
+// checker tests the promises at every commit, start and reply.
+type checker struct {
+	world               *world
+	requests            map[string]*simRequest
+	histories           map[ledger.Key]*history
+	deployedGenerations map[string]uint64
+	// unfinishedCounts counts the records of each function by the cap of their version.
+	unfinishedCounts map[cappedFunction]uint32
+}
+
+type cappedFunction struct {
+	function       string
+	maxConcurrency uint32
+}
+
+func newChecker(w *world) *checker {
+	return &checker{
+		world:               w,
+		requests:            map[string]*simRequest{},
+		histories:           map[ledger.Key]*history{},
+		deployedGenerations: map[string]uint64{},
+		unfinishedCounts:    map[cappedFunction]uint32{},
+	}
+}
+
+func (c *checker) getHistory(key ledger.Key) *history {
+	if c.histories[key] == nil {
+		c.histories[key] = &history{}
+	}
+	return c.histories[key]
+}
+
+func (c *checker) noteDeploy(version *wire.Version) {
+	c.deployedGenerations[version.Function] = max(c.deployedGenerations[version.Function], version.Generation)
+}
+
+// sendRequest submits event, or reads if it is nil. An event stands in for its own hash.
+func (w *world) sendRequest(key ledger.Key, event []byte, wait bool) *simRequest {
+	past := w.checker.getHistory(key)
+	request := &simRequest{
+		name:               fmt.Sprint("request ", len(w.checker.requests)),
+		key:                key,
+		event:              event,
+		wasAccepted:        past.record != nil,
+		wasCompleted:       past.result != nil,
+		deployedGeneration: w.checker.deployedGenerations[key.Function],
+	}
+	w.checker.requests[request.name] = request
+	caller := &Caller{Key: key, EventHash: event, Wait: wait, Reply: func(state *wire.InvocationState) { w.checker.checkReply(request, state) }}
+	submit := &wire.SubmitRequest{
+		Function: key.Function, InvocationId: key.InvocationID, Event: event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
+	}
+	w.sendMessage(func() {
+		w.findShard(key).routeRequest(func(l *simLeader) {
+			if event == nil {
+				l.coordinator.Get(caller)
+			} else {
+				l.coordinator.Submit(submit, caller)
+			}
+			if w.drawChance(w.faults.loss) {
+				l.schedule(w.drawDelay(10*time.Millisecond), func() { l.coordinator.Detach(caller) })
+			}
+		})
+	})
+	return request
+}
+
+func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {
+	past := c.getHistory(request.key)
+	isMatch := request.event == nil || bytes.Equal(request.event, past.record.GetEventHash())
+	var isValid bool
+	switch state.Status {
+	case statusAccepted:
+		isValid = past.record != nil && isMatch && !request.wasCompleted && len(request.replies) == 0 &&
+			bytes.Equal(state.Manifest, past.record.Version.Manifest)
+	case statusCompleted:
+		isValid = past.result != nil && isMatch && proto.Equal(state, past.result.State)
+	case statusEventMismatch:
+		isValid = past.record != nil && !isMatch
+	case statusRefused:
+		isValid = !request.wasAccepted && past.record.GetClientContext() != request.name && state.RetryAfterMs > 0
+	case statusUnknownFunction:
+		isValid = !request.wasAccepted && past.record.GetClientContext() != request.name && request.deployedGeneration == 0
+	case statusUnknownInvocation:
+		isValid = !request.wasAccepted && request.event == nil
+	}
+	if last := request.getLastReply(); !isValid || last != nil && last.Status != statusAccepted {
+		c.world.failf("%+v got %v; the ledger has record %v and result %v", *request, state, past.record, past.result)
+	}
+	request.replies = append(request.replies, state)
+}
+
+func (c *checker) checkCommit(command *wire.LedgerCommand, outcome ledger.Outcome) {
+	if accept := command.GetAccept(); accept != nil && outcome.Record != nil {
+		c.checkAcceptance(outcome.Record)
+	}
+	if complete := command.GetComplete(); complete != nil && outcome.Result != nil {
+		c.checkCompletion(c.getHistory(ledger.GetRunKey(complete.Run)), outcome.Result)
+	}
+}
+
+func getCappedFunction(record *wire.LedgerRecord) cappedFunction {
+	return cappedFunction{record.Function, record.Version.Config.MaxConcurrency}
+}
+
+func (c *checker) checkAcceptance(record *wire.LedgerRecord) {
+	request, past := c.requests[record.ClientContext], c.getHistory(ledger.GetRecordKey(record))
+	if past.record != nil {
+		c.world.failf("%v was proposed again", record)
+	}
+	if len(request.replies) > 0 {
+		c.world.failf("%v was accepted after the answer %v", record, request.replies[0])
+	}
+	if record.Version.Generation < request.deployedGeneration {
+		c.world.failf("%v was sent after generation %d was deployed", record, request.deployedGeneration)
+	}
+	past.record = record
+	capped := getCappedFunction(record)
+	if c.unfinishedCounts[capped]++; capped.maxConcurrency > 0 && c.unfinishedCounts[capped] > capped.maxConcurrency {
+		c.world.failf("%+v has %d unfinished invocations", capped, c.unfinishedCounts[capped])
+	}
+}
+
+func (c *checker) checkCompletion(past *history, result *wire.LedgerResult) {
+	if past.result != nil {
+		require.True(c.world.t, proto.Equal(past.result, result), "seed %d: result changed", c.world.config.seed)
+		return
+	}
+	past.result = result
+	c.unfinishedCounts[getCappedFunction(past.record)]--
+	c.checkRunsEnded(past, result.State.Result.FunctionError == "")
+	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts {
+		c.world.failf("%v completed as attempt %d after %d runs", past.record, attempt, len(past.runs))
+	}
+}
+
+// checkRunsEnded fails if a run on a healthy host was given up.
+func (c *checker) checkRunsEnded(past *history, exceptLast bool) {
+	for index, run := range past.runs {
+		if !run.hasFailed && !run.host.isDead && (!exceptLast || index < len(past.runs)-1) {
+			c.world.failf("run %d of %v is healthy but was superseded", index+1, past.record)
+		}
+	}
+}
+
+func (c *checker) checkStart(host *simHost, release *wire.ReleaseRequest) *simRun {
+	past := c.getHistory(ledger.GetRunKey(release.Run))
+	if past.record == nil || past.result != nil || !bytes.Equal(release.Event, past.record.EventHash) ||
+		!proto.Equal(release.Version, past.record.Version) {
+		c.world.failf("%v started; the ledger has record %v and result %v", release, past.record, past.result)
+	}
+	c.checkRunsEnded(past, false)
+	past.runs = append(past.runs, &simRun{host: host})
+	return past.runs[len(past.runs)-1]
+}
+
+// checkQuiescence fails if an invocation is lost, a leader has leaked state, or replicas differ.
+func (c *checker) checkQuiescence() {
+	for _, past := range c.histories {
+		if past.record != nil && past.result == nil {
+			c.world.failf("%v never completed", past.record)
+		}
+	}
+	for _, shard := range c.world.shards {
+		l := shard.getCurrentLeader()
+		final := l.coordinator
+		if len(final.invocations)+len(final.slotQueues)+final.pendingBytes+final.unplacedCount != 0 {
+			c.world.failf("shard %d leaked state: %+v", shard.id, *final)
+		}
+		for _, pool := range final.tokenPools {
+			if pool.usedCount != 0 || len(pool.waiters) != 0 {
+				c.world.failf("shard %d leaked tokens: %+v", shard.id, *pool)
+			}
+		}
+		require.Equal(c.world.t, shard.committed.state, l.state, "seed %d", c.world.config.seed)
+	}
+}

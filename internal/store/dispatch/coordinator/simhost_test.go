@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const simReservationLifetime = 300 * time.Millisecond
+
+type assignmentID struct {
+	key        ledger.Key
+	assignment uint32
+}
+
+// simHost is one epoch of a host. It follows the contract in host.proto.
+type simHost struct {
+	world        *world
+	epoch        uint64
+	isDead       bool
+	runningCount int
+	reservations map[uint64]bool
+	answers      map[assignmentID]*wire.ReleaseResponse
+	highestTerms map[uint32]uint64
+}
+
+func (w *world) newHost() *simHost {
+	w.lastEpoch++
+	return &simHost{
+		world:        w,
+		epoch:        w.lastEpoch,
+		reservations: map[uint64]bool{},
+		answers:      map[assignmentID]*wire.ReleaseResponse{},
+		highestTerms: map[uint32]uint64{},
+	}
+}
+
+// crashHost kills a host. The catalog ends its epoch after detectionTime, and a new process starts
+// at the same address after downTime.
+func (w *world) crashHost(index int, detectionTime, downTime time.Duration) {
+	host := w.hosts[index]
+	if host.isDead {
+		return
+	}
+	host.isDead = true
+	w.schedule(downTime, func() { w.hosts[index] = w.newHost() })
+	w.schedule(detectionTime, func() {
+		w.epochEndTimes[host.epoch] = w.now
+		// The second pass covers leaders that are elected while their node's view still lags.
+		for _, delay := range []time.Duration{0, 20 * time.Millisecond} {
+			w.schedule(delay, w.announceView)
+		}
+	})
+}
+
+func (w *world) announceView() {
+	for _, shard := range w.shards {
+		for _, l := range shard.leaders {
+			l.schedule(l.viewLag, l.coordinator.CheckEpochs)
+		}
+	}
+}
+
+func (h *simHost) hasFreeSlot() bool {
+	return !h.isDead && h.runningCount+len(h.reservations) < h.world.config.slotCount
+}
+
+func (h *simHost) reserveSlot(reservationID uint64) bool {
+	if !h.hasFreeSlot() {
+		return false
+	}
+	h.reservations[reservationID] = true
+	h.world.schedule(simReservationLifetime, func() { delete(h.reservations, reservationID) })
+	return true
+}
+
+func (h *simHost) serveRelease(request *wire.ReleaseRequest) *wire.ReleaseResponse {
+	if request.HostEpoch != h.epoch {
+		return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_WRONG_EPOCH}
+	}
+	if request.Term < h.highestTerms[request.Run.Shard] {
+		return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_STALE_TERM}
+	}
+	h.highestTerms[request.Run.Shard] = request.Term
+	id := assignmentID{ledger.GetRunKey(request.Run), request.Run.Assignment}
+	if h.answers[id] == nil {
+		delete(h.reservations, request.ReservationId)
+		h.answers[id] = &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_REJECTED}
+		if h.hasFreeSlot() {
+			h.answers[id] = &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_RUNNING, StartedUnixNs: int64(h.world.now)}
+			h.startRun(request)
+		}
+	}
+	return h.answers[id]
+}
+
+func (h *simHost) startRun(request *wire.ReleaseRequest) {
+	run := h.world.checker.checkStart(h, request)
+	report := &wire.CompleteRequest{Run: request.Run, HostEpoch: h.epoch, Result: &wire.Result{
+		Body:          fmt.Appendf(nil, "assignment %d", request.Run.Assignment),
+		Attempt:       request.Attempt,
+		StartedUnixNs: int64(h.world.now),
+	}}
+	h.runningCount++
+	h.world.schedule(h.world.drawRunTime(), func() {
+		h.runningCount--
+		if h.world.drawChance(h.world.faults.platformError) {
+			run.hasFailed = true
+			report.Result, report.PlatformError = nil, "chunk unavailable"
+		}
+		h.sendReport(report)
+	})
+}
+
+func (h *simHost) sendReport(report *wire.CompleteRequest) {
+	if h.isDead {
+		return
+	}
+	callRemote(h.world, simCallTimeout, func(reply func(*wire.Empty)) {
+		h.world.shards[report.Run.Shard-1].routeRequest(func(l *simLeader) {
+			l.coordinator.Complete(report, func() { reply(&wire.Empty{}) })
+		})
+	}, func(response *wire.Empty) {
+		if response == nil {
+			h.sendReport(report)
+		}
+	})
+}

@@ -1,0 +1,248 @@
+package coordinator
+
+import (
+	"hash/crc32"
+	"maps"
+	"strconv"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const simCallTimeout = 150 * time.Millisecond
+
+// replica is a ledger with its storage.
+type replica struct {
+	ledger *ledger.Ledger
+	state  ledgertest.State
+}
+
+func (r replica) applyCommand(command *wire.LedgerCommand) ledger.Outcome {
+	return r.ledger.Apply(r.state, proto.CloneOf(command))
+}
+
+// simShard models a Raft group by what it guarantees.
+type simShard struct {
+	world *world
+	id    uint32
+	// committed applies each entry at the instant of its commit.
+	committed replica
+	// leaders holds the leader of each term. A deposed one may still run, unaware of its successor.
+	leaders []*simLeader
+}
+
+func (w *world) newShard(id uint32) *simShard {
+	shard := &simShard{world: w, id: id, committed: replica{ledger.New(), ledgertest.State{}}}
+	shard.electLeader()
+	return shard
+}
+
+func (w *world) findShard(key ledger.Key) *simShard {
+	return w.shards[int(crc32.ChecksumIEEE([]byte(key.Function+"/"+key.InvocationID)))%len(w.shards)]
+}
+
+func (s *simShard) getCurrentLeader() *simLeader { return s.leaders[len(s.leaders)-1] }
+
+// electLeader starts a term on a replica that has only the stored state.
+func (s *simShard) electLeader() {
+	l := &simLeader{
+		world:   s.world,
+		shard:   s,
+		replica: replica{ledger.New(), maps.Clone(s.committed.state)},
+		viewLag: s.world.drawDelay(20 * time.Millisecond),
+	}
+	require.NoError(s.world.t, l.ledger.Load(l.state))
+	s.leaders = append(s.leaders, l)
+	l.coordinator = New(Config{
+		Shard:       s.id,
+		Term:        uint64(len(s.leaders)),
+		Ledger:      l.ledger,
+		Environment: l,
+		Metrics:     s.world.metrics,
+		MaxAttempts: s.world.config.maxAttempts,
+	})
+}
+
+// replaceLeader commits a random prefix of the proposals in flight and elects a successor. The
+// deposed leader runs on for survivalTime.
+func (s *simShard) replaceLeader(survivalTime time.Duration) {
+	deposed := s.getCurrentLeader()
+	for range s.world.random.IntN(len(deposed.uncommitted) + 1) {
+		deposed.commitNext()
+	}
+	deposed.uncommitted = nil
+	s.world.schedule(survivalTime, func() { deposed.isStopped = true })
+	s.electLeader()
+}
+
+// routeRequest picks a leader as a stale route would.
+func (s *simShard) routeRequest(serve func(*simLeader)) {
+	for _, l := range s.leaders {
+		if !l.isStopped && (l.isCurrent() || s.world.drawChance(0.5)) {
+			serve(l)
+			return
+		}
+	}
+}
+
+func (s *simShard) commitWithRetries(command *wire.LedgerCommand, done func()) {
+	callRemote(s.world, simCallTimeout, func(reply func(*wire.Empty)) {
+		s.routeRequest(func(l *simLeader) { l.Propose(command, func(ledger.Outcome) { reply(&wire.Empty{}) }) })
+	}, func(response *wire.Empty) {
+		if response == nil {
+			s.commitWithRetries(command, done)
+			return
+		}
+		done()
+	})
+}
+
+type proposal struct {
+	command *wire.LedgerCommand
+	done    func(ledger.Outcome)
+}
+
+// simLeader implements Environment.
+type simLeader struct {
+	replica
+	world       *world
+	shard       *simShard
+	coordinator *Coordinator
+	isStopped   bool
+	viewLag     time.Duration
+	// A proposal is uncommitted, then unapplied, and its callback follows after a further delay.
+	uncommitted, unapplied []proposal
+}
+
+func (l *simLeader) isCurrent() bool { return l == l.shard.getCurrentLeader() }
+
+func (l *simLeader) schedule(delay time.Duration, run func()) {
+	l.world.schedule(delay, func() {
+		if !l.isStopped {
+			run()
+		}
+	})
+}
+
+func (l *simLeader) Now() time.Time     { return time.Unix(1e9, int64(l.world.now)) }
+func (l *simLeader) DrawRandom() uint64 { return l.world.random.Uint64() }
+
+func (l *simLeader) StartTimer(delay time.Duration, expire func()) func() bool {
+	isCancelled := false
+	l.schedule(delay, func() {
+		if !isCancelled {
+			expire()
+		}
+	})
+	return func() bool {
+		isCancelled = !l.world.drawChance(l.world.faults.duplication)
+		return isCancelled
+	}
+}
+
+func (l *simLeader) IsEpochEnded(epoch uint64) bool {
+	endTime, isEnded := l.world.epochEndTimes[epoch]
+	return isEnded && endTime+l.viewLag <= l.world.now
+}
+
+func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
+	if l.isCurrent() {
+		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
+		l.schedule(l.world.drawLatency(), l.commitNext)
+	}
+}
+
+func (l *simLeader) commitNext() {
+	if len(l.uncommitted) == 0 {
+		return
+	}
+	next := l.uncommitted[0]
+	l.uncommitted = l.uncommitted[1:]
+	l.world.checker.checkCommit(next.command, l.shard.committed.applyCommand(next.command))
+	l.unapplied = append(l.unapplied, next)
+	l.schedule(l.world.drawLatency(), l.applyNext)
+}
+
+func (l *simLeader) applyNext() {
+	if len(l.unapplied) == 0 {
+		return
+	}
+	next := l.unapplied[0]
+	l.unapplied = l.unapplied[1:]
+	outcome := l.applyCommand(next.command)
+	l.schedule(l.world.drawLatency(), func() { next.done(outcome) })
+}
+
+func (l *simLeader) ConfirmLeader(done func()) {
+	l.schedule(l.world.drawLatency(), func() {
+		if l.isCurrent() {
+			for len(l.unapplied) > 0 {
+				l.applyNext()
+			}
+			l.schedule(l.world.drawLatency(), done)
+		}
+	})
+}
+
+func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
+	result := l.ledger.FindResult(l.state, key)
+	l.schedule(l.world.drawLatency(), func() { done(result) })
+}
+
+// callFromLeader is callRemote for a caller that may stop.
+func callFromLeader[T any](l *simLeader, serve func(reply func(*T)), done func(*T)) {
+	callRemote(l.world, simCallTimeout, serve, func(response *T) {
+		if !l.isStopped {
+			done(response)
+		}
+	})
+}
+
+func (l *simLeader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
+	callFromLeader(l, func(reply func(*wire.PlaceResponse)) {
+		l.world.schedule(l.world.schedulerDelay, func() { reply(l.world.placeInvocation(request)) })
+	}, done)
+}
+
+func (l *simLeader) findHost(address string) *simHost {
+	index, err := strconv.Atoi(address)
+	require.NoError(l.world.t, err)
+	return l.world.hosts[index]
+}
+
+func (l *simLeader) CancelReservation(placement *wire.Placement, reservationID uint64) {
+	l.world.sendMessage(func() { delete(l.findHost(placement.Address).reservations, reservationID) })
+}
+
+func (l *simLeader) Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse)) {
+	found := true
+	if storedEventBytes > 0 {
+		request.Event, found = ledger.ReadEvent(l.state, ledger.GetRunKey(request.Run))
+	}
+	callFromLeader(l, func(reply func(*wire.ReleaseResponse)) {
+		if host := l.findHost(address); found && !host.isDead {
+			reply(host.serveRelease(request))
+		}
+	}, done)
+}
+
+func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(uint32)) {
+	callFromLeader(l, func(reply func(*wire.TokenGrant)) {
+		l.world.findShard(ledger.Key{Function: request.Function}).routeRequest(func(owner *simLeader) {
+			owner.coordinator.GrantTokens(request, func(count uint32) { reply(&wire.TokenGrant{Count: count}) })
+		})
+	}, func(grant *wire.TokenGrant) { done(grant.GetCount()) })
+}
+
+func (l *simLeader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding)) {
+	callFromLeader(l, func(reply func(*wire.TokenHolding)) {
+		l.world.shards[request.Shard-1].routeRequest(func(holder *simLeader) {
+			reply(holder.coordinator.RecallTokens(request.Function))
+		})
+	}, done)
+}

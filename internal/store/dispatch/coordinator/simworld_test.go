@@ -1,0 +1,185 @@
+package coordinator
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// The sim*_test.go files model everything around the production ledger and coordinator: Raft, the
+// network, hosts, a scheduler, the catalog and clients. One seed fixes the whole execution.
+
+// faultRates are probabilities for each message or run.
+type faultRates struct {
+	loss, duplication, longDelay, platformError, stalePlacement float64
+}
+
+type worldConfig struct {
+	seed                             uint64
+	shardCount, hostCount, slotCount int
+	maxAttempts                      uint32
+}
+
+type world struct {
+	t      testing.TB
+	config worldConfig
+	random *rand.Rand
+	faults faultRates
+
+	now        time.Duration
+	events     eventQueue
+	eventCount int
+
+	metrics *Metrics
+	shards  []*simShard
+	hosts   []*simHost
+	// epochEndTimes is the catalog's state.
+	epochEndTimes map[uint64]time.Duration
+	lastEpoch     uint64
+	// schedulerDelay is added to every placement.
+	schedulerDelay time.Duration
+	placeCount     int
+	// drawRunTime returns the duration of a handler.
+	drawRunTime func() time.Duration
+	checker     *checker
+}
+
+func newWorld(t testing.TB, config worldConfig, metrics *Metrics) *world {
+	w := &world{
+		t:             t,
+		config:        config,
+		random:        rand.New(rand.NewPCG(config.seed, 0)),
+		metrics:       metrics,
+		epochEndTimes: map[uint64]time.Duration{},
+	}
+	w.checker = newChecker(w)
+	w.drawRunTime = func() time.Duration { return w.drawDelay(100 * time.Millisecond) }
+	for range config.hostCount {
+		w.hosts = append(w.hosts, w.newHost())
+	}
+	for index := range config.shardCount {
+		w.shards = append(w.shards, w.newShard(uint32(index+1)))
+	}
+	return w
+}
+
+type event struct {
+	time     time.Duration
+	sequence int
+	run      func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+}
+func (q *eventQueue) Push(value any) { *q = append(*q, value.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (w *world) schedule(delay time.Duration, run func()) {
+	w.eventCount++
+	heap.Push(&w.events, event{w.now + delay, w.eventCount, run})
+}
+
+func (w *world) advanceTime(duration time.Duration) {
+	end := w.now + duration
+	for len(w.events) > 0 && w.events[0].time <= end {
+		next := heap.Pop(&w.events).(event)
+		w.now = next.time
+		next.run()
+	}
+	w.now = end
+}
+
+func (w *world) failf(format string, arguments ...any) {
+	w.t.Helper()
+	w.t.Fatalf("seed %d at %v: %s", w.config.seed, w.now, fmt.Sprintf(format, arguments...))
+}
+
+func (w *world) drawChance(probability float64) bool { return w.random.Float64() < probability }
+
+func (w *world) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit)))
+}
+
+// drawLatency is usually below a millisecond. Independent draws reorder messages.
+func (w *world) drawLatency() time.Duration {
+	if w.drawChance(w.faults.longDelay) {
+		return w.drawDelay(400 * time.Millisecond)
+	}
+	return w.drawDelay(time.Millisecond)
+}
+
+// sendMessage delivers a message at most once.
+func (w *world) sendMessage(deliver func()) {
+	if !w.drawChance(w.faults.loss) {
+		w.schedule(w.drawLatency(), deliver)
+	}
+}
+
+// callRemote calls done once, with nil after timeout. The server may see the request twice, and
+// after the timeout.
+func callRemote[T any](w *world, timeout time.Duration, serve func(reply func(*T)), done func(*T)) {
+	isDone := false
+	finish := func(response *T) {
+		if !isDone {
+			isDone = true
+			done(response)
+		}
+	}
+	deliver := func() { serve(func(response *T) { w.sendMessage(func() { finish(response) }) }) }
+	w.sendMessage(deliver)
+	if w.drawChance(w.faults.duplication) {
+		w.sendMessage(deliver)
+	}
+	w.schedule(timeout, func() { finish(nil) })
+}
+
+// placeInvocation is the scheduler. A stale view makes it name a host without reserving a slot.
+func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse {
+	w.placeCount++
+	for _, index := range w.random.Perm(len(w.hosts)) {
+		host := w.hosts[index]
+		if slices.Contains(request.AvoidEpochs, host.epoch) {
+			continue
+		}
+		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(request.ReservationId) {
+			return &wire.PlaceResponse{Placement: &wire.Placement{Address: fmt.Sprint(index), HostEpoch: host.epoch}}
+		}
+	}
+	return &wire.PlaceResponse{RetryAfterMs: 30, RefusalReason: "the fleet is full"}
+}
+
+// deployVersion is the catalog: it repeats SetFunction on each shard until all have committed it.
+func (w *world) deployVersion(version *wire.Version) {
+	pendingCount := len(w.shards)
+	for _, shard := range w.shards {
+		command := &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: version}}}
+		shard.commitWithRetries(command, func() {
+			if pendingCount--; pendingCount == 0 {
+				w.checker.noteDeploy(version)
+			}
+		})
+	}
+}
+
+func buildVersion(function string, generation uint64, maxConcurrency uint32) *wire.Version {
+	return &wire.Version{
+		Function:   function,
+		Manifest:   fmt.Appendf(nil, "%s@%d", function, generation),
+		Generation: generation,
+		Config:     &wire.FunctionConfig{MaxConcurrency: maxConcurrency},
+	}
+}
