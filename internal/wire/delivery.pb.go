@@ -460,7 +460,7 @@ func (x *HashList) GetHashes() []byte {
 type FindMissingRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	// Set by an upload: present chunks are verified, and their collection grace period restarts.
+	// Set by an upload: present chunks are verified and synced, and their collection grace period restarts.
 	Retain        bool `protobuf:"varint,2,opt,name=retain,proto3" json:"retain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -686,16 +686,15 @@ func (x *ReadCounts) GetFormat() uint32 {
 
 type OriginReplicationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every chunk that the store keeps is valid and was found on all of its replicas.
-	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
-	// Random for each start of the store's process, and changed whenever it finds a corrupt chunk.
-	Generation uint64 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The generations of all stores, by name, that complete refers to.
-	CheckedGenerations map[string]uint64 `protobuf:"bytes,3,rep,name=checked_generations,json=checkedGenerations,proto3" json:"checked_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The store has verified its chunks since it started.
-	Scrubbed      bool `protobuf:"varint,4,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Random for each start of the store's process, and changed whenever it discards a corrupt chunk.
+	Generation uint64 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The store has verified all of its chunks since it started.
+	Scrubbed bool `protobuf:"varint,2,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
+	// By name, the other stores that have every chunk of this store that they should, and the
+	// generation in which they had them.
+	SynchronizedGenerations map[string]uint64 `protobuf:"bytes,3,rep,name=synchronized_generations,json=synchronizedGenerations,proto3" json:"synchronized_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *OriginReplicationStatus) Reset() {
@@ -728,13 +727,6 @@ func (*OriginReplicationStatus) Descriptor() ([]byte, []int) {
 	return file_delivery_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *OriginReplicationStatus) GetComplete() bool {
-	if x != nil {
-		return x.Complete
-	}
-	return false
-}
-
 func (x *OriginReplicationStatus) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -742,18 +734,18 @@ func (x *OriginReplicationStatus) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *OriginReplicationStatus) GetCheckedGenerations() map[string]uint64 {
-	if x != nil {
-		return x.CheckedGenerations
-	}
-	return nil
-}
-
 func (x *OriginReplicationStatus) GetScrubbed() bool {
 	if x != nil {
 		return x.Scrubbed
 	}
 	return false
+}
+
+func (x *OriginReplicationStatus) GetSynchronizedGenerations() map[string]uint64 {
+	if x != nil {
+		return x.SynchronizedGenerations
+	}
+	return nil
 }
 
 var File_delivery_proto protoreflect.FileDescriptor
@@ -809,15 +801,14 @@ const file_delivery_proto_rawDesc = "" +
 	"ReadCounts\x12+\n" +
 	"\x06counts\x18\x01 \x03(\v2\x13.burst.v1.ReadCountR\x06counts\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x16\n" +
-	"\x06format\x18\x03 \x01(\rR\x06format\"\xa4\x02\n" +
-	"\x17OriginReplicationStatus\x12\x1a\n" +
-	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x1e\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\"\x9c\x02\n" +
+	"\x17OriginReplicationStatus\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x02 \x01(\x06R\n" +
-	"generation\x12j\n" +
-	"\x13checked_generations\x18\x03 \x03(\v29.burst.v1.OriginReplicationStatus.CheckedGenerationsEntryR\x12checkedGenerations\x12\x1a\n" +
-	"\bscrubbed\x18\x04 \x01(\bR\bscrubbed\x1aE\n" +
-	"\x17CheckedGenerationsEntry\x12\x10\n" +
+	"generation\x18\x01 \x01(\x06R\n" +
+	"generation\x12\x1a\n" +
+	"\bscrubbed\x18\x02 \x01(\bR\bscrubbed\x12y\n" +
+	"\x18synchronized_generations\x18\x03 \x03(\v2>.burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntryR\x17synchronizedGenerations\x1aJ\n" +
+	"\x1cSynchronizedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xc1\x01\n" +
 	"\vChunkStatus\x12\x1c\n" +
@@ -829,13 +820,14 @@ const file_delivery_proto_rawDesc = "" +
 	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x05\x12\x16\n" +
 	"\x12CHUNK_STATUS_ALIVE\x10\x062F\n" +
 	"\x05Swarm\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xa5\x03\n" +
+	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xe6\x03\n" +
 	"\x06Origin\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x12?\n" +
-	"\vFindMissing\x12\x1c.burst.v1.FindMissingRequest\x1a\x12.burst.v1.HashList\x12.\n" +
-	"\x05Write\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x12.\n" +
-	"\x04Sync\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x120\n" +
-	"\x04Read\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +
+	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x120\n" +
+	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x12/\n" +
+	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x12?\n" +
+	"\vFindMissing\x12\x1c.burst.v1.FindMissingRequest\x1a\x12.burst.v1.HashList\x125\n" +
+	"\fWriteReplica\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x127\n" +
+	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +
 	"\x0fMergeReadCounts\x12\x14.burst.v1.ReadCounts\x1a\x14.burst.v1.ReadCounts\x12J\n" +
 	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -865,7 +857,7 @@ var file_delivery_proto_goTypes = []any{
 	(*ReadCount)(nil),               // 8: burst.v1.ReadCount
 	(*ReadCounts)(nil),              // 9: burst.v1.ReadCounts
 	(*OriginReplicationStatus)(nil), // 10: burst.v1.OriginReplicationStatus
-	nil,                             // 11: burst.v1.OriginReplicationStatus.CheckedGenerationsEntry
+	nil,                             // 11: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
 	(*Empty)(nil),                   // 12: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
@@ -873,25 +865,27 @@ var file_delivery_proto_depIdxs = []int32{
 	3,  // 1: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
 	0,  // 2: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
 	8,  // 3: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	11, // 4: burst.v1.OriginReplicationStatus.checked_generations:type_name -> burst.v1.OriginReplicationStatus.CheckedGenerationsEntry
+	11, // 4: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
 	1,  // 5: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
 	1,  // 6: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
-	6,  // 7: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	7,  // 8: burst.v1.Origin.Write:input_type -> burst.v1.ChunkBatch
-	5,  // 9: burst.v1.Origin.Sync:input_type -> burst.v1.HashList
-	5,  // 10: burst.v1.Origin.Read:input_type -> burst.v1.HashList
-	9,  // 11: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	12, // 12: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	4,  // 13: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
-	4,  // 14: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
-	5,  // 15: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	12, // 16: burst.v1.Origin.Write:output_type -> burst.v1.Empty
-	5,  // 17: burst.v1.Origin.Sync:output_type -> burst.v1.HashList
-	7,  // 18: burst.v1.Origin.Read:output_type -> burst.v1.ChunkBatch
-	9,  // 19: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	10, // 20: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
+	5,  // 7: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
+	7,  // 8: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	6,  // 9: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
+	7,  // 10: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	5,  // 11: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
+	9,  // 12: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	12, // 13: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	4,  // 14: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
+	4,  // 15: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
+	5,  // 16: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	12, // 17: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	5,  // 18: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	12, // 19: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	7,  // 20: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	9,  // 21: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	10, // 22: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

@@ -122,10 +122,11 @@ var Swarm_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Origin_Exchange_FullMethodName             = "/burst.v1.Origin/Exchange"
+	Origin_Retain_FullMethodName               = "/burst.v1.Origin/Retain"
+	Origin_Upload_FullMethodName               = "/burst.v1.Origin/Upload"
 	Origin_FindMissing_FullMethodName          = "/burst.v1.Origin/FindMissing"
-	Origin_Write_FullMethodName                = "/burst.v1.Origin/Write"
-	Origin_Sync_FullMethodName                 = "/burst.v1.Origin/Sync"
-	Origin_Read_FullMethodName                 = "/burst.v1.Origin/Read"
+	Origin_WriteReplica_FullMethodName         = "/burst.v1.Origin/WriteReplica"
+	Origin_ReadReplica_FullMethodName          = "/burst.v1.Origin/ReadReplica"
 	Origin_MergeReadCounts_FullMethodName      = "/burst.v1.Origin/MergeReadCounts"
 	Origin_GetReplicationStatus_FullMethodName = "/burst.v1.Origin/GetReplicationStatus"
 )
@@ -138,14 +139,17 @@ const (
 type OriginClient interface {
 	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error)
-	// FindMissing lists the chunks that the store has no valid copy of.
+	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
+	// collection grace period of the others. Any store coordinates it.
+	Retain(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error)
+	// Upload returns when the chunks are durable on a majority of their replicas. Any store coordinates it.
+	Upload(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error)
+	// FindMissing lists the chunks that this store has no copy of.
 	FindMissing(ctx context.Context, in *FindMissingRequest, opts ...grpc.CallOption) (*HashList, error)
-	// Write stores chunks. They are durable after the next Sync of the same process.
-	Write(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error)
-	// Sync makes the listed chunks durable and returns those that the store does not have.
-	Sync(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error)
-	// Read returns one chunk to another store, outside the read budget. It fails with NotFound.
-	Read(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error)
+	// WriteReplica returns when the chunks are durable on this store.
+	WriteReplica(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error)
+	// ReadReplica returns one chunk to another store, outside the read budget. It fails with NotFound.
+	ReadReplica(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error)
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(ctx context.Context, in *ReadCounts, opts ...grpc.CallOption) (*ReadCounts, error)
 	GetReplicationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginReplicationStatus, error)
@@ -172,6 +176,26 @@ func (c *originClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Origin_ExchangeClient = grpc.BidiStreamingClient[ChunkRequests, ChunkReply]
 
+func (c *originClient) Retain(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HashList)
+	err := c.cc.Invoke(ctx, Origin_Retain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *originClient) Upload(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Origin_Upload_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *originClient) FindMissing(ctx context.Context, in *FindMissingRequest, opts ...grpc.CallOption) (*HashList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HashList)
@@ -182,30 +206,20 @@ func (c *originClient) FindMissing(ctx context.Context, in *FindMissingRequest, 
 	return out, nil
 }
 
-func (c *originClient) Write(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error) {
+func (c *originClient) WriteReplica(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
-	err := c.cc.Invoke(ctx, Origin_Write_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Origin_WriteReplica_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *originClient) Sync(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(HashList)
-	err := c.cc.Invoke(ctx, Origin_Sync_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *originClient) Read(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error) {
+func (c *originClient) ReadReplica(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*ChunkBatch, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChunkBatch)
-	err := c.cc.Invoke(ctx, Origin_Read_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Origin_ReadReplica_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -240,14 +254,17 @@ func (c *originClient) GetReplicationStatus(ctx context.Context, in *Empty, opts
 type OriginServer interface {
 	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
 	Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error
-	// FindMissing lists the chunks that the store has no valid copy of.
+	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
+	// collection grace period of the others. Any store coordinates it.
+	Retain(context.Context, *HashList) (*HashList, error)
+	// Upload returns when the chunks are durable on a majority of their replicas. Any store coordinates it.
+	Upload(context.Context, *ChunkBatch) (*Empty, error)
+	// FindMissing lists the chunks that this store has no copy of.
 	FindMissing(context.Context, *FindMissingRequest) (*HashList, error)
-	// Write stores chunks. They are durable after the next Sync of the same process.
-	Write(context.Context, *ChunkBatch) (*Empty, error)
-	// Sync makes the listed chunks durable and returns those that the store does not have.
-	Sync(context.Context, *HashList) (*HashList, error)
-	// Read returns one chunk to another store, outside the read budget. It fails with NotFound.
-	Read(context.Context, *HashList) (*ChunkBatch, error)
+	// WriteReplica returns when the chunks are durable on this store.
+	WriteReplica(context.Context, *ChunkBatch) (*Empty, error)
+	// ReadReplica returns one chunk to another store, outside the read budget. It fails with NotFound.
+	ReadReplica(context.Context, *HashList) (*ChunkBatch, error)
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(context.Context, *ReadCounts) (*ReadCounts, error)
 	GetReplicationStatus(context.Context, *Empty) (*OriginReplicationStatus, error)
@@ -264,17 +281,20 @@ type UnimplementedOriginServer struct{}
 func (UnimplementedOriginServer) Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error {
 	return status.Error(codes.Unimplemented, "method Exchange not implemented")
 }
+func (UnimplementedOriginServer) Retain(context.Context, *HashList) (*HashList, error) {
+	return nil, status.Error(codes.Unimplemented, "method Retain not implemented")
+}
+func (UnimplementedOriginServer) Upload(context.Context, *ChunkBatch) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upload not implemented")
+}
 func (UnimplementedOriginServer) FindMissing(context.Context, *FindMissingRequest) (*HashList, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindMissing not implemented")
 }
-func (UnimplementedOriginServer) Write(context.Context, *ChunkBatch) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
+func (UnimplementedOriginServer) WriteReplica(context.Context, *ChunkBatch) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteReplica not implemented")
 }
-func (UnimplementedOriginServer) Sync(context.Context, *HashList) (*HashList, error) {
-	return nil, status.Error(codes.Unimplemented, "method Sync not implemented")
-}
-func (UnimplementedOriginServer) Read(context.Context, *HashList) (*ChunkBatch, error) {
-	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+func (UnimplementedOriginServer) ReadReplica(context.Context, *HashList) (*ChunkBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadReplica not implemented")
 }
 func (UnimplementedOriginServer) MergeReadCounts(context.Context, *ReadCounts) (*ReadCounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method MergeReadCounts not implemented")
@@ -310,6 +330,42 @@ func _Origin_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Origin_ExchangeServer = grpc.BidiStreamingServer[ChunkRequests, ChunkReply]
 
+func _Origin_Retain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HashList)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).Retain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_Retain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).Retain(ctx, req.(*HashList))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Origin_Upload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).Upload(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_Upload_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).Upload(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Origin_FindMissing_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FindMissingRequest)
 	if err := dec(in); err != nil {
@@ -328,56 +384,38 @@ func _Origin_FindMissing_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Origin_Write_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Origin_WriteReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChunkBatch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OriginServer).Write(ctx, in)
+		return srv.(OriginServer).WriteReplica(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Origin_Write_FullMethodName,
+		FullMethod: Origin_WriteReplica_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OriginServer).Write(ctx, req.(*ChunkBatch))
+		return srv.(OriginServer).WriteReplica(ctx, req.(*ChunkBatch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Origin_Sync_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Origin_ReadReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HashList)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OriginServer).Sync(ctx, in)
+		return srv.(OriginServer).ReadReplica(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Origin_Sync_FullMethodName,
+		FullMethod: Origin_ReadReplica_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OriginServer).Sync(ctx, req.(*HashList))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Origin_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(HashList)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(OriginServer).Read(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Origin_Read_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OriginServer).Read(ctx, req.(*HashList))
+		return srv.(OriginServer).ReadReplica(ctx, req.(*HashList))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -426,20 +464,24 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*OriginServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "Retain",
+			Handler:    _Origin_Retain_Handler,
+		},
+		{
+			MethodName: "Upload",
+			Handler:    _Origin_Upload_Handler,
+		},
+		{
 			MethodName: "FindMissing",
 			Handler:    _Origin_FindMissing_Handler,
 		},
 		{
-			MethodName: "Write",
-			Handler:    _Origin_Write_Handler,
+			MethodName: "WriteReplica",
+			Handler:    _Origin_WriteReplica_Handler,
 		},
 		{
-			MethodName: "Sync",
-			Handler:    _Origin_Sync_Handler,
-		},
-		{
-			MethodName: "Read",
-			Handler:    _Origin_Read_Handler,
+			MethodName: "ReadReplica",
+			Handler:    _Origin_ReadReplica_Handler,
 		},
 		{
 			MethodName: "MergeReadCounts",

@@ -93,7 +93,11 @@ func NewPlan(cells []Cell, self Host, shape Shape) *Plan {
 
 // GetStripe returns the routes for a chunk.
 func (p *Plan) GetStripe(hash chunk.Hash) *Stripe {
-	return &p.stripes[binary.LittleEndian.Uint64(hash[:])%uint64(len(p.stripes))]
+	return &p.stripes[p.getStripeIndex(hash)]
+}
+
+func (p *Plan) getStripeIndex(hash chunk.Hash) int {
+	return int(binary.LittleEndian.Uint64(hash[:]) % uint64(len(p.stripes)))
 }
 
 // ListNeighbors returns the hosts to connect to ahead of demand: the first choice of every route, and
@@ -113,19 +117,19 @@ func (p *Plan) ListNeighbors() []string {
 	return removeDuplicates(addresses)
 }
 
-// IsRoot reports whether the host is the root of any stripe in its cell.
-func (p *Plan) IsRoot() bool {
-	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return stripe.Root == p.self.Address })
+// ReadsOrigin reports whether the host is the top root of any stripe, or its backup.
+func (p *Plan) ReadsOrigin() bool {
+	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.FaultRoute) <= 1 })
 }
 
 // ListPossibleHolders returns the other hosts of this cell, and the root of the chunk's stripe in every
 // other cell. A chunk that reached any host passed through one of them.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
-	stripe := binary.LittleEndian.Uint64(hash[:]) % uint64(len(p.stripes))
+	stripe := p.getStripeIndex(hash)
 	var addresses []string
 	for index, cell := range p.cells {
 		if index != p.ownCell {
-			addresses = append(addresses, newCellLayout(cell.Hosts, int(stripe)+1).getRootAddresses(int(stripe))[0])
+			addresses = append(addresses, newCellLayout(cell.Hosts, stripe+1).getRootAddresses(stripe)[0])
 			continue
 		}
 		for _, host := range cell.Hosts {

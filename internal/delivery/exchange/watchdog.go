@@ -1,0 +1,124 @@
+package exchange
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+)
+
+const (
+	// slowPathFactor extends the probe timeout where replies take longer and matter less: during the
+	// TLS handshake, and when only bulk chunks, which queue on the reader's link, are awaited.
+	slowPathFactor = 3
+	// maxSilence ends a silent stream, which bounds the requests queued for it.
+	maxSilence = 10 * time.Second
+	// maxGraceCount is how often one timeout is extended because this process itself ran late.
+	maxGraceCount = 2
+)
+
+// watchdog detects a silent server. After half a timeout without any message it sends a probe, and
+// after one more timeout it reports silence. Its timer runs only while the reader waits.
+type watchdog struct {
+	timer      *time.Timer
+	deadline   time.Time // zero when the timer is stopped
+	graceCount int
+	// quietSince is the later of the last message and the start of the wait.
+	quietSince  time.Time
+	probeTime   time.Time // zero unless a probe is unanswered
+	hasAnswered bool      // on the current stream
+}
+
+func (p *Peer) getTimeoutLocked(now time.Time) time.Duration {
+	timeout := p.client.getProbeTimeout(now)
+	if !p.watchdog.hasAnswered || p.bulkCount == len(p.queries) {
+		return max(timeout, slowPathFactor*p.client.config.MinProbeTimeout)
+	}
+	return timeout
+}
+
+func (p *Peer) startWatchdogLocked() {
+	if p.health == Healthy {
+		now := time.Now()
+		p.watchdog.quietSince = now
+		p.setDeadlineLocked(now, now.Add(p.getTimeoutLocked(now)/2))
+	}
+}
+
+func (p *Peer) stopWatchdogLocked() {
+	if p.watchdog.timer != nil {
+		p.watchdog.timer.Stop()
+	}
+	p.watchdog.deadline = time.Time{}
+}
+
+func (p *Peer) setDeadlineLocked(now, deadline time.Time) {
+	p.watchdog.deadline = deadline
+	if p.watchdog.timer == nil {
+		p.watchdog.timer = time.AfterFunc(deadline.Sub(now), p.checkSilence)
+	} else {
+		p.watchdog.timer.Reset(deadline.Sub(now))
+	}
+}
+
+func (p *Peer) observeReplyLocked(isProbeReply bool) {
+	w, now := &p.watchdog, time.Now()
+	if isProbeReply && !w.probeTime.IsZero() {
+		if w.hasAnswered {
+			p.client.observeRoundTrip(now, now.Sub(w.probeTime))
+		}
+		w.probeTime = time.Time{}
+	}
+	w.quietSince, w.hasAnswered, w.graceCount = now, true, 0
+	if p.health != Healthy {
+		p.health = Healthy
+		p.startWatchdogLocked()
+	}
+}
+
+func (p *Peer) checkSilence() {
+	p.mu.Lock()
+	var hashes []chunk.Hash
+	if p.advanceWatchdogLocked(time.Now()) {
+		hashes = slices.Collect(maps.Keys(p.queries))
+	}
+	p.mu.Unlock()
+	if hashes != nil {
+		p.client.config.Listener.HandleSilence(p, hashes)
+	}
+}
+
+// advanceWatchdogLocked handles the timer, and reports whether the server has just become Silent.
+func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
+	w := &p.watchdog
+	if w.deadline.IsZero() || now.Before(w.deadline) {
+		return false // The timer was stopped or moved while this call waited for the lock.
+	}
+	timeout := p.getTimeoutLocked(now)
+	probeDue := w.quietSince.Add(timeout / 2)
+	silenceDue := slices.MaxFunc([]time.Time{w.quietSince, w.probeTime}, time.Time.Compare).Add(timeout)
+	switch {
+	case p.health == Silent:
+		p.cancelStream()
+	case len(p.queries) == 0:
+		p.stopWatchdogLocked()
+	case w.probeTime.IsZero() && now.Before(probeDue):
+		p.setDeadlineLocked(now, probeDue)
+	case w.probeTime.IsZero():
+		w.probeTime = now
+		p.getOutboxLocked().Probe = true
+		p.setDeadlineLocked(now, now.Add(timeout))
+	case now.Before(silenceDue):
+		p.setDeadlineLocked(now, silenceDue)
+	case now.Sub(w.deadline) > timeout/4 && w.graceCount < maxGraceCount:
+		// This process was not running, so the answer may be waiting in the socket.
+		w.graceCount++
+		p.setDeadlineLocked(now, now.Add(timeout/2))
+	default:
+		p.health = Silent
+		p.setDeadlineLocked(now, now.Add(maxSilence))
+		return true
+	}
+	return false
+}

@@ -1,0 +1,178 @@
+package origin
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	repairInterval = 500 * time.Millisecond
+	scrubInterval  = 24 * time.Hour
+	// checkBatchCount chunks are checked in one call, and copyBatchCount are copied in one call.
+	checkBatchCount = 256
+	copyBatchCount  = 32
+)
+
+// repairer copies this store's chunks to the other stores that should have them.
+//
+// It checks every chunk against a store when that store's generation or the list of stores has changed,
+// and otherwise only the chunks written since the last check.
+type repairer struct {
+	disk       *disk
+	isScrubbed atomic.Bool
+
+	peersMu sync.Mutex
+	peers   map[string]*peerState // by name
+}
+
+// peerState is what is known to be on another store. repairer.peersMu guards it.
+type peerState struct {
+	// isChecked means that the store had everything but unchecked in generation, for the list stores.
+	isChecked  bool
+	generation uint64
+	stores     []string
+	unchecked  []chunk.Hash
+}
+
+func newRepairer(d *disk) *repairer {
+	return &repairer{disk: d, peers: map[string]*peerState{}}
+}
+
+func listNames(stores []*wire.Store) []string {
+	names := make([]string, len(stores))
+	for index, store := range stores {
+		names[index] = store.Name
+	}
+	return names
+}
+
+func (r *repairer) addUnchecked(hashes []chunk.Hash) {
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
+	for _, peer := range r.peers {
+		peer.unchecked = append(peer.unchecked, hashes...)
+	}
+}
+
+func (r *repairer) getStatus() *wire.OriginReplicationStatus {
+	// The scrub changes the generation, so it must be seen to have ended before the generation is read.
+	status := &wire.OriginReplicationStatus{Scrubbed: r.isScrubbed.Load(), SynchronizedGenerations: map[string]uint64{}}
+	status.Generation = r.disk.replica.generation.Load()
+	stores := listNames(r.disk.config.Router.Stores())
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
+	for name, peer := range r.peers {
+		if peer.isChecked && len(peer.unchecked) == 0 && slices.Equal(peer.stores, stores) {
+			status.SynchronizedGenerations[name] = peer.generation
+		}
+	}
+	return status
+}
+
+func (r *repairer) run(ctx context.Context) {
+	var scrubbing sync.WaitGroup
+	defer scrubbing.Wait()
+	scrubbing.Go(func() {
+		for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, scrubInterval) {
+			r.disk.replica.scrub(ctx)
+			r.isScrubbed.Store(true)
+		}
+	})
+	followOtherStores(ctx, r.disk.config, r.repairStore)
+}
+
+// followOtherStores runs follow for each other store, for as long as it is listed, until ctx ends.
+func followOtherStores(ctx context.Context, config Config, follow func(context.Context, *wire.Store)) {
+	var workers membership.Workers[[2]string]
+	defer workers.Stop()
+	for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, repairInterval) {
+		expected := map[[2]string]func(context.Context){}
+		for _, store := range config.Router.Stores() {
+			if store.Name != config.Endpoint.Name() {
+				expected[[2]string{store.Name, store.Address}] = func(ctx context.Context) { follow(ctx, store) }
+			}
+		}
+		workers.Reconcile(ctx, expected)
+	}
+}
+
+func (r *repairer) repairStore(ctx context.Context, store *wire.Store) {
+	peer := &peerState{}
+	r.peersMu.Lock()
+	r.peers[store.Name] = peer
+	r.peersMu.Unlock()
+	for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, repairInterval) {
+		if err := r.checkStore(ctx, store, peer); err != nil {
+			r.peersMu.Lock()
+			wasChecked := peer.isChecked
+			*peer = peerState{}
+			r.peersMu.Unlock()
+			if wasChecked && ctx.Err() == nil {
+				r.disk.config.Logger.Warn("cannot check origin replica", "store", store.Name, "error", err)
+			}
+		}
+	}
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
+	if r.peers[store.Name] == peer {
+		delete(r.peers, store.Name)
+	}
+}
+
+func (r *repairer) checkStore(ctx context.Context, store *wire.Store, peer *peerState) error {
+	status, err := getReplicationStatus(ctx, r.disk.config.Endpoint, store)
+	if err != nil {
+		return err
+	}
+	stores := r.disk.config.Router.Stores()
+	r.peersMu.Lock()
+	hashes, checkedCount := slices.Clone(peer.unchecked), len(peer.unchecked)
+	peer.isChecked = peer.isChecked && peer.generation == status.Generation && slices.Equal(peer.stores, listNames(stores))
+	needsFullCheck := !peer.isChecked
+	r.peersMu.Unlock()
+	if needsFullCheck {
+		hashes = r.disk.replica.listHashes()
+		// Stores that repair the same peer use different orders, so they seldom copy the same chunk.
+		rand.Shuffle(len(hashes), func(a, b int) { hashes[a], hashes[b] = hashes[b], hashes[a] })
+	}
+	hashes = slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return !isReplica(stores, store.Name, hash) })
+	for batch := range slices.Chunk(hashes, checkBatchCount) {
+		if err := r.copyMissing(ctx, store, batch); err != nil {
+			return err
+		}
+	}
+	r.peersMu.Lock()
+	defer r.peersMu.Unlock()
+	*peer = peerState{isChecked: true, generation: status.Generation, stores: listNames(stores), unchecked: slices.Clone(peer.unchecked[checkedCount:])}
+	return nil
+}
+
+func (r *repairer) copyMissing(ctx context.Context, store *wire.Store, hashes []chunk.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	missing, err := r.disk.findMissingOn(ctx, store, hashes, false)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(missing, copyBatchCount) {
+		var chunks []storedChunk
+		for _, hash := range batch {
+			if stored, err := r.disk.replica.read(hash); err == nil {
+				chunks = append(chunks, storedChunk{hash: hash, stored: stored})
+			}
+		}
+		if err := r.disk.writeTo(ctx, store, chunks); err != nil {
+			return err
+		}
+		r.disk.replica.metrics.repairedChunks.Add(float64(len(chunks)))
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
+)
+
+const (
+	replicaSegmentBytes = 64 << 20
+	// maxLivePercent is the share of live bytes below which a segment is rewritten.
+	maxLivePercent = 75
+)
+
+// replica holds the chunks on this store's disk. A chunk's tag is the time of its last upload, in
+// seconds since the replica was opened, so a restart only postpones collection.
+type replica struct {
+	log      *chunklog.Log
+	metrics  *metrics
+	openTime time.Time
+	// generation changes whenever the replica may have lost chunks.
+	generation atomic.Uint64
+	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it.
+	sweepMu sync.RWMutex
+}
+
+func openReplica(directory string, metrics *metrics) (*replica, error) {
+	log, err := chunklog.Open(directory, replicaSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{log: log, metrics: metrics, openTime: time.Now()}
+	r.generation.Store(rand.Uint64())
+	return r, nil
+}
+
+func (r *replica) getCurrentTag() uint32 {
+	return uint32(time.Since(r.openTime) / time.Second)
+}
+
+// read discards a corrupt chunk and reports it as not found. Other stores then repair it.
+func (r *replica) read(hash chunk.Hash) ([]byte, error) {
+	stored, err := r.log.Read(hash)
+	if errors.Is(err, chunk.ErrCorrupt) {
+		r.metrics.hashFailures.Inc()
+		r.generation.Add(1)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read replica of chunk %s: %w", hash, chunk.ErrNotFound)
+	}
+	return stored, nil
+}
+
+// retainChunk restarts a chunk's grace period and reports whether it is present and valid.
+func (r *replica) retainChunk(hash chunk.Hash) bool {
+	if !r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() }) {
+		return false
+	}
+	_, err := r.read(hash)
+	return err == nil
+}
+
+// findMissing implements Origin.FindMissing.
+func (r *replica) findMissing(hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
+	if !retain {
+		return slices.DeleteFunc(slices.Clone(hashes), r.log.Has), nil
+	}
+	r.sweepMu.RLock()
+	defer r.sweepMu.RUnlock()
+	var present, missing []chunk.Hash
+	for _, hash := range hashes {
+		if r.retainChunk(hash) {
+			present = append(present, hash)
+		} else {
+			missing = append(missing, hash)
+		}
+	}
+	if len(present) == 0 {
+		return missing, nil
+	}
+	return missing, r.sync(present)
+}
+
+// write returns when chunks are durable.
+func (r *replica) write(chunks []storedChunk) error {
+	r.sweepMu.RLock()
+	defer r.sweepMu.RUnlock()
+	for _, written := range chunks {
+		if !r.retainChunk(written.hash) {
+			if err := r.log.Append(written.hash, written.stored, r.getCurrentTag()); err != nil {
+				return err
+			}
+		}
+	}
+	return r.sync(listHashes(chunks))
+}
+
+// sync makes the log durable, and fails unless hashes are still in it: a failed sync, including that of
+// a concurrent call, removes chunks.
+func (r *replica) sync(hashes []chunk.Hash) error {
+	if err := r.log.Sync(); err != nil {
+		r.generation.Add(1)
+		return err
+	}
+	for _, hash := range hashes {
+		if !r.log.Has(hash) {
+			return fmt.Errorf("chunk %s was lost before it was synced", hash)
+		}
+	}
+	return nil
+}
+
+// listHashes returns every chunk.
+func (r *replica) listHashes() []chunk.Hash {
+	var hashes []chunk.Hash
+	for _, segment := range r.log.ListSegments() {
+		for _, record := range r.log.ListRecords(segment.ID) {
+			hashes = append(hashes, record.Hash)
+		}
+	}
+	return hashes
+}
+
+// scrub verifies every chunk.
+func (r *replica) scrub(ctx context.Context) {
+	for _, hash := range r.listHashes() {
+		if ctx.Err() != nil {
+			return
+		}
+		_, _ = r.read(hash) // read handles a corrupt chunk.
+	}
+}
+
+// sweep removes the chunks last uploaded before cutoff for which isGarbage is true, and rewrites the
+// segments that this leaves sparse.
+func (r *replica) sweep(ctx context.Context, cutoff time.Time, isGarbage func(chunk.Hash) bool) error {
+	for _, segment := range r.log.ListSegments() {
+		r.sweepMu.Lock()
+		for _, record := range r.log.ListRecords(segment.ID) {
+			if r.openTime.Add(time.Duration(record.Tag+1)*time.Second).Before(cutoff) && isGarbage(record.Hash) {
+				r.log.Remove(record.Hash)
+				r.metrics.collectedChunks.Inc()
+			}
+		}
+		r.sweepMu.Unlock()
+	}
+	for _, segment := range r.log.ListSegments() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if segment.LiveBytes*100 < segment.SizeBytes*maxLivePercent {
+			if err := r.rewriteSegment(segment.ID); err != nil {
+				return fmt.Errorf("rewrite segment %d: %w", segment.ID, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) rewriteSegment(segmentID uint64) error {
+	r.sweepMu.Lock()
+	defer r.sweepMu.Unlock()
+	r.log.SealSegment(segmentID)
+	for _, record := range r.log.ListRecords(segmentID) {
+		stored, err := r.read(record.Hash)
+		if err != nil {
+			continue
+		}
+		if err := r.log.Append(record.Hash, stored, record.Tag); err != nil {
+			return err
+		}
+	}
+	if err := r.sync(nil); err != nil {
+		return err
+	}
+	return r.log.DeleteSegment(segmentID)
+}

@@ -1,0 +1,152 @@
+// Package origin keeps the durable copy of every chunk and bounds how often it is read.
+//
+// The Service runs on every store. By default each chunk has three replicas, on the stores that rank
+// first for it; an upload is acknowledged when a majority of them has synced it, and stores repair each
+// other in the background. With an S3 URL the bucket keeps the chunks and the stores only front it.
+// Either way a chunk's first-ranked store owns its read budget, which is soft state.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const defaultCollectionGrace = time.Hour
+
+// StoreLister names the stores. *router.Router implements it.
+type StoreLister interface {
+	Stores() []*wire.Store
+}
+
+// Router names the stores and reaches the catalog. *router.Router implements it.
+type Router interface {
+	StoreLister
+	membership.GroupCaller
+}
+
+// Config configures a Service.
+type Config struct {
+	Endpoint      *transport.Endpoint
+	Router        Router
+	DataDirectory string
+	// URL is empty to keep chunks on the stores' disks, or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME].
+	URL string
+	// CollectionGrace is both the interval between collections, and how long after its last upload a
+	// chunk that no version references is kept. The default is one hour.
+	CollectionGrace time.Duration
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+}
+
+// backend is where the chunks of the whole origin are kept, as seen from one store.
+type backend interface {
+	// read returns this store's verified copy of a chunk, or an error that wraps chunk.ErrNotFound.
+	// Beside an error it returns any bytes that the origin sent in vain.
+	read(ctx context.Context, hash chunk.Hash) ([]byte, error)
+	// Get reads a chunk from any replica.
+	chunk.Source
+	// retain implements Origin.Retain, and upload implements Origin.Upload for verified chunks.
+	retain(ctx context.Context, hashes []chunk.Hash) (missing []chunk.Hash, err error)
+	upload(ctx context.Context, chunks []storedChunk) error
+	// sweep deletes this store's share of the chunks that marker finds to be garbage.
+	sweep(ctx context.Context, marker *marker) error
+	// run does background work until ctx ends, then releases the backend.
+	run(ctx context.Context) error
+}
+
+// Service is one store's part of the origin.
+type Service struct {
+	config  Config
+	metrics *metrics
+	backend backend
+	counts  *readCounts
+
+	budgetMu sync.Mutex
+	budget   *budget
+}
+
+// New opens the store's chunks or the bucket, and registers the Origin service.
+func New(config Config) (*Service, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.CollectionGrace = cmp.Or(config.CollectionGrace, defaultCollectionGrace)
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("open origin: %w", err)
+	}
+	s := &Service{config: config, metrics: newMetrics(config.Metrics), budget: newBudget()}
+	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
+	handler := &server{service: s, exchange: exchange.Server{Endpoint: config.Endpoint, Handle: s.handleRequest}}
+	var err error
+	if config.URL == "" {
+		handler.disk, err = openDisk(config, s.metrics)
+		s.backend = handler.disk
+	} else {
+		s.backend, err = openBucket(config, s.metrics)
+		handler.exchange.LoadConcurrency = bucketReadConcurrency
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open origin: %w", err)
+	}
+	wire.RegisterOriginServer(config.Endpoint, handler)
+	return s, nil
+}
+
+// Run repairs replicas, collects garbage and shares read counts until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.counts.run(ctx) })
+	running.Go(func() { s.collectPeriodically(ctx) })
+	return s.backend.run(ctx)
+}
+
+// handleRequest defers the decision until the reply can be sent, so that a reader which dies in the
+// middle of a subscription is charged only for what it was sent.
+func (s *Service) handleRequest(request exchange.Request) {
+	request.Enqueue(func(ctx context.Context) *wire.ChunkReply {
+		return s.answerClaim(ctx, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})
+	})
+}
+
+func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {
+	s.budgetMu.Lock()
+	decision, holders := s.budget.decide(time.Now(), c)
+	s.budgetMu.Unlock()
+	s.metrics.verdicts[decision].Inc()
+	switch decision {
+	case redirectToHolders:
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_REDIRECT, Holders: holders}
+	case searchHolders:
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_SEARCH}
+	}
+
+	stored, err := s.backend.read(ctx, c.hash)
+	s.metrics.readBytes.Add(float64(len(stored)))
+	s.counts.add(c.version, len(stored))
+	if err == nil {
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+	}
+	s.budgetMu.Lock()
+	s.budget.revoke(c, decision)
+	s.budgetMu.Unlock()
+	if errors.Is(err, chunk.ErrNotFound) {
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_MISS}
+	}
+	s.metrics.readErrors.Inc()
+	s.metrics.readWarnings.Do(func() { s.config.Logger.Warn("origin read failed", "error", err) })
+	return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
+}

@@ -1,0 +1,294 @@
+package swarm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/cache"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// reviewInterval is how often a fetch that has no event checks its sources and its waiters.
+	reviewInterval = 500 * time.Millisecond
+	// A source that answers probes but delivers no chunk for this long is stalled. The limit is
+	// higher for the last sources, whose replacement costs a read of the origin.
+	parentStallTimeout = 2 * time.Second
+	originStallTimeout = 10 * time.Second
+	// fetchTimeout fails a fetch that has had no working source for this long.
+	fetchTimeout = 20 * time.Second
+)
+
+var errClosed = errors.New("chunk delivery has stopped")
+
+// fetcher keeps one fetch in flight for each chunk that is missing from the cache.
+//
+// Its mutex guards every fetch, and is taken before the locks of the cache and the exchange. Nothing
+// blocks while it is held.
+type fetcher struct {
+	self          string
+	cache         *cache.Cache
+	listStores    func() []*wire.Store
+	hosts, stores *exchange.Client
+	metrics       *metrics
+
+	mu       sync.Mutex
+	topology *topology
+	fetches  map[chunk.Hash]*fetch
+	dropTime time.Time // of the last DropCache
+	isClosed bool
+}
+
+// waiter is a local read or another host's request.
+type waiter struct {
+	level  uint32
+	isBulk bool
+	// isPending and finish are called with the fetcher's mutex held, and must not block.
+	isPending func() bool
+	finish    func(stored []byte, err error)
+}
+
+type fetch struct {
+	hash, version chunk.Hash
+	// level is the lowest level of any waiter. Only a source below it counts as working.
+	level    uint32
+	isBulk   bool
+	waiters  []waiter
+	attempts []attempt
+	// route lists the parents that have not been tried.
+	route  []tree.Source
+	origin originPhase
+	timer  *time.Timer
+	// workingTime is when the fetch was last seen to wait for a working source.
+	workingTime time.Time
+}
+
+// attempt is an open request.
+type attempt struct {
+	peer      *exchange.Peer
+	level     uint32
+	isStore   bool
+	startTime time.Time
+}
+
+func (a attempt) isWorking(now time.Time) bool {
+	health, _ := a.peer.GetHealth()
+	return health == exchange.Healthy && !a.isStalled(now)
+}
+
+func (a attempt) isStalled(now time.Time) bool {
+	timeout := parentStallTimeout
+	if a.level == tree.OriginLevel {
+		timeout = originStallTimeout
+	}
+	return now.Sub(a.startTime) > timeout && now.Sub(a.peer.GetLastChunkTime()) > timeout
+}
+
+// join adds a waiter to the fetch of a chunk, starting it if necessary. It returns false instead if the
+// chunk is in the cache. Checking that under the mutex keeps a finished fetch from being repeated.
+func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.joinLocked(version, hash, joining)
+}
+
+func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
+	current := f.fetches[hash]
+	switch {
+	case f.isClosed:
+		joining.finish(nil, errClosed)
+		return true
+	case current == nil && f.cache.Has(hash):
+		return false
+	case joining.level == tree.OriginLevel:
+		// The origin has named this host as a holder. The chunk may still be on its way from there.
+		if current == nil || !current.isReadingOrigin() {
+			joining.finish(nil, chunk.ErrNotFound)
+			return true
+		}
+	case current == nil:
+		current = f.startFetchLocked(version, hash, joining)
+	default:
+		current.level = min(current.level, joining.level)
+	}
+	current.waiters = append(current.waiters, joining)
+	if current.isBulk && !joining.isBulk {
+		current.isBulk = false
+		for _, open := range current.attempts {
+			open.peer.Promote(hash)
+		}
+	}
+	f.advanceLocked(current)
+	return true
+}
+
+func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetch {
+	stripe := f.topology.plan.GetStripe(hash)
+	started := &fetch{hash: hash, version: version, level: first.level, isBulk: first.isBulk, route: stripe.FaultRoute, workingTime: time.Now()}
+	if first.isBulk {
+		started.route = stripe.BulkRoute
+	}
+	started.timer = time.AfterFunc(reviewInterval, func() { f.review(started) })
+	f.fetches[hash] = started
+	return started
+}
+
+func (c *fetch) isReadingOrigin() bool {
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.isStore })
+}
+
+func (c *fetch) hasWorkingSource(now time.Time) bool {
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && open.isWorking(now) })
+}
+
+// advanceLocked asks the next source unless the fetch has a working one. Earlier requests stay open,
+// and the first chunk to arrive ends the fetch.
+func (f *fetcher) advanceLocked(current *fetch) {
+	now := time.Now()
+	if current.hasWorkingSource(now) {
+		return
+	}
+	for len(current.route) > 0 {
+		source := current.route[0]
+		current.route = current.route[1:]
+		if source.Level >= current.level || !f.topology.isMember(source.Address) {
+			continue
+		}
+		peer := f.hosts.GetPeer(source.Address)
+		if health, _ := peer.GetHealth(); health == exchange.Healthy && current.send(attempt{peer: peer, level: source.Level, startTime: now}, nil) {
+			return
+		}
+	}
+	f.advanceOriginLocked(current, now)
+}
+
+// send opens a request, which replaces any other to the same peer.
+func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
+	if !opened.peer.Send(exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, Report: report}) {
+		return false
+	}
+	c.removeAttempt(opened.peer)
+	c.attempts = append(c.attempts, opened)
+	return true
+}
+
+func (c *fetch) findAttempt(peer *exchange.Peer) int {
+	return slices.IndexFunc(c.attempts, func(open attempt) bool { return open.peer == peer })
+}
+
+func (c *fetch) removeAttempt(peer *exchange.Peer) (removed attempt, found bool) {
+	index := c.findAttempt(peer)
+	if index < 0 {
+		return attempt{}, false
+	}
+	removed = c.attempts[index]
+	c.attempts = slices.Delete(c.attempts, index, index+1)
+	return removed, true
+}
+
+// HandleReply implements exchange.Listener.
+func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.ChunkReply) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	current := f.fetches[hash]
+	if current == nil {
+		return
+	}
+	ended, found := current.removeAttempt(peer)
+	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
+		f.metrics.getReceivedBytes(ended.isStore).Add(float64(len(reply.Stored)))
+		f.cache.Put(hash, reply.Stored, ended.isStore || f.topology.plan.GetStripe(hash).Root == f.self)
+		f.finishLocked(current, reply.Stored, nil)
+		return
+	}
+	if !found {
+		return
+	}
+	peer.Cancel(hash) // The reply may be to an earlier request than the one that just ended.
+	if ended.isStore {
+		f.handleStoreReplyLocked(current, peer.Address(), reply)
+	} else if ended.level == tree.OriginLevel && reply.Status == wire.ChunkStatus_CHUNK_STATUS_MISS {
+		current.origin.missedHosts = append(current.origin.missedHosts, peer.Address())
+	}
+	f.advanceLocked(current)
+}
+
+// HandleSilence implements exchange.Listener.
+func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
+	f.metrics.silentPeers.Inc()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, hash := range hashes {
+		if current := f.fetches[hash]; current != nil {
+			f.advanceLocked(current)
+		}
+	}
+}
+
+// review handles a fetch's timer.
+func (f *fetcher) review(current *fetch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.fetches[current.hash] != current {
+		return
+	}
+	now := time.Now()
+	if current.hasWorkingSource(now) {
+		current.workingTime = now
+	}
+	current.waiters = slices.DeleteFunc(current.waiters, func(w waiter) bool { return !w.isPending() })
+	if len(current.waiters) == 0 || now.Sub(current.workingTime) > fetchTimeout {
+		f.finishLocked(current, nil, fmt.Errorf("no host or store has answered for %s", fetchTimeout))
+		return
+	}
+	current.timer.Reset(reviewInterval)
+	f.advanceLocked(current)
+}
+
+func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
+	delete(f.fetches, current.hash)
+	current.timer.Stop()
+	for _, open := range current.attempts {
+		open.peer.Cancel(current.hash)
+	}
+	for _, finished := range current.waiters {
+		finished.finish(stored, err)
+	}
+}
+
+func (f *fetcher) getTopology() *topology {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.topology
+}
+
+func (f *fetcher) setTopology(updated *topology) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.topology = updated
+}
+
+func (f *fetcher) dropCache() error {
+	err := f.cache.Clear()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.dropTime = time.Now()
+	return err
+}
+
+func (f *fetcher) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isClosed = true
+	for _, current := range f.fetches {
+		f.finishLocked(current, nil, errClosed)
+	}
+	f.hosts.Close()
+	f.stores.Close()
+}

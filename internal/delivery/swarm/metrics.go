@@ -1,0 +1,39 @@
+package swarm
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	servedBytes, peerBytes, originBytes, silentPeers prometheus.Counter
+	faultSeconds                                     prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	receivedBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "burst_chunk_received_bytes_total", Help: "Verified chunk bytes that this host fetched, by source.",
+	}, []string{"source"})
+	return &metrics{
+		peerBytes:   receivedBytes.WithLabelValues("peer"),
+		originBytes: receivedBytes.WithLabelValues("origin"),
+		servedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_served_bytes_total", Help: "Chunk bytes that this host sent to other hosts.",
+		}),
+		silentPeers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_silent_peers_total", Help: "Times that a host or store missed a probe and was hedged past.",
+		}),
+		faultSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "burst_chunk_fault_seconds", Help: "Time to fetch a faulted chunk that was not in the cache.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		}),
+	}
+}
+
+func (m *metrics) getReceivedBytes(isStore bool) prometheus.Counter {
+	if isStore {
+		return m.originBytes
+	}
+	return m.peerBytes
+}

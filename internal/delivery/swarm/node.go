@@ -1,0 +1,118 @@
+// Package swarm delivers chunks to a host from its cache, from other hosts and from the origin.
+//
+// Every chunk is verified before it is returned, cached or forwarded. A host has one fetch in flight
+// per chunk, on which its own readers and its children in the trees of package tree all wait. A fetch
+// follows its route until a source works: it moves on at once from a source that has failed or missed
+// a probe, and keeps the earlier request open in case that source was only slow. The last source is the
+// origin, which either sends the chunk or names the hosts that it has sent it to.
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/delivery/cache"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	minHostProbeTimeout = 8 * time.Millisecond
+	// minStoreProbeTimeout is longer, because a needless change of store repeats origin reads.
+	minStoreProbeTimeout = 100 * time.Millisecond
+)
+
+// Config configures a Node.
+type Config struct {
+	Endpoint      *transport.Endpoint
+	Router        origin.StoreLister
+	Members       *membership.Watcher
+	DataDirectory string
+	// CacheBytes limits the disk cache. The default is cache.DefaultCapacityBytes.
+	CacheBytes int64
+	// Shape defaults to tree.DefaultShape.
+	Shape   tree.Shape
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Node is one host's part in chunk delivery. It is safe for concurrent use.
+type Node struct {
+	config  Config
+	cache   *cache.Cache
+	fetcher *fetcher
+	metrics *metrics
+}
+
+// New opens the cache and registers the Swarm service.
+func New(config Config) (*Node, error) {
+	config.Shape = cmp.Or(config.Shape, tree.DefaultShape)
+	hashFailures := exchange.RegisterHashFailures(config.Metrics)
+	chunkCache, err := cache.Open(cache.Config{
+		Directory:     filepath.Join(config.DataDirectory, "cache"),
+		CapacityBytes: config.CacheBytes,
+		Logger:        cmp.Or(config.Logger, slog.Default()),
+		Metrics:       config.Metrics,
+		HashFailures:  hashFailures,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open chunk cache: %w", err)
+	}
+	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics)}
+	n.fetcher = &fetcher{
+		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
+		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
+	}
+	n.fetcher.hosts = exchange.NewClient(exchange.ClientConfig{
+		Endpoint: config.Endpoint, Open: openHostExchange, Listener: n.fetcher, MinProbeTimeout: minHostProbeTimeout, HashFailures: hashFailures,
+	})
+	n.fetcher.stores = exchange.NewClient(exchange.ClientConfig{
+		Endpoint: config.Endpoint, Open: openStoreExchange, Listener: n.fetcher, MinProbeTimeout: minStoreProbeTimeout, HashFailures: hashFailures,
+	})
+	n.updateTopology()
+
+	service := &server{fetcher: n.fetcher}
+	service.exchange = exchange.Server{Endpoint: config.Endpoint, Handle: service.handleRequest}
+	wire.RegisterSwarmServer(config.Endpoint, service)
+	return n, nil
+}
+
+func openHostExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (exchange.ClientStream, error) {
+	return wire.NewSwarmClient(conn).Exchange(ctx, options...)
+}
+
+func openStoreExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (exchange.ClientStream, error) {
+	return wire.NewOriginClient(conn).Exchange(ctx, options...)
+}
+
+// Run follows the membership and writes the cache until ctx ends. Reads fail from then on.
+func (n *Node) Run(ctx context.Context) error {
+	cacheResult := make(chan error, 1)
+	go func() { cacheResult <- n.cache.Run(ctx) }()
+	n.followMembers(ctx)
+	n.fetcher.close()
+	return <-cacheResult
+}
+
+// HasChunk reports whether the cache holds a chunk. It does not touch the disk.
+func (n *Node) HasChunk(hash chunk.Hash) bool {
+	return n.cache.Has(hash)
+}
+
+// DropCache discards every cached chunk. It is meant to be called on all hosts together: the origin
+// learns from this host's next requests that the holders it remembers from before are empty.
+func (n *Node) DropCache() error {
+	return n.fetcher.dropCache()
+}

@@ -1,0 +1,173 @@
+package swarm
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// searchWidth is the number of hosts that a search asks at once.
+	searchWidth = 16
+	// The delay between requests to the origin doubles from minOriginDelay once immediateRoundCount
+	// requests, enough for a redirect, a search and a read, have not produced the chunk.
+	immediateRoundCount = 3
+	minOriginDelay      = 10 * time.Millisecond
+	maxOriginDelay      = 80 * time.Millisecond
+	// lastStoreSilence is how long two stores must be silent before a third is asked. Each store has
+	// its own read budget, so asking all three could cost three reads.
+	lastStoreSilence = 2 * time.Second
+)
+
+// originPhase is the state of a fetch that has no parent left. It alternates between a store and the
+// hosts that the store redirects it to.
+type originPhase struct {
+	// holders are the hosts of the last redirect.
+	holders []string
+	// hostGroups lists the hosts still to ask before the next request to a store.
+	hostGroups   [][]string
+	missedHosts  []string
+	missedStores []string
+	// failedStores are skipped until every store has failed.
+	failedStores []string
+	hasSearched  bool
+	roundCount   int
+	notBefore    time.Time
+}
+
+func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
+	phase := &current.origin
+	for len(phase.hostGroups) > 0 {
+		group := phase.hostGroups[0]
+		phase.hostGroups = phase.hostGroups[1:]
+		for _, address := range group {
+			f.askHolderLocked(current, address, now)
+		}
+		if current.hasWorkingSource(now) {
+			return
+		}
+	}
+	if now.Before(phase.notBefore) {
+		current.timer.Reset(phase.notBefore.Sub(now))
+		return
+	}
+	stores := f.listStores()
+	if len(stores) > 0 && !slices.ContainsFunc(stores, func(store *wire.Store) bool { return !slices.Contains(phase.missedStores, store.Address) }) {
+		f.finishLocked(current, nil, chunk.ErrNotFound)
+		return
+	}
+	if !f.askStoreLocked(current, tree.RankStores(stores, current.hash), now) {
+		// A store that has missed the chunk may be repaired while another one is down.
+		phase.failedStores, phase.missedStores = nil, nil
+		phase.notBefore = now.Add(maxOriginDelay)
+		current.timer.Reset(maxOriginDelay)
+	}
+}
+
+// askHolderLocked asks a host for its own copy. A silent host is asked too, as it may only be slow.
+func (f *fetcher) askHolderLocked(current *fetch, address string, now time.Time) {
+	if address == f.self {
+		return
+	}
+	peer := f.hosts.GetPeer(address)
+	if index := current.findAttempt(peer); index < 0 || current.attempts[index].level != tree.OriginLevel {
+		current.send(attempt{peer: peer, level: tree.OriginLevel, startTime: now}, nil)
+	}
+}
+
+// askStoreLocked sends a request to the best-ranked usable store, and reports whether there is one.
+func (f *fetcher) askStoreLocked(current *fetch, stores []*wire.Store, now time.Time) bool {
+	phase := &current.origin
+	openCount := 0
+	for _, store := range stores {
+		peer := f.stores.GetPeer(store.Address)
+		health, silence := peer.GetHealth()
+		if current.findAttempt(peer) >= 0 {
+			if openCount++; openCount > 1 && health == exchange.Silent && silence < lastStoreSilence {
+				return false
+			}
+			continue
+		}
+		if health != exchange.Healthy || slices.Contains(phase.missedStores, store.Address) || slices.Contains(phase.failedStores, store.Address) {
+			continue
+		}
+		if current.send(attempt{peer: peer, level: tree.OriginLevel, isStore: true, startTime: now}, f.buildReportLocked(current, now)) {
+			if phase.roundCount++; phase.roundCount >= immediateRoundCount {
+				phase.notBefore = now.Add(min(minOriginDelay<<min(phase.roundCount-immediateRoundCount, 8), maxOriginDelay))
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// buildReportLocked describes the holders of the last redirect. It returns nil if there is nothing to
+// report, which lets the requests of a subscription share one message.
+func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderReport {
+	phase := &current.origin
+	if len(phase.holders) == 0 && !phase.hasSearched && f.dropTime.IsZero() {
+		return nil
+	}
+	report := &wire.ReaderReport{Searched: phase.hasSearched}
+	if !f.dropTime.IsZero() {
+		report.CacheAgeUs = uint64(now.Sub(f.dropTime).Microseconds()) + 1
+	}
+	shortestSilence := time.Duration(math.MaxUint32) * time.Millisecond
+	for _, address := range phase.holders {
+		if silence, isLost := f.inspectHolderLocked(current, address, now); isLost {
+			report.LostHolders = append(report.LostHolders, address)
+		} else if silence > 0 {
+			report.SilentHolders = append(report.SilentHolders, address)
+			shortestSilence = min(shortestSilence, silence)
+			report.SilenceMs = uint32(shortestSilence.Milliseconds())
+		}
+	}
+	return report
+}
+
+func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.Time) (silence time.Duration, isLost bool) {
+	if slices.Contains(current.origin.missedHosts, address) {
+		return 0, true
+	}
+	peer := f.hosts.GetPeer(address)
+	health, silence := peer.GetHealth()
+	if index := current.findAttempt(peer); index >= 0 && current.attempts[index].isStalled(now) {
+		silence = originStallTimeout
+	}
+	return silence, health == exchange.Disconnected || silence > 0 && !f.topology.isMember(address)
+}
+
+// handleStoreReplyLocked handles a store's reply that does not carry the chunk.
+func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *wire.ChunkReply) {
+	phase := &current.origin
+	switch reply.Status {
+	case wire.ChunkStatus_CHUNK_STATUS_REDIRECT:
+		if phase.holders == nil {
+			phase.hostGroups = [][]string{f.topology.plan.GetStripe(current.hash).Alternates}
+		}
+		phase.holders, phase.missedHosts = reply.Holders, nil
+		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
+	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
+		phase.hasSearched = true
+		phase.hostGroups = slices.Collect(slices.Chunk(f.topology.plan.ListPossibleHolders(current.hash), searchWidth))
+	case wire.ChunkStatus_CHUNK_STATUS_MISS:
+		phase.missedStores = append(phase.missedStores, address)
+	default:
+		phase.failedStores = append(phase.failedStores, address)
+	}
+	if current.isReadingOrigin() {
+		return
+	}
+	// A holder never waits for a third host.
+	current.waiters = slices.DeleteFunc(current.waiters, func(w waiter) bool {
+		if w.level == tree.OriginLevel {
+			w.finish(nil, chunk.ErrNotFound)
+		}
+		return w.level == tree.OriginLevel
+	})
+}

@@ -1,0 +1,47 @@
+package swarm
+
+import (
+	"context"
+
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// server answers other hosts from the cache, or as soon as this host's own fetch ends.
+type server struct {
+	wire.UnimplementedSwarmServer
+	fetcher  *fetcher
+	exchange exchange.Server
+}
+
+// Exchange implements wire.SwarmServer.
+func (s *server) Exchange(stream exchange.ServerStream) error {
+	return s.exchange.Serve(stream)
+}
+
+func (s *server) handleRequest(request exchange.Request) {
+	finish := func(stored []byte, _ error) {
+		request.Enqueue(func(context.Context) *wire.ChunkReply { return s.buildReply(stored) })
+	}
+	joining := waiter{level: request.Level, isBulk: request.IsBulk, isPending: request.IsPending, finish: finish}
+	if s.fetcher.join(request.Version, request.Hash, joining) {
+		return
+	}
+	// The chunk is read only when its turn comes, so a queued reply holds no memory.
+	request.Enqueue(func(context.Context) *wire.ChunkReply {
+		stored, found := s.fetcher.cache.Get(request.Hash)
+		if !found {
+			s.handleRequest(request)
+			return nil
+		}
+		return s.buildReply(stored)
+	})
+}
+
+func (s *server) buildReply(stored []byte) *wire.ChunkReply {
+	if stored == nil {
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_MISS}
+	}
+	s.fetcher.metrics.servedBytes.Add(float64(len(stored)))
+	return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+}
