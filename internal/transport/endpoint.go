@@ -200,17 +200,21 @@ func (e *Endpoint) Conn(address string, class Class) *grpc.ClientConn {
 	return conn
 }
 
-// Disconnect closes the connections to address. Their calls in flight fail with Canceled.
+// Disconnect closes the connections of every class to address.
 func (e *Endpoint) Disconnect(address string) {
 	for class := range classCount {
-		key := connKey{address, class}
-		e.connsMu.Lock()
-		conn := e.conns[key]
+		e.DisconnectClass(address, class)
+	}
+}
+
+// DisconnectClass closes one connection. Its calls in flight fail with Canceled.
+func (e *Endpoint) DisconnectClass(address string, class Class) {
+	key := connKey{address, class}
+	e.connsMu.Lock()
+	defer e.connsMu.Unlock()
+	if conn := e.conns[key]; conn != nil {
 		delete(e.conns, key)
-		e.connsMu.Unlock()
-		if conn != nil {
-			go conn.Close() // Closing waits for the peer, which may be silent.
-		}
+		go conn.Close() // Closing waits for the peer, which may be silent.
 	}
 }
 

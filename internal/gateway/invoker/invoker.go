@@ -1,0 +1,188 @@
+// Package invoker takes invocations to their ledger shards within the decision deadline. Every HTTP
+// API of the gateway is a translation of it.
+package invoker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// decisionTimeout leaves the rest of the promised 50 ms for scheduling delay and the response.
+	decisionTimeout = 42 * time.Millisecond
+
+	// An event above largeEventBytes gets its replication time on top: three transfers at a third of
+	// 1 Gbit/s.
+	largeEventBytes        = 256 << 10
+	replicationTimePerByte = 72 * time.Nanosecond
+
+	// readTimeout is how long a read may wait for a leader, beyond the wait that it asked for.
+	readTimeout = time.Second
+
+	// unconfirmedRetryAfter is about half of a leader election.
+	unconfirmedRetryAfter = 100 * time.Millisecond
+)
+
+// ShardRouter is the part of *router.Router that an Invoker uses.
+type ShardRouter interface {
+	ShardCount() int
+	ShardFor(function, invocationID string) uint32
+	Call(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) error) error
+}
+
+// Invoker is safe for concurrent use.
+type Invoker struct {
+	router  ShardRouter
+	clock   *clock.Clock
+	budget  *memoryBudget
+	metrics *metrics
+}
+
+// New returns an Invoker.
+func New(shards ShardRouter, clusterClock *clock.Clock, registerer prometheus.Registerer) *Invoker {
+	return &Invoker{router: shards, clock: clusterClock, budget: newMemoryBudget(eventBudgetBytes), metrics: newMetrics(registerer)}
+}
+
+// Request is an invocation to submit.
+type Request struct {
+	Function, ID  string
+	Event         *Event
+	ClientContext string
+	// Wait is how long to wait for the result after acceptance.
+	Wait time.Duration
+}
+
+// Outcome is a shard's answer.
+type Outcome struct {
+	*wire.InvocationState
+	// AcceptLatency runs from the event's last byte to the decision.
+	AcceptLatency time.Duration
+}
+
+// UnconfirmedError means that no shard leader answered in time. A submitted invocation may or may
+// not have been accepted, and a retry with its ID completes once.
+type UnconfirmedError struct {
+	RetryAfter time.Duration
+	cause      error
+}
+
+func newUnconfirmedError(cause error) *UnconfirmedError {
+	return &UnconfirmedError{RetryAfter: unconfirmedRetryAfter/2 + rand.N(unconfirmedRetryAfter), cause: cause}
+}
+
+func (e *UnconfirmedError) Error() string {
+	return fmt.Sprintf("the invocation's record could not be confirmed in time; retry with the same ID: %v", e.cause)
+}
+
+var (
+	errNoStore        = errors.New("the gateway has not reached a store yet")
+	errDecisionLate   = errors.New("the shard's leader did not decide before the deadline")
+	errEarlierTryOpen = errors.New("the shard's leader changed during the request")
+)
+
+// Submit returns the decision on request, or the result if it arrives within request.Wait. It
+// releases request.Event. The error is always an *UnconfirmedError.
+func (i *Invoker) Submit(ctx context.Context, request Request) (Outcome, error) {
+	defer request.Event.Release()
+	outcome, err := i.submit(ctx, request)
+	if err != nil {
+		i.metrics.recordDecision(decisionUnconfirmed, time.Since(request.Event.receivedAt))
+		return Outcome{}, newUnconfirmedError(err)
+	}
+	if remaining := request.Wait - time.Since(request.Event.receivedAt); outcome.isPending() && remaining > 0 {
+		// The stream broke. The acceptance stands even if this read fails too.
+		if state, err := i.Get(ctx, request.Function, request.ID, remaining); err == nil && state.Result != nil {
+			outcome.InvocationState = state
+		}
+	}
+	return outcome, nil
+}
+
+func (o Outcome) isPending() bool {
+	return o.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
+}
+
+func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome, err error) {
+	if i.router.ShardCount() == 0 {
+		return outcome, errNoStore
+	}
+	event := request.Event
+	deadline := event.receivedAt.Add(decisionTimeout)
+	if len(event.data) > largeEventBytes {
+		deadline = deadline.Add(time.Duration(len(event.data)) * replicationTimePerByte)
+	}
+	// One timer ends the call: first at the decision's deadline, then at the end of the wait.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(time.Until(deadline), func() { cancel(errDecisionLate) })
+	defer timer.Stop()
+
+	shard := i.router.ShardFor(request.Function, request.ID)
+	isEarlierTryOpen := false
+	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := wire.NewLedgerClient(conn).Submit(ctx, &wire.SubmitRequest{
+			Shard: shard, Function: request.Function, InvocationId: request.ID, Event: event.data,
+			ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
+			DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
+		})
+		if err == nil {
+			outcome.InvocationState, err = stream.Recv()
+		}
+		if err != nil {
+			isEarlierTryOpen = isEarlierTryOpen || !router.IsNotLeader(err)
+			return err
+		}
+		if isEarlierTryOpen && isRefusal(outcome.Status) {
+			return errEarlierTryOpen // so "this request never runs" cannot be promised
+		}
+		outcome.AcceptLatency = time.Since(event.receivedAt)
+		i.metrics.recordDecision(getDecision(outcome.Status), outcome.AcceptLatency)
+		event.Release()
+		if outcome.isPending() && request.Wait > 0 {
+			timer.Reset(request.Wait - outcome.AcceptLatency)
+			if state, err := stream.Recv(); err == nil {
+				outcome.InvocationState = state
+			}
+		}
+		return nil
+	})
+	if err != nil && errors.Is(context.Cause(ctx), errDecisionLate) {
+		err = errDecisionLate
+	}
+	return outcome, err
+}
+
+func isRefusal(status wire.InvocationStatus) bool {
+	return status == wire.InvocationStatus_INVOCATION_STATUS_REFUSED || status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION
+}
+
+// Get returns an invocation's state, after waiting up to wait for its result. The error is always
+// an *UnconfirmedError.
+func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Duration) (state *wire.InvocationState, err error) {
+	if i.router.ShardCount() == 0 {
+		return nil, newUnconfirmedError(errNoStore)
+	}
+	waitEnd := time.Now().Add(wait)
+	ctx, cancel := context.WithDeadline(ctx, waitEnd.Add(readTimeout))
+	defer cancel()
+	shard := i.router.ShardFor(function, id)
+	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		waitMs := uint32(max(time.Until(waitEnd).Milliseconds(), 0))
+		state, err = wire.NewLedgerClient(conn).Get(ctx, &wire.GetRequest{Shard: shard, Function: function, InvocationId: id, WaitMs: waitMs})
+		return err
+	})
+	if err != nil {
+		return nil, newUnconfirmedError(err)
+	}
+	return state, nil
+}

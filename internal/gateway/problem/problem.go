@@ -1,0 +1,63 @@
+// Package problem writes errors as application/problem+json.
+package problem
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// New returns an error that Write sends with an HTTP status.
+func New(httpStatus int, format string, arguments ...any) *api.Problem {
+	return &api.Problem{Title: http.StatusText(httpStatus), Status: httpStatus, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+var httpStatusByCode = map[codes.Code]int{
+	codes.InvalidArgument:    http.StatusBadRequest,
+	codes.NotFound:           http.StatusNotFound,
+	codes.FailedPrecondition: http.StatusConflict,
+}
+
+// From classifies err. An error that is neither a problem nor another node's verdict on the request
+// means that a node failed, so the client may try again.
+func From(err error) *api.Problem {
+	if known, ok := errors.AsType[*api.Problem](err); ok {
+		return known
+	}
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return New(http.StatusRequestEntityTooLarge, "the request body exceeds the limit of %d bytes", tooLarge.Limit)
+	}
+	rpcStatus := status.Convert(err)
+	if httpStatus, ok := httpStatusByCode[rpcStatus.Code()]; ok {
+		return New(httpStatus, "%s", rpcStatus.Message())
+	}
+	return New(http.StatusServiceUnavailable, "%v", err)
+}
+
+// Write sends err as the response.
+func Write(w http.ResponseWriter, err error) {
+	document := From(err)
+	header := w.Header()
+	header.Set("Content-Type", api.ProblemContentType)
+	if document.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
+		header.Set("Retry-After", "1")
+		header.Set(api.HeaderRetryAfterMs, "1000")
+	}
+	w.WriteHeader(document.Status)
+	_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
+}
+
+// HandlerFunc is an HTTP handler that returns its error instead of writing it.
+type HandlerFunc func(http.ResponseWriter, *http.Request) error
+
+func (handle HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := handle(w, r); err != nil {
+		Write(w, err)
+	}
+}
