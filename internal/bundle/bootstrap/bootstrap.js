@@ -1,0 +1,112 @@
+// Runs a Node.js handler as AWS Lambda's runtime does, with snapshot hooks.
+//
+// Whatever can be done before the snapshot is done there, once. A restored copy
+// resumes inside waitForRestore.
+"use strict";
+
+const fs = require("node:fs");
+
+const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
+const { configureLogging, Invocation, reportError } = require("./invocation.js");
+const { createPlatformError, loadHandler } = require("./loader.js");
+const { reseed } = require("./reseed.js");
+const hooks = require("./node_modules/snapshot-restore.js");
+
+const { setImmediate } = globalThis; // the function may install fake timers
+
+const WARM_UP_COUNT = 16;
+const WARM_UP_REPLY =
+  'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
+
+let client;
+let invocation;
+let startErrorPath = "/init/error";
+
+/** Reports an error that no invocation can survive. */
+function exitWithError(error, errorType) {
+  try {
+    client.send(invocation?.formatErrorRequest(error) ?? formatPost(startErrorPath, reportError(error, errorType)));
+    client.receiveReply();
+  } finally {
+    process.exit(1);
+  }
+}
+
+/** Receives one event. The handler's result goes to onSettled. */
+function startInvocation(connection, handler, onSettled) {
+  const { head, body } = connection.receiveReply();
+  invocation = new Invocation(head, onSettled);
+  invocation.start(handler, body);
+}
+
+/**
+ * Runs the invocation path on canned replies, so that V8 compiles it before the
+ * snapshot and not in every copy.
+ */
+async function warmUp() {
+  const path = "/tmp/.warm-up";
+  fs.writeFileSync(path, WARM_UP_REPLY.repeat(WARM_UP_COUNT));
+  const descriptor = fs.openSync(path, "r+");
+  const cannedClient = new Client(descriptor);
+  for (let index = 0; index < WARM_UP_COUNT; index++) {
+    const request = await new Promise((resolve) => startInvocation(cannedClient, async (event) => event, resolve));
+    await new Promise(setImmediate);
+    cannedClient.send(request);
+    reseed();
+    Math.random();
+  }
+  invocation = undefined;
+  fs.closeSync(descriptor);
+  fs.unlinkSync(path);
+}
+
+async function runHooks(list, errorType) {
+  try {
+    for (const hook of list) {
+      await hook();
+    }
+  } catch (error) {
+    exitWithError(error, errorType);
+  }
+}
+
+function serve(handler) {
+  // The result is sent from the event loop, not from a microtask: otherwise a
+  // handler that never waits would keep the loop from ever running.
+  const onSettled = (request) => setImmediate(sendResult, request);
+  const sendResult = (request) => {
+    client.send(request + INVOCATION_NEXT);
+    client.receiveReply();
+    startInvocation(client, handler, onSettled);
+  };
+  client.send(INVOCATION_NEXT);
+  startInvocation(client, handler, onSettled);
+}
+
+function waitForRestore() {
+  client.send(RESTORE_NEXT);
+  client.receiveReply();
+  startErrorPath = "/restore/error";
+  reseed();
+}
+
+async function main() {
+  client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
+  configureLogging();
+  globalThis.snapshotRestore = hooks;
+  process.on("uncaughtException", (error) => exitWithError(error));
+  process.on("unhandledRejection", (reason) => exitWithError(createPlatformError("Runtime.UnhandledPromiseRejection", reason)));
+  process.on("beforeExit", () => invocation?.finish());
+
+  await warmUp();
+  const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
+  await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
+  await new Promise(setImmediate); // closes the handles that the hooks released
+  waitForRestore();
+  if (hooks.afterRestoreHooks.length > 0) {
+    await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
+  }
+  serve(handler);
+}
+
+main().catch((error) => exitWithError(error));

@@ -1,0 +1,216 @@
+"""Runs a Python handler as AWS Lambda's runtime does with SnapStart.
+
+Whatever can be done before the snapshot is done there, once. A restored copy
+resumes inside wait_for_restore.
+"""
+
+from __future__ import annotations
+
+import gc
+import importlib
+import io
+import json
+import logging
+import os
+import socket
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+import snapshot_restore_py
+from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, format_post, get_header
+from burst_context import LambdaContext
+from burst_reseed import find_reseeders
+
+Handler = Callable[[Any, LambdaContext], Any]
+
+_WARM_UP_COUNT = 64
+_WARM_UP_REPLY = (
+    b"HTTP/1.1 200 OK\r\nContent-Length: 18\r\nLambda-Runtime-Deadline-Ms: 1\r\n"
+    b'Lambda-Runtime-Aws-Request-Id: \r\n\r\n{"key": [1, "a"] }'
+)
+
+_request_id = ""
+
+
+class PlatformError(Exception):
+    """An error that is reported under one of Lambda's Runtime.* types."""
+
+    def __init__(self, error_type: str, message: str) -> None:
+        super().__init__(message)
+        self.error_type = error_type
+
+
+def convert_decimal(value: object) -> float:
+    """Encode a Decimal as a number, as Lambda does, and refuse other types."""
+    decimal = sys.modules.get("decimal")
+    if decimal is not None and isinstance(value, decimal.Decimal):
+        return float(value)
+    raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+
+
+encode_json = json.JSONEncoder(default=convert_decimal).encode
+
+
+def report_error(error: BaseException, default_type: str = "") -> bytes:
+    """Log error and return it as a Lambda error object."""
+    is_platform_error = isinstance(error, PlatformError)
+    error_type = error.error_type if isinstance(error, PlatformError) else default_type or type(error).__name__
+    origin = (error.__cause__ if is_platform_error else None) or error
+    frames = [
+        frame
+        for frame in traceback.extract_tb(origin.__traceback__)
+        if frame.filename != __file__ and "importlib" not in frame.filename
+    ]
+    stack = traceback.format_list(frames)
+    heading = "Traceback (most recent call last):\n" if stack else ""
+    sys.stderr.write(f"[ERROR] {error_type}: {error}\n{heading}{''.join(stack)}")
+    fields = {"errorMessage": str(error), "errorType": error_type, "requestId": _request_id, "stackTrace": stack}
+    return encode_json(fields).encode()
+
+
+def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoReturn:
+    """Report a failure to start. The server answers by closing the connection."""
+    sys.stdout.flush()
+    client.send(format_post(path, error_object))
+    try:
+        client.receive_reply()
+    finally:
+        os._exit(1)
+
+
+def add_request_id(record: logging.LogRecord) -> bool:
+    """Give a log record the current invocation ID."""
+    record.aws_request_id = _request_id
+    return True
+
+
+def configure_logging() -> None:
+    """Install Lambda's root log handler, and lose no line when the process is killed."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True, errors="backslashreplace")
+    formatter = logging.Formatter(
+        "[%(levelname)s]\t%(asctime)s.%(msecs)03dZ\t%(aws_request_id)s\t%(message)s", "%Y-%m-%dT%H:%M:%S"
+    )
+    formatter.converter = time.gmtime
+    handler = logging.StreamHandler(sys.stdout)
+    handler.setFormatter(formatter)
+    handler.addFilter(add_request_id)
+    logging.getLogger().addHandler(handler)
+    if level := os.environ.get("AWS_LAMBDA_LOG_LEVEL"):
+        logging.getLogger().setLevel(level.upper())
+
+
+def load_handler(name: str) -> Handler:
+    """Import the function that name, MODULE.FUNCTION, refers to."""
+    module_name, _, function_name = name.removeprefix("./").replace("/", ".").rpartition(".")
+    try:
+        module = importlib.import_module(module_name)
+    except ImportError as error:
+        raise PlatformError("Runtime.ImportModuleError", f"Unable to import module '{module_name}': {error}") from error
+    except SyntaxError as error:
+        raise PlatformError("Runtime.UserCodeSyntaxError", f"Syntax error in module '{module_name}': {error}") from error
+    handler: Handler | None = getattr(module, function_name, None)
+    if not callable(handler):
+        raise PlatformError("Runtime.HandlerNotFound", f"Handler '{function_name}' missing on module '{module_name}'")
+    return handler
+
+
+def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
+    """Return the encoded result of the handler for one event."""
+    try:
+        event = json.loads(body) if body else {}
+        context = LambdaContext(_request_id, head)
+    except (ValueError, AttributeError) as error:
+        raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
+    result = handler(event, context)
+    if isinstance(result, bytes):
+        return result
+    try:
+        return encode_json(result).encode()
+    except (TypeError, ValueError) as error:
+        raise PlatformError("Runtime.MarshalError", f"Unable to marshal response: {error}") from None
+
+
+def run_invocation(client: Client, handler: Handler) -> None:
+    """Receive one event, then send its result and the next poll in one write."""
+    global _request_id
+    head, body = client.receive_reply()
+    raw_id = get_header(head, b"\r\nLambda-Runtime-Aws-Request-Id: ")
+    _request_id = raw_id.decode(errors="replace")
+    try:
+        request = format_post(b"/invocation/%b/response" % raw_id, call_handler(handler, head, body))
+    except Exception as error:
+        request = format_post(b"/invocation/%b/error" % raw_id, report_error(error))
+    sys.stdout.flush()
+    client.send(request + INVOCATION_NEXT)
+    client.receive_reply()
+
+
+def warm_up() -> None:
+    """Run the invocation path until the interpreter has specialized its bytecode.
+
+    Otherwise every copy would write the same specializations to its own pages.
+    """
+    near_end, far_end = socket.socketpair()
+    with near_end, far_end:
+        client = Client(near_end)
+        for _ in range(_WARM_UP_COUNT):
+            far_end.sendall(_WARM_UP_REPLY * 2)
+            run_invocation(client, lambda event, _context: event)
+            far_end.recv(4096)
+
+
+def wait_for_restore(client: Client) -> None:
+    """Run the hooks around the snapshot point."""
+    try:
+        for hook, args, kwargs in reversed(snapshot_restore_py.get_before_snapshot()):
+            hook(*args, **kwargs)
+    except Exception as error:
+        exit_with_error(client, b"/init/error", report_error(error, "Runtime.BeforeSnapshotError"))
+    after_restore = snapshot_restore_py.get_after_restore()
+    reseeders = find_reseeders()
+    for reseed in reseeders:
+        reseed()  # does the libraries' one-time setup
+    sys.stdout.flush()
+    # A collection writes to every tracked object, which would copy the whole
+    # heap into each sandbox. Frozen objects are not visited.
+    gc.collect()
+    gc.freeze()
+
+    client.send(RESTORE_NEXT)
+    client.receive_reply()
+    try:
+        for reseed in reseeders:
+            reseed()
+        for hook, args, kwargs in after_restore:
+            hook(*args, **kwargs)
+    except Exception as error:
+        exit_with_error(client, b"/restore/error", report_error(error, "Runtime.AfterRestoreError"))
+
+
+def main() -> NoReturn:
+    """Initialize the function and serve its invocations."""
+    host, _, port = os.environ["AWS_LAMBDA_RUNTIME_API"].rpartition(":")
+    connection = socket.socket()
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.connect((host.encode(), int(port)))
+    client = Client(connection)
+    configure_logging()
+    warm_up()
+    sys.path.insert(0, os.environ["LAMBDA_TASK_ROOT"])
+    try:
+        handler = load_handler(os.environ["_HANDLER"])
+    except Exception as error:
+        exit_with_error(client, b"/init/error", report_error(error))
+
+    wait_for_restore(client)
+    client.send(INVOCATION_NEXT)
+    while True:
+        run_invocation(client, handler)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,94 @@
+// A Runtime API client on one blocking connection.
+//
+// While it waits for an event the event loop does not run, so timers and I/O
+// are frozen between invocations, as on AWS Lambda. It speaks only the HTTP that
+// our server sends, because every page that a restored copy touches costs a fault.
+"use strict";
+
+const { once } = require("node:events");
+const { readSync, writeSync } = require("node:fs");
+const net = require("node:net");
+
+const PREFIX = "/2018-06-01/runtime";
+const BUFFER_BYTES = 16 * 1024;
+
+const RESTORE_NEXT = `GET ${PREFIX}/restore/next HTTP/1.1\r\n\r\n`;
+const INVOCATION_NEXT = `GET ${PREFIX}/invocation/next HTTP/1.1\r\n\r\n`;
+
+function formatPost(path, body) {
+  return `POST ${PREFIX}${path} HTTP/1.1\r\nContent-Length: ${Buffer.byteLength(body)}\r\n\r\n${body}`;
+}
+
+/** Returns the value after marker, a line break and a header name, or undefined. */
+function getHeader(head, marker) {
+  const start = head.indexOf(marker);
+  return start < 0 ? undefined : head.slice(start + marker.length, head.indexOf("\r\n", start + marker.length));
+}
+
+class Client {
+  #descriptor;
+  #buffer = Buffer.allocUnsafeSlow(BUFFER_BYTES);
+  #pendingBytes = 0;
+
+  constructor(descriptor) {
+    this.#descriptor = descriptor;
+  }
+
+  /** Sends one or more pipelined requests. */
+  send(requests) {
+    const sentBytes = writeSync(this.#descriptor, requests);
+    if (sentBytes < Buffer.byteLength(requests)) {
+      const encoded = Buffer.from(requests);
+      for (let offset = sentBytes; offset < encoded.length; ) {
+        offset += writeSync(this.#descriptor, encoded, offset);
+      }
+    }
+  }
+
+  /** Returns the head, with its last line break, and the body of the next reply. */
+  receiveReply() {
+    let buffer = this.#buffer;
+    let filledBytes = this.#pendingBytes;
+    let headBytes;
+    while ((headBytes = buffer.latin1Slice(0, filledBytes).indexOf("\r\n\r\n")) < 0) {
+      filledBytes += this.#read(buffer, filledBytes);
+    }
+    const head = buffer.utf8Slice(0, headBytes + 2);
+    const replyBytes = headBytes + 4 + Number(getHeader(head, "\r\nContent-Length: "));
+    if (replyBytes > buffer.length) {
+      buffer = Buffer.concat([buffer], replyBytes);
+    }
+    while (filledBytes < replyBytes) {
+      filledBytes += this.#read(buffer, filledBytes);
+    }
+    const body = buffer.utf8Slice(headBytes + 4, replyBytes);
+    this.#pendingBytes = filledBytes - replyBytes;
+    if (this.#pendingBytes > 0) {
+      buffer.copyWithin(0, replyBytes, filledBytes);
+    }
+    return { head, body };
+  }
+
+  #read(buffer, offset) {
+    for (;;) {
+      try {
+        return readSync(this.#descriptor, buffer, offset, buffer.length - offset, null) || process.exit(1);
+      } catch (error) {
+        if (error.code !== "EINTR") {
+          throw error;
+        }
+      }
+    }
+  }
+}
+
+/** Connects to address, HOST:PORT, and takes the socket out of the event loop. */
+async function connect(address) {
+  const [host, port] = address.split(":");
+  const socket = net.connect({ host, port: Number(port), noDelay: true }).pause();
+  await once(socket, "connect");
+  socket.unref()._handle.setBlocking(true);
+  return new Client(socket._handle.fd);
+}
+
+module.exports = { Client, connect, formatPost, getHeader, INVOCATION_NEXT, RESTORE_NEXT };

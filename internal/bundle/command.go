@@ -1,0 +1,57 @@
+package bundle
+
+import "fmt"
+
+const (
+	pythonExecutable = languageDirectory + "/bin/python3"
+	nodeExecutable   = languageDirectory + "/bin/node"
+	bootstrapName    = "bootstrap"
+)
+
+// Command returns what a sandbox executes in an extracted root, with TaskRoot
+// as its working directory. The caller adds the Runtime API's variables and the
+// function's own. memoryMB is the sandbox's memory limit, or 0 if it has none.
+func Command(runtime, handler string, memoryMB int) (argv, env []string, err error) {
+	if _, err := parseEntryPoint(runtime, handler); err != nil {
+		return nil, nil, err
+	}
+	env = []string{
+		"PATH=" + languageDirectory + "/bin:" + toolDirectory + ":/bin",
+		"LD_LIBRARY_PATH=" + TaskRoot + ":" + TaskRoot + "/lib",
+		"HOME=/tmp",
+		"LANG=C.UTF-8",
+		"TZ=UTC",
+		"SSL_CERT_FILE=" + certificateFile,
+		"LAMBDA_TASK_ROOT=" + TaskRoot,
+		"LAMBDA_RUNTIME_DIR=" + runtimeDirectory,
+		"AWS_EXECUTION_ENV=AWS_Lambda_" + runtime,
+		"_HANDLER=" + handler,
+	}
+	switch runtime {
+	case RuntimePython:
+		// OpenBLAS would start a thread for each core of the building host,
+		// and every copy would restore them all.
+		env = append(env, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
+		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil
+	case RuntimeNode:
+		// An io_uring cannot be checkpointed.
+		env = append(env, "NODE_PATH="+runtimeDirectory+"/node_modules:"+TaskRoot, "UV_USE_IO_URING=0")
+		return getNodeArguments(memoryMB), env, nil
+	default:
+		return []string{TaskRoot + "/" + bootstrapName}, env, nil
+	}
+}
+
+func getNodeArguments(memoryMB int) []string {
+	// Each thread adds to every restore, and flushed bytecode would be compiled
+	// again in every copy.
+	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-flush-bytecode"}
+	if memoryMB > 0 {
+		// V8 cannot see the limit and would grow past it instead of collecting.
+		semiSpaceMB := min(max(memoryMB/32, 1), 16)
+		argv = append(argv,
+			fmt.Sprintf("--max-semi-space-size=%d", semiSpaceMB),
+			fmt.Sprintf("--max-old-space-size=%d", max(memoryMB-4*semiSpaceMB, 16)))
+	}
+	return append(argv, runtimeDirectory+"/bootstrap.js")
+}

@@ -1,0 +1,136 @@
+package bundle
+
+import (
+	"archive/tar"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// entryPoint is the file that a runtime loads first.
+type entryPoint struct {
+	runtime, handler string
+	// candidates are the names that the file may have, the usual one first.
+	candidates []string
+	// extensionPrefix starts the name of a Python extension module, if any.
+	extensionPrefix string
+}
+
+func parseEntryPoint(runtime, handler string) (entryPoint, error) {
+	point := entryPoint{runtime: runtime, handler: handler}
+	if strings.ContainsFunc(handler, unicode.IsControl) {
+		return point, newInvalidError("handler %q contains a control character", handler)
+	}
+	var module, function string
+	var suffixes []string
+	switch runtime {
+	case RuntimeProvided:
+		point.candidates = []string{bootstrapName}
+		return point, nil
+	case RuntimePython:
+		separator := max(strings.LastIndexByte(handler, '.'), 0)
+		module = strings.ReplaceAll(strings.TrimPrefix(handler[:separator], "./"), ".", "/")
+		function = strings.TrimPrefix(handler[separator:], ".")
+		suffixes = []string{".py", "/__init__.py", ".pyc", "/__init__.pyc", ".so"}
+		point.extensionPrefix = module + "."
+	case RuntimeNode:
+		directory, base := path.Split(handler)
+		module, function, _ = strings.Cut(base, ".")
+		if module != "" {
+			module = path.Join(directory, module)
+		}
+		suffixes = []string{".js", ".mjs", ".cjs", "", "/index.js", "/package.json"}
+	default:
+		return point, newInvalidError("unknown runtime %q; use %s, %s or %s", runtime, RuntimePython, RuntimeNode, RuntimeProvided)
+	}
+	if module == "" || function == "" || checkName(module) != nil {
+		return point, newInvalidError("runtime %s needs a handler of the form MODULE.FUNCTION, such as --handler app.handler, not %q", runtime, handler)
+	}
+
+	for _, suffix := range suffixes {
+		point.candidates = append(point.candidates, module+suffix)
+	}
+	if runtime == RuntimeNode {
+		installed := "node_modules/" + module
+		point.candidates = append(point.candidates, installed+".js", installed+"/index.js", installed+"/package.json")
+	}
+	return point, nil
+}
+
+func (p entryPoint) isIn(files tree) bool {
+	if slices.ContainsFunc(p.candidates, files.hasFile) {
+		return true
+	}
+	for name := range files {
+		if p.extensionPrefix != "" && strings.HasPrefix(name, p.extensionPrefix) && strings.HasSuffix(name, ".so") {
+			return true
+		}
+	}
+	return false
+}
+
+// findTaskRoot returns the files that belong in TaskRoot. It removes wrapping
+// directories, which a zip has when it was made from outside the package.
+func (p entryPoint) findTaskRoot(files tree) (tree, error) {
+	for inner := files; ; {
+		if p.isIn(inner) {
+			return inner, checkLinks(inner)
+		}
+		wrapper, ok := getOnlyDirectory(inner)
+		if !ok {
+			if err := checkLinks(files); err != nil {
+				return nil, err
+			}
+			return nil, p.newMissingError(files)
+		}
+		inner = inner.getSubtree(wrapper)
+	}
+}
+
+func getOnlyDirectory(files tree) (directory string, ok bool) {
+	for name := range files {
+		if !strings.Contains(name, "/") {
+			if directory != "" {
+				return "", false
+			}
+			directory = name
+		}
+	}
+	return directory, files[directory].kind == tar.TypeDir
+}
+
+func (p entryPoint) newMissingError(files tree) error {
+	problem := fmt.Sprintf("handler %q needs the file %q, which is not in the package", p.handler, p.candidates[0])
+	if p.runtime == RuntimeProvided {
+		problem = fmt.Sprintf("runtime %s needs an executable named %q at the top of the package", p.runtime, bootstrapName)
+	}
+	similar := p.findSimilarFile(files)
+	switch {
+	case len(files) == 0:
+		return newInvalidError("%s; the package is empty", problem)
+	case similar != "" && p.runtime == RuntimeProvided:
+		return newInvalidError("%s; rename or move %q", problem, similar)
+	case similar != "":
+		return newInvalidError("%s; it has %q, so name that module in --handler or deploy its directory", problem, similar)
+	case p.runtime == RuntimeProvided:
+		return newInvalidError("%s; for Go, run: GOOS=linux GOARCH=amd64 go build -o bootstrap", problem)
+	default:
+		return newInvalidError("%s", problem)
+	}
+}
+
+// findSimilarFile returns the shortest name that matches a candidate except in
+// its directory, letter case or a further extension.
+func (p entryPoint) findSimilarFile(files tree) (similar string) {
+	expected := path.Base(p.candidates[0])
+	expected = strings.TrimSuffix(expected, path.Ext(expected))
+	for _, name := range files.listNames() {
+		stem, _, _ := strings.Cut(path.Base(name), ".")
+		if files[name].kind == tar.TypeReg && strings.EqualFold(stem, expected) && (similar == "" || len(name) < len(similar)) {
+			similar = name
+		}
+	}
+	return similar
+}

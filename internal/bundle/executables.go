@@ -1,0 +1,106 @@
+package bundle
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"debug/elf"
+	"fmt"
+	"path"
+	"strings"
+)
+
+const (
+	// sniffBytes is how much of a script's first line the kernel reads.
+	sniffBytes = 256
+	// maxScriptBytes bounds the scripts that are rewritten in memory.
+	maxScriptBytes = 4 << 20
+)
+
+var (
+	byteOrderMark = []byte("\uFEFF")
+	shebang       = []byte("#!")
+)
+
+// repairExecutables makes every ELF file and script executable, because many
+// zip tools store no modes. It returns the names of the ELF files.
+func repairExecutables(ctx context.Context, files tree) (elfNames []string, err error) {
+	for _, name := range files.listNames() {
+		file := files[name]
+		if file.kind != tar.TypeReg {
+			continue
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		prefix, err := file.readPrefix(sniffBytes)
+		if err != nil {
+			return nil, newInvalidError("cannot read entry %q: %v", name, err)
+		}
+		switch {
+		case isELF(prefix):
+			elfNames = append(elfNames, name)
+		case bytes.HasPrefix(bytes.TrimPrefix(prefix, byteOrderMark), shebang):
+			if file, err = repairScript(file, prefix); err != nil {
+				return nil, fmt.Errorf("read script %q: %w", name, err)
+			}
+		default:
+			continue
+		}
+		file.isExecutable = true
+		files[name] = file
+	}
+	return elfNames, nil
+}
+
+func isELF(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte(elf.ELFMAG)) }
+
+// repairScript removes a byte order mark, and converts the line endings if the
+// first line ends in CRLF. The kernel refuses to execute either form.
+func repairScript(file entry, prefix []byte) (entry, error) {
+	firstLine, _, _ := bytes.Cut(prefix, []byte("\n"))
+	hasCRLF := bytes.HasSuffix(firstLine, []byte("\r"))
+	if file.size > maxScriptBytes || !hasCRLF && !bytes.HasPrefix(prefix, byteOrderMark) {
+		return file, nil
+	}
+	content, err := file.readPrefix(file.size)
+	content = bytes.TrimPrefix(content, byteOrderMark)
+	if hasCRLF {
+		content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
+	}
+	return newContentEntry(content), err
+}
+
+// parseShebang returns the path on a script's first line, and the name of the
+// program that interprets it, which differs when the path is env's.
+func parseShebang(script []byte) (interpreterPath, program string) {
+	firstLine, _, _ := bytes.Cut(script, []byte("\n"))
+	fields := strings.Fields(strings.TrimPrefix(string(firstLine), string(shebang)))
+	if len(fields) == 0 {
+		return "", ""
+	}
+	if path.Base(fields[0]) == "env" {
+		for _, argument := range fields[1:] {
+			if !strings.HasPrefix(argument, "-") && !strings.Contains(argument, "=") {
+				return fields[0], argument
+			}
+		}
+	}
+	return fields[0], path.Base(fields[0])
+}
+
+// describeForeignFormat names the format of a bootstrap that Linux cannot run.
+func describeForeignFormat(prefix []byte) string {
+	switch {
+	case len(prefix) == 0:
+		return "empty"
+	case bytes.HasPrefix(prefix, []byte("MZ")):
+		return "a Windows executable"
+	case bytes.HasPrefix(prefix, []byte("\xcf\xfa\xed\xfe")), bytes.HasPrefix(prefix, []byte("\xca\xfe\xba\xbe")):
+		return "a macOS executable"
+	case bytes.HasPrefix(prefix, []byte("\xff\xfe")), bytes.HasPrefix(prefix, []byte("\xfe\xff")):
+		return "UTF-16 text"
+	default:
+		return "in an unknown format"
+	}
+}

@@ -1,0 +1,67 @@
+package bundle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path"
+)
+
+//go:embed bootstrap/*.py bootstrap/*.js
+var bootstrapFiles embed.FS
+
+// interpreter describes how to find a language's real executable, which a
+// version manager's shim may hide.
+type interpreter struct {
+	defaultProgram string
+	installHint    string
+	// probeArguments make the interpreter print a JSON description of itself.
+	probeArguments []string
+}
+
+// probe runs program, or the default one, and decodes its output into description.
+func (i interpreter) probe(ctx context.Context, program string, description any) error {
+	program = cmp.Or(program, i.defaultProgram)
+	command := exec.CommandContext(ctx, program, i.probeArguments...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err == nil {
+		err = json.Unmarshal(output, description)
+	}
+	if err != nil {
+		return newInvalidError("a deploy bundles this machine's %s, which cannot be run: %s; install it (%s), or name another with --interpreter",
+			program, bytes.TrimSpace(fmt.Appendf(nil, "%v %s", err, &stderr)), i.installHint)
+	}
+	return nil
+}
+
+func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
+	err := b.libraries.addMachineProgram(name, filePath)
+	if errors.Is(err, errForeignProgram) {
+		return newInvalidError("a deploy bundles this machine's interpreter, and %s is %v; deploy from a Linux x86-64 machine", filePath, errForeignProgram)
+	}
+	return err
+}
+
+// addBootstrapFiles adds embedded files by their names in runtimeDirectory.
+func (b *rootBuilder) addBootstrapFiles(names ...string) error {
+	for _, name := range names {
+		content, err := bootstrapFiles.ReadFile("bootstrap/" + path.Base(name))
+		if err != nil {
+			return err
+		}
+		if err := b.root.add(path.Join(runtimeDirectory, name), newContentEntry(content)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

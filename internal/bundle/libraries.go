@@ -1,0 +1,140 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+var defaultLibraryDirectories = []string{
+	"/lib/x86_64-linux-gnu", "/usr/lib/x86_64-linux-gnu", "/lib64", "/usr/lib64", "/lib", "/usr/lib",
+}
+
+// runtimeLoadedLibraries are opened by name: by glibc for thread cancellation
+// and name lookup, and by ctypes and addons that were linked before glibc 2.34.
+var runtimeLoadedLibraries = []string{
+	"libgcc_s.so.1", "libnss_files.so.2", "libm.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1",
+}
+
+// libraryResolver copies the shared libraries that programs need from this
+// machine into libraryDirectory. It reads ELF headers and executes nothing. A
+// library that it cannot find is left out: the dynamic linker names it during
+// the deploy if the function loads it, and many are optional.
+type libraryResolver struct {
+	root        tree
+	directories []string
+	// visited has each library name that was looked up, and whether a program's
+	// own search path supplied it.
+	visited map[string]bool
+}
+
+func newLibraryResolver(root tree) *libraryResolver {
+	directories := filepath.SplitList(os.Getenv("LD_LIBRARY_PATH"))
+	configurations, _ := filepath.Glob("/etc/ld.so.conf.d/*.conf") // the pattern is valid
+	for _, configuration := range append(configurations, "/etc/ld.so.conf") {
+		content, _ := os.ReadFile(configuration) // optional
+		for line := range strings.Lines(string(content)) {
+			if strings.HasPrefix(line, "/") {
+				directories = append(directories, strings.TrimSpace(line))
+			}
+		}
+	}
+	return &libraryResolver{root: root, directories: append(directories, defaultLibraryDirectories...), visited: map[string]bool{}}
+}
+
+// addMachineProgram adds the executable or library at filePath, stripped, as
+// name, together with everything that it needs.
+func (r *libraryResolver) addMachineProgram(name, filePath string) error {
+	filePath, err := filepath.EvalSymlinks(filePath)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(filePath)
+	if err != nil {
+		return err
+	}
+	file := newFileEntry(filePath, info)
+	parsed, err := readProgram(file)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", filePath, err)
+	}
+	if err := r.root.add(name, parsed.strip(file)); err != nil {
+		return err
+	}
+	origin := strings.NewReplacer("$ORIGIN", filepath.Dir(filePath), "${ORIGIN}", filepath.Dir(filePath))
+	for index, directory := range parsed.searchPath {
+		parsed.searchPath[index] = origin.Replace(directory)
+	}
+	return r.addNeeds(parsed)
+}
+
+func (r *libraryResolver) addRuntimeLoadedLibraries() error {
+	return r.addNeeds(&program{needed: runtimeLoadedLibraries})
+}
+
+// addPackageNeeds adds the libraries that the package's ELF files need and the
+// package does not contain. A package is untrusted, so its search paths do not
+// select files on this machine.
+func (r *libraryResolver) addPackageNeeds(files tree, elfNames []string) error {
+	vendored := map[string]bool{}
+	for name := range files {
+		vendored[path.Base(name)] = true
+	}
+	for _, name := range elfNames {
+		parsed, err := readProgram(files[name])
+		if errors.Is(err, errForeignProgram) {
+			continue // packages often hold builds for several platforms
+		} else if err != nil {
+			return fmt.Errorf("read entry %q: %w", name, err)
+		}
+		parsed.searchPath = nil
+		parsed.needed = slices.DeleteFunc(parsed.needed, func(library string) bool { return vendored[library] })
+		if err := r.addNeeds(parsed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *libraryResolver) addNeeds(parsed *program) error {
+	for _, library := range parsed.needed {
+		if err := r.addLibrary(library, parsed.searchPath); err != nil {
+			return err
+		}
+	}
+	if !path.IsAbs(parsed.interpreter) || strings.HasPrefix(parsed.interpreter, TaskRoot+"/") {
+		return nil
+	}
+	linker := path.Base(parsed.interpreter)
+	if err := r.addLibrary(linker, parsed.searchPath); err != nil {
+		return err
+	}
+	return r.root.addAlias(parsed.interpreter, path.Join(libraryDirectory, linker))
+}
+
+// addLibrary prefers a copy in searchPath to the machine's default, even if the
+// default was added before: a conda or Nix interpreter needs its own versions.
+func (r *libraryResolver) addLibrary(library string, searchPath []string) error {
+	isFromSearchPath, isVisited := r.visited[library]
+	if isFromSearchPath || strings.Contains(library, "/") {
+		return nil
+	}
+	directories := searchPath
+	if !isVisited {
+		directories = slices.Concat(searchPath, r.directories)
+	}
+	for index, directory := range directories {
+		r.visited[library] = index < len(searchPath)
+		err := r.addMachineProgram(path.Join(libraryDirectory, library), filepath.Join(directory, library))
+		if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable && !errors.Is(err, errForeignProgram) {
+			return err
+		}
+	}
+	r.visited[library] = false
+	return nil
+}

@@ -1,0 +1,116 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// MaxEgressRules bounds the listeners that a sandbox holds in the host.
+const MaxEgressRules = 64
+
+var (
+	// reservedRange holds the Runtime API and the addresses that stand for names.
+	reservedRange = netip.PrefixFrom(runtimeAPIAddress.Addr(), 24).Masked()
+	localhost     = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	// hostNamePattern needs a letter in the last label, so that a malformed IP
+	// address is not taken for a name.
+	hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.){0,16}[0-9_-]*[a-z][a-z0-9_-]{0,62}$`)
+)
+
+// Allowlist is the set of TCP destinations that a function may reach. The zero
+// value allows none.
+//
+// Inside the sandbox an IP address stands for itself, and a name resolves,
+// through /etc/hosts, to a loopback address that depends only on the list. A
+// copy can therefore keep what its snapshot resolved. The host resolves the
+// name for each connection and forwards bytes, so TLS is end to end.
+type Allowlist struct {
+	rules []rule
+	names map[string]netip.Addr
+}
+
+type rule struct {
+	listenAddress netip.AddrPort // in the sandbox
+	destination   string         // dialed by the host
+}
+
+// ParseAllowlist parses HOST:PORT entries. Their order does not matter.
+func ParseAllowlist(entries []string) (Allowlist, error) {
+	if len(entries) > MaxEgressRules {
+		return Allowlist{}, fmt.Errorf("the egress allowlist has %d entries; the limit is %d", len(entries), MaxEgressRules)
+	}
+	list := Allowlist{names: map[string]netip.Addr{}}
+	for _, entry := range slices.Sorted(slices.Values(entries)) {
+		if err := list.addRule(entry); err != nil {
+			return Allowlist{}, fmt.Errorf("egress address %q: %w", entry, err)
+		}
+	}
+	return list, nil
+}
+
+func (l *Allowlist) addRule(entry string) error {
+	host, portText, err := net.SplitHostPort(strings.TrimSpace(entry))
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || port == 0 {
+		return errors.New("expected HOST:PORT with a port from 1 to 65535, such as db.internal:5432")
+	}
+	address, err := l.assignAddress(strings.ToLower(host))
+	if err != nil {
+		return err
+	}
+	added := rule{netip.AddrPortFrom(address, uint16(port)), net.JoinHostPort(host, portText)}
+	if !slices.ContainsFunc(l.rules, func(other rule) bool { return other.listenAddress == added.listenAddress }) {
+		l.rules = append(l.rules, added)
+	}
+	return nil
+}
+
+// assignAddress returns the address that host has in the sandbox.
+func (l *Allowlist) assignAddress(host string) (netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		address = address.Unmap()
+		if address.Zone() != "" || reservedRange.Contains(address) || !address.IsGlobalUnicast() && !address.IsLoopback() {
+			return address, fmt.Errorf("%v is link-local, multicast, unspecified or in the reserved range %v", address, reservedRange)
+		}
+		return address, nil
+	}
+	name := strings.TrimSuffix(host, ".")
+	if name == "localhost" {
+		return localhost, nil
+	}
+	if !hostNamePattern.MatchString(name) {
+		return netip.Addr{}, fmt.Errorf("%q is neither an IP address nor an ASCII host name; wildcards and ranges are not supported", host)
+	}
+	if _, ok := l.names[name]; !ok {
+		octets := runtimeAPIAddress.Addr().As4()
+		octets[3] += byte(1 + len(l.names))
+		l.names[name] = netip.AddrFrom4(octets)
+	}
+	return l.names[name], nil
+}
+
+// WriteHostsFile replaces etc/hosts in a sandbox's root file system. No link in
+// the root can redirect the write.
+func (l Allowlist) WriteHostsFile(rootDirectory string) error {
+	content := fmt.Appendf(nil, "%v localhost\n", localhost)
+	for _, name := range slices.Sorted(maps.Keys(l.names)) {
+		content = fmt.Appendf(content, "%v %s %s.\n", l.names[name], name, name)
+	}
+	root, err := os.OpenRoot(rootDirectory)
+	if err != nil {
+		return fmt.Errorf("write /etc/hosts: %w", err)
+	}
+	defer root.Close()
+	if err := root.WriteFile("etc/hosts", content, 0o644); err != nil {
+		return fmt.Errorf("write /etc/hosts: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+// loopback has index 1 in every namespace.
+var loopback = &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo", Index: 1}}
+
+// getHostNamespace opens the process's own namespace once and keeps it open.
+var getHostNamespace = sync.OnceValues(netns.Get)
+
+// namespace is a network namespace that no process is in.
+type namespace struct {
+	handle    netns.NsHandle
+	addresses []netip.Addr // added to the loopback interface
+}
+
+func createNamespace() (*namespace, error) {
+	created := &namespace{handle: netns.None()}
+	unshare := func() (err error) {
+		created.handle, err = netns.New()
+		return err
+	}
+	err := runOnThread(unshare, func() error {
+		// Without TIME_WAIT, the next sandbox finds every port free. The setting
+		// is optional because /proc/sys is read-only in most containers.
+		_ = os.WriteFile("/proc/sys/net/ipv4/tcp_max_tw_buckets", []byte("0"), 0)
+		return netlink.LinkSetUp(loopback)
+	})
+	if err != nil {
+		created.close()
+		return nil, fmt.Errorf("create network namespace: %w", err)
+	}
+	return created, nil
+}
+
+func (n *namespace) close() { _ = n.handle.Close() }
+
+// run calls work with the calling thread inside the namespace.
+func (n *namespace) run(work func() error) error {
+	return runOnThread(func() error { return netns.Set(n.handle) }, work)
+}
+
+func runOnThread(enter, work func() error) error {
+	hostNamespace, err := getHostNamespace()
+	if err != nil {
+		return fmt.Errorf("open the host's network namespace: %w", err)
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err = enter(); errors.Is(err, unix.EPERM) {
+		return fmt.Errorf("the host needs CAP_SYS_ADMIN: %w", err)
+	} else if err == nil {
+		err = work()
+	}
+	if returnErr := netns.Set(hostNamespace); returnErr != nil {
+		// The host's own sockets would be created in a sandbox's network.
+		panic(fmt.Sprintf("return to the host's network namespace: %v", returnErr))
+	}
+	return err
+}
+
+// addAddress makes address local. It must be called inside run.
+func (n *namespace) addAddress(address netip.Addr) error {
+	if address.IsLoopback() || slices.Contains(n.addresses, address) {
+		return nil
+	}
+	if err := netlink.AddrAdd(loopback, convertAddress(address)); err != nil {
+		return fmt.Errorf("add address %v: %w", address, err)
+	}
+	n.addresses = append(n.addresses, address)
+	return nil
+}
+
+func (n *namespace) removeAddresses() error {
+	if len(n.addresses) == 0 {
+		return nil
+	}
+	return n.run(func() error {
+		var errs []error
+		for _, address := range n.addresses {
+			errs = append(errs, netlink.AddrDel(loopback, convertAddress(address)))
+		}
+		n.addresses = nil
+		return errors.Join(errs...)
+	})
+}
+
+func convertAddress(address netip.Addr) *netlink.Addr {
+	mask := net.CIDRMask(address.BitLen(), address.BitLen())
+	return &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: mask}, Flags: unix.IFA_F_NODAD}
+}
