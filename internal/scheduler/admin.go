@@ -1,0 +1,83 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// preseedTimeout bounds the delay that preseeding adds to a deploy. Deliveries continue after it.
+	preseedTimeout = 10 * time.Second
+	prewarmTimeout = time.Minute
+)
+
+// Preseed implements wire.SchedulerServer. Preseeding is an optimization, so a delivery that fails or
+// takes too long is not an error.
+func (s *Scheduler) Preseed(ctx context.Context, request *wire.PreseedRequest) (*wire.Empty, error) {
+	if request.Version == nil {
+		return nil, status.Error(codes.InvalidArgument, "preseed: version is missing")
+	}
+	s.runPrefetches(ctx, preseedTimeout, func(finish func(), now time.Time) (hostCount int) {
+		s.visitActiveCellsLocked(func(cell *policy.Cell) {
+			hostCount += cell.Preseed(request, func(bool) { finish() }, now)
+		})
+		return hostCount
+	})
+	return &wire.Empty{}, nil
+}
+
+// Prewarm implements wire.SchedulerServer. The response counts what was ready in time.
+func (s *Scheduler) Prewarm(ctx context.Context, request *wire.PrewarmCellRequest) (*wire.PrewarmCellResponse, error) {
+	if request.Version == nil {
+		return nil, status.Error(codes.InvalidArgument, "prewarm: version is missing")
+	}
+	var sandboxCount, hostCount uint32 // guarded by mu
+	s.runPrefetches(ctx, prewarmTimeout, func(finish func(), now time.Time) int {
+		return s.getCellLocked(request.Cell).Prewarm(request, func(readyCount int) {
+			if readyCount > 0 {
+				sandboxCount += uint32(readyCount)
+				hostCount++
+			}
+			finish()
+		}, now)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &wire.PrewarmCellResponse{SandboxCount: sandboxCount, HostCount: hostCount}, nil
+}
+
+// runPrefetches calls start under mu, then waits up to timeout until finish has been called, also
+// under mu, as many times as start returned.
+func (s *Scheduler) runPrefetches(ctx context.Context, timeout time.Duration, start func(finish func(), now time.Time) int) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var remainingCount int
+	s.update(func(now time.Time) {
+		remainingCount = start(func() {
+			if remainingCount--; remainingCount == 0 {
+				cancel()
+			}
+		}, now)
+		if remainingCount == 0 {
+			cancel()
+		}
+	})
+	<-ctx.Done()
+}
+
+// GetFleetStatus implements wire.SchedulerServer.
+func (s *Scheduler) GetFleetStatus(_ context.Context, request *wire.FleetStatusRequest) (*wire.FleetStatus, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fleet := &wire.FleetStatus{}
+	s.visitActiveCellsLocked(func(cell *policy.Cell) {
+		fleet.Hosts = append(fleet.Hosts, cell.DescribeHosts(request.Manifest)...)
+	})
+	return fleet, nil
+}

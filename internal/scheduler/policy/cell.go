@@ -1,0 +1,304 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const defaultLinkBitsPerSecond = 1_000_000_000
+
+// Options tunes a Cell or a Fleet. The zero value is the production setting.
+type Options struct {
+	// LinkBitsPerSecond is a host's link rate, from which delivery times are estimated.
+	LinkBitsPerSecond int64
+	// IgnoreCache places by load alone. It is the reference in journal/placement-policy.md, where it
+	// multiplies cold starts, and has no use in production.
+	IgnoreCache bool
+	// DisableDeliveryAhead delivers a version to a host only once an invocation is placed there. It
+	// saves the bytes of deliveries that turn out unneeded but puts delivery time into the tail of
+	// every burst; see journal/placement-policy.md. Set it only where link bytes cost more than latency.
+	DisableDeliveryAhead bool
+}
+
+// Commander sends commands to one host, in order. Its methods must not call back into the Cell.
+type Commander interface {
+	Reserve(*wire.Reservation)
+	CancelReservation(reservationID uint64)
+	Prefetch(*wire.Prefetch)
+}
+
+// Counters are a Cell's totals since it was created.
+type Counters struct {
+	Placed, Refused, Hedged, Unacknowledged, Rejected, DeliveredAhead uint64
+}
+
+// Cell is a scheduler's soft state for one cell, rebuilt from the hosts' reports.
+type Cell struct {
+	Counters Counters
+
+	name    string
+	options Options
+	hosts   []*Host
+	// slots and freeSlots are the sums of Host.usableSlots and Host.freeSlots.
+	slots, freeSlots int
+	// scanStart rotates the first host of each scan, which spreads ties.
+	scanStart int
+
+	versions map[VersionKey]*version
+	// changedVersions holds the versions whose warmth may differ from the last summary.
+	changedVersions map[VersionKey]struct{}
+	changed         bool
+	summarizedAt    time.Time
+
+	// unanswered holds the placements that await an acknowledgement, and queued the accepted
+	// invocations that await a slot. Both are in arrival order.
+	unanswered, queued []*placement
+	hedges             Budget
+	lastPrefetchID     uint64
+
+	fairness fairness
+	drained  decayingCount
+}
+
+// Host is one host's session with a Cell.
+type Host struct {
+	member    *wire.Member
+	commander Commander
+	draining  bool
+
+	busyCount, restoringCount int
+	exhausted                 bool
+	heardAt                   time.Time
+	// silent is set when an acknowledgement is overdue, and cleared by the next report.
+	silent bool
+
+	holdings             map[VersionKey]*holding
+	unacknowledged       map[uint64]*placement
+	prefetches           map[uint64]prefetchTask
+	prefetchBlockedUntil time.Time
+}
+
+// version sums the holdings of one version over the cell.
+type version struct {
+	key VersionKey
+	// function is empty until a request has named the version.
+	function                                       string
+	holderCount, busyCount, idleCount, cachedCount int
+	summarizedWarmth                               wire.Warmth
+	demand                                         demand
+}
+
+// holding is what one host has of one version: as reported, and as commanded since.
+type holding struct {
+	busyCount, idleCount int
+	cached, loading      bool
+	reservingCount       int
+	prefetchingCount     int
+	// arrivingSince is when the working set was first known to be on its way.
+	arrivingSince time.Time
+}
+
+func (h *holding) isArriving() bool {
+	return !h.cached && (h.loading || h.busyCount > 0 || h.reservingCount > 0 || h.prefetchingCount > 0)
+}
+
+func (h *holding) freeIdleCount() int { return max(0, h.idleCount-h.reservingCount) }
+
+func (h *Host) usedSlots() int { return h.busyCount + len(h.unacknowledged) }
+
+func (h *Host) usableSlots() int {
+	if h.draining {
+		return 0
+	}
+	return int(h.member.Slots)
+}
+
+func (h *Host) freeSlots() int {
+	if h.exhausted {
+		return 0
+	}
+	return max(0, h.usableSlots()-h.usedSlots())
+}
+
+func (h *Host) utilization() float64 { return float64(h.usedSlots()) / float64(max(1, h.member.Slots)) }
+
+// canStart reports whether the host has a free slot and the CPU features that a version needs.
+func (h *Host) canStart(v *wire.Version) bool {
+	return h.freeSlots() > 0 && HasCPUFeatures(h.member.CpuFeatures, v)
+}
+
+// HasCPUFeatures reports whether a CPU with the features in available can run a version.
+func HasCPUFeatures(available uint64, v *wire.Version) bool {
+	return v.RequiredCpuFeatures&^available == 0
+}
+
+// NewCell returns a cell without hosts.
+func NewCell(name string, options Options) *Cell {
+	options.LinkBitsPerSecond = cmp.Or(options.LinkBitsPerSecond, defaultLinkBitsPerSecond)
+	return &Cell{
+		name:            name,
+		options:         options,
+		versions:        make(map[VersionKey]*version),
+		changedVersions: make(map[VersionKey]struct{}),
+		fairness:        fairness{functions: make(map[string]*function)},
+		drained:         decayingCount{window: time.Second},
+	}
+}
+
+// AddHost starts a session. The caller passes the host's first report to ApplyReport next.
+func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
+	h := &Host{
+		member:         member,
+		commander:      commander,
+		draining:       member.Draining,
+		exhausted:      true,
+		holdings:       make(map[VersionKey]*holding),
+		unacknowledged: make(map[uint64]*placement),
+		prefetches:     make(map[uint64]prefetchTask),
+	}
+	c.hosts = append(c.hosts, h)
+	c.slots += h.usableSlots()
+	c.changed = true
+	return h
+}
+
+// RemoveHost ends a session and moves the placements that were waiting for that host.
+func (c *Cell) RemoveHost(h *Host, now time.Time) {
+	c.SetDraining(h, true)
+	c.hosts = slices.DeleteFunc(c.hosts, func(other *Host) bool { return other == h })
+	for _, p := range slices.Clone(c.unanswered) {
+		if h.unacknowledged[p.request.ReservationId] == p {
+			c.applyAck(h, &wire.ReservationAck{ReservationId: p.request.ReservationId}, now)
+		}
+	}
+	for _, task := range h.prefetches {
+		task.done(false)
+	}
+	for key := range h.holdings {
+		c.updateHolding(h, key, now, func(held *holding) { *held = holding{} })
+	}
+}
+
+// SetDraining stops or resumes placements on a host.
+func (c *Cell) SetDraining(h *Host, draining bool) {
+	if h.draining != draining {
+		c.updateHost(h, func() { h.draining = draining })
+	}
+}
+
+// ApplyReport takes in a host's report, and gives the slots that it frees to queued invocations.
+func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
+	h.heardAt, h.silent = now, false
+	if drainedCount := h.busyCount + len(report.Acks) - int(report.Load.GetBusyCount()); drainedCount > 0 {
+		c.drained.add(float64(drainedCount), now)
+	}
+	c.updateHost(h, func() {
+		h.busyCount = int(report.Load.GetBusyCount())
+		h.restoringCount = int(report.Load.GetRestoringCount())
+		h.exhausted = report.Load.GetExhausted()
+	})
+	for _, state := range report.Versions {
+		c.updateHolding(h, state.Key, now, func(held *holding) {
+			held.busyCount, held.idleCount = int(state.BusyCount), int(state.IdleCount)
+			held.cached, held.loading = state.Cached, state.Loading
+		})
+	}
+	for _, ack := range report.Acks {
+		c.applyAck(h, ack, now)
+	}
+	for _, result := range report.PrefetchResults {
+		c.finishPrefetch(h, result, now)
+	}
+	c.placeQueued(now)
+}
+
+// updateHost runs change and keeps the cell's slot totals equal to the sums over its hosts.
+func (c *Cell) updateHost(h *Host, change func()) {
+	c.slots -= h.usableSlots()
+	c.freeSlots -= h.freeSlots()
+	change()
+	c.slots += h.usableSlots()
+	c.freeSlots += h.freeSlots()
+	c.changed = true
+}
+
+// updateHolding runs change and keeps the totals of the version and its function up to date.
+func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func(*holding)) {
+	v := c.getVersion(key)
+	held := h.holdings[key]
+	if held == nil {
+		held = new(holding)
+		h.holdings[key] = held
+		v.holderCount++
+	}
+	before := *held
+	change(held)
+	switch {
+	case !held.isArriving():
+		held.arrivingSince = time.Time{}
+	case !before.isArriving():
+		held.arrivingSince = now
+	}
+
+	busyChange := held.busyCount + held.reservingCount - before.busyCount - before.reservingCount
+	v.busyCount += busyChange
+	c.fairness.addBusy(v.function, busyChange)
+	v.idleCount += held.freeIdleCount() - before.freeIdleCount()
+	v.cachedCount += countIf(held.cached) - countIf(before.cached)
+	if *held == (holding{}) {
+		delete(h.holdings, key)
+		v.holderCount--
+	}
+	c.changedVersions[key] = struct{}{}
+}
+
+func (c *Cell) getVersion(key VersionKey) *version {
+	v := c.versions[key]
+	if v == nil {
+		v = &version{key: key, demand: newDemand()}
+		c.versions[key] = v
+	}
+	return v
+}
+
+// resolveVersion returns the totals of a version, and attributes its slots to its function.
+func (c *Cell) resolveVersion(descriptor *wire.Version) *version {
+	v := c.getVersion(KeyOf(descriptor.Manifest))
+	if v.function == "" {
+		v.function = descriptor.Function
+		c.fairness.addBusy(v.function, v.busyCount)
+	}
+	return v
+}
+
+// DescribeHosts returns the status of every host. HasVersion refers to manifest.
+func (c *Cell) DescribeHosts(manifest []byte) []*wire.HostStatus {
+	statuses := make([]*wire.HostStatus, 0, len(c.hosts))
+	for _, h := range c.hosts {
+		status := &wire.HostStatus{
+			Name:      h.member.Name,
+			Cell:      c.name,
+			Slots:     h.member.Slots,
+			BusyCount: uint32(h.busyCount),
+			Draining:  h.draining,
+		}
+		for _, held := range h.holdings {
+			status.IdleCount += uint32(held.idleCount)
+		}
+		if held := h.holdings[KeyOf(manifest)]; held != nil {
+			status.HasVersion = held.cached
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

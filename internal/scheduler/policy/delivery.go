@@ -1,0 +1,172 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// noiseCount is how many nearly simultaneous restores are still taken as chance.
+	noiseCount = 2
+	// maxGrowthFactor bounds how far a rising rate is extrapolated.
+	maxGrowthFactor = 2
+	// horizonMargin is added to twice the delivery time to give the horizon of the projection.
+	horizonMargin = 250 * time.Millisecond
+	// restoresPerHostSecond keeps a warm host's restore queue nearly always empty.
+	restoresPerHostSecond = 25
+	// restoresPerDelivery keeps a short spike from causing more deliveries than starts.
+	restoresPerDelivery = 2
+	// plannedSkew is how far above the mean utilization warm hosts are planned to run. It is below
+	// affinityCap, so that new hosts are warm before the cap pushes load onto them.
+	plannedSkew = affinityCap / 2
+
+	maxPrefetchesPerHost = 2
+	prefetchBackoff      = time.Second
+	preseedHostCount     = 2
+)
+
+// demand tracks a version's restores over a short and a long window. Their ratio is the growth.
+type demand struct {
+	recent, sustained decayingCount
+}
+
+func newDemand() demand {
+	return demand{recent: decayingCount{window: 100 * time.Millisecond}, sustained: decayingCount{window: time.Second}}
+}
+
+// projectRate returns the restores per second to prepare for.
+func (d *demand) projectRate(now time.Time) float64 {
+	recentRate := (d.recent.getCount(now) - noiseCount) / d.recent.window.Seconds()
+	sustainedRate := d.sustained.getRate(now)
+	growth := min(max(recentRate/sustainedRate, 1), maxGrowthFactor)
+	return max(recentRate*growth, sustainedRate-noiseCount)
+}
+
+type prefetchTask struct {
+	key  VersionKey
+	done func(succeeded bool)
+}
+
+// RecordDemand counts one restore of a version, placed here or hinted by a placer, and starts
+// delivery to as many more hosts as the projected demand needs.
+func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
+	if c.options.DisableDeliveryAhead {
+		return
+	}
+	v := c.resolveVersion(descriptor)
+	v.demand.recent.add(1, now)
+	v.demand.sustained.add(1, now)
+	rate := v.demand.projectRate(now)
+	if rate <= 0 || v.holderCount == len(c.hosts) {
+		return
+	}
+
+	missingSlots := rate * (2*c.estimateDeliveryTime(descriptor) + horizonMargin).Seconds()
+	missingHosts := rate / restoresPerHostSecond
+	allowedHosts := v.demand.sustained.getCount(now) / restoresPerDelivery
+	plannedUtilization := min(1, c.meanUtilization()+plannedSkew)
+	countAsWarm := func(h *Host) {
+		missingSlots -= max(0, plannedUtilization-h.utilization()) * float64(h.member.Slots)
+		missingHosts--
+		allowedHosts--
+	}
+	var coldHosts []*Host
+	for _, h := range c.hosts {
+		switch {
+		case h.silent || !h.canStart(descriptor):
+		case h.holdings[v.key] != nil && h.utilization() < plannedUtilization:
+			countAsWarm(h)
+		case h.holdings[v.key] == nil && len(h.prefetches) < maxPrefetchesPerHost && !now.Before(h.prefetchBlockedUntil):
+			coldHosts = append(coldHosts, h)
+		}
+	}
+	for len(coldHosts) > 0 && allowedHosts >= 1 && (missingSlots > 0 || missingHosts > 0) {
+		h := slices.MinFunc(coldHosts, compareForDelivery)
+		coldHosts = slices.DeleteFunc(coldHosts, func(other *Host) bool { return other == h })
+		countAsWarm(h)
+		c.Counters.DeliveredAhead++
+		c.startPrefetch(h, &wire.Prefetch{Version: descriptor}, func(bool) {}, now)
+	}
+}
+
+// compareForDelivery puts first the hosts with a free link, then free slots, then a small cache.
+func compareForDelivery(a, b *Host) int {
+	return cmp.Or(
+		cmp.Compare(countIf(a.silent), countIf(b.silent)),
+		cmp.Compare(len(a.prefetches), len(b.prefetches)),
+		cmp.Compare(a.utilization(), b.utilization()),
+		cmp.Compare(len(a.holdings), len(b.holdings)),
+	)
+}
+
+// listDeliveryTargets returns the hosts that may run a version, best first.
+func (c *Cell) listDeliveryTargets(descriptor *wire.Version) []*Host {
+	targets := slices.DeleteFunc(slices.Clone(c.hosts), func(h *Host) bool {
+		return h.draining || !HasCPUFeatures(h.member.CpuFeatures, descriptor)
+	})
+	slices.SortStableFunc(targets, compareForDelivery)
+	return targets
+}
+
+// Preseed delivers a new version to the hosts that run the previous one, and to at least two hosts.
+// It returns their number, and calls done once for each.
+func (c *Cell) Preseed(request *wire.PreseedRequest, done func(succeeded bool), now time.Time) int {
+	var chosen, others []*Host
+	for _, h := range c.listDeliveryTargets(request.Version) {
+		if held := h.holdings[KeyOf(request.PreviousManifest)]; held != nil && held.busyCount+held.idleCount > 0 {
+			chosen = append(chosen, h)
+		} else {
+			others = append(others, h)
+		}
+	}
+	chosen = append(chosen, others[:min(len(others), max(0, preseedHostCount-len(chosen)))]...)
+	for _, h := range chosen {
+		c.startPrefetch(h, &wire.Prefetch{Version: request.Version}, done, now)
+	}
+	return len(chosen)
+}
+
+// Prewarm spreads idle sandboxes evenly over the hosts' free slots. It returns the number of hosts
+// asked, and calls done once for each with the number of sandboxes that are ready there.
+func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount int), now time.Time) int {
+	targets := c.listDeliveryTargets(request.Version)
+	// Hosts with few free slots go first, so that the others take up what they cannot.
+	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(a.freeSlots(), b.freeSlots()) })
+	remaining, hostCount := int(request.SandboxCount), 0
+	for index, h := range targets {
+		sandboxCount := min(h.freeSlots(), remaining/(len(targets)-index))
+		if sandboxCount == 0 {
+			continue
+		}
+		remaining -= sandboxCount
+		hostCount++
+		prefetch := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
+		c.startPrefetch(h, prefetch, func(succeeded bool) { done(sandboxCount * countIf(succeeded)) }, now)
+	}
+	return hostCount
+}
+
+func (c *Cell) startPrefetch(h *Host, prefetch *wire.Prefetch, done func(succeeded bool), now time.Time) {
+	c.lastPrefetchID++
+	prefetch.Id = c.lastPrefetchID
+	key := c.resolveVersion(prefetch.Version).key
+	h.prefetches[prefetch.Id] = prefetchTask{key: key, done: done}
+	c.updateHolding(h, key, now, func(held *holding) { held.prefetchingCount++ })
+	h.commander.Prefetch(prefetch)
+}
+
+func (c *Cell) finishPrefetch(h *Host, result *wire.PrefetchResult, now time.Time) {
+	task, found := h.prefetches[result.Id]
+	if !found {
+		return
+	}
+	delete(h.prefetches, result.Id)
+	c.updateHolding(h, task.key, now, func(held *holding) { held.prefetchingCount-- })
+	if !result.Succeeded {
+		h.prefetchBlockedUntil = now.Add(prefetchBackoff)
+	}
+	task.done(result.Succeeded)
+}

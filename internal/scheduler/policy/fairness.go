@@ -1,0 +1,97 @@
+package policy
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// standingHeadroomDivisor and contendedHeadroomDivisor give the headroom as a fraction of the slots.
+	standingHeadroomDivisor  = 50
+	contendedHeadroomDivisor = 20
+	// activityWindow is how long a function counts as competing after its last arrival.
+	activityWindow = 5 * time.Second
+)
+
+// fairness keeps one function from starving the others. A function that holds an equal share of the
+// slots or more may not take the last few, the headroom. Others take them, and the headroom is refilled
+// from whatever finishes, so under lasting overload the shares converge to max-min fairness.
+type fairness struct {
+	// functions holds the functions with a busy slot or a recent arrival.
+	functions      map[string]*function
+	lastArrival    string
+	contendedUntil time.Time
+}
+
+type function struct {
+	busyCount     int
+	lastArrivalAt time.Time
+}
+
+func (f *fairness) getFunction(name string) *function {
+	if f.functions[name] == nil {
+		f.functions[name] = new(function)
+	}
+	return f.functions[name]
+}
+
+func (f *fairness) addBusy(name string, count int) {
+	if name != "" && count != 0 {
+		f.getFunction(name).busyCount += count
+	}
+}
+
+func (f *fairness) getBusyCount(name string) int {
+	if entry := f.functions[name]; entry != nil {
+		return entry.busyCount
+	}
+	return 0
+}
+
+// recordArrival widens the headroom when functions' arrivals interleave, or when a function below
+// its share finds the cell full.
+func (f *fairness) recordArrival(name string, slots, freeSlots int, now time.Time) {
+	entry := f.getFunction(name)
+	isInterleaved := f.lastArrival != name && now.Sub(entry.lastArrivalAt) < activityWindow
+	isStarved := freeSlots == 0 && len(f.functions) > 1 && !f.holdsShare(entry, slots, now)
+	if isInterleaved || isStarved {
+		f.contendedUntil = now.Add(activityWindow)
+	}
+	f.lastArrival, entry.lastArrivalAt = name, now
+}
+
+func (f *fairness) getHeadroom(slots int, now time.Time) int {
+	if now.Before(f.contendedUntil) {
+		return max(1, slots/contendedHeadroomDivisor)
+	}
+	return slots / standingHeadroomDivisor
+}
+
+func (f *fairness) holdsShare(entry *function, slots int, now time.Time) bool {
+	return entry.busyCount > 0 && entry.busyCount >= (slots-f.getHeadroom(slots, now))/len(f.functions)
+}
+
+// mustYield reports whether the free slots are kept from a function.
+func (f *fairness) mustYield(name string, slots, freeSlots int, now time.Time) bool {
+	return freeSlots > 0 && freeSlots <= f.getHeadroom(slots, now) && f.holdsShare(f.getFunction(name), slots, now)
+}
+
+// listLimited returns the functions that may not take the headroom, sorted.
+func (f *fairness) listLimited(slots int, now time.Time) []string {
+	var names []string
+	for name, entry := range f.functions {
+		if f.holdsShare(entry, slots, now) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (f *fairness) removeInactive(now time.Time) {
+	for name, entry := range f.functions {
+		if entry.busyCount == 0 && now.Sub(entry.lastArrivalAt) >= activityWindow {
+			delete(f.functions, name)
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// HedgeDelay is how long a reservation may go unacknowledged before a second host is asked.
+	HedgeDelay = 6 * time.Millisecond
+	// AckTimeout is how long a request waits for any acknowledgement. It is then answered with an
+	// unacknowledged host, because a busy host is far more common than a dead one.
+	AckTimeout = 10 * time.Millisecond
+	// QueueTimeout is how long an accepted invocation waits in one cell for a slot.
+	QueueTimeout = 250 * time.Millisecond
+
+	maxHostsPerPlacement = 4
+	maxQueuedCount       = 16384
+)
+
+// The reasons for a refusal. Clients see them, and they label a metric.
+const (
+	ReasonNoSlot         = "no free slot"
+	ReasonFairShare      = "the remaining slots are kept for other functions"
+	ReasonConcurrencyCap = "the function is at its max-concurrency"
+	ReasonCPUFeatures    = "no host has the CPU features that the version needs"
+	ReasonNoScheduler    = "no scheduler with a host is reachable"
+)
+
+// placement is one request from its arrival to its last acknowledgement.
+type placement struct {
+	request *wire.PlaceRequest
+	version *version
+	reply   func(*wire.PlaceResponse)
+	// startedAt is when the request was last reserved from scratch or, while queued, when it was queued.
+	startedAt time.Time
+	// tried lists every host that was asked, and awaited those that have not answered.
+	tried, awaited []*Host
+	hedged         bool
+	answered       bool
+}
+
+// Place reserves a slot for a request. It calls reply, now or from a later method of the Cell, with a
+// placement or a refusal. Before that it may call reply with a Queued response.
+func (c *Cell) Place(request *wire.PlaceRequest, reply func(*wire.PlaceResponse), now time.Time) {
+	p := &placement{request: request, version: c.resolveVersion(request.Version), reply: reply, startedAt: now}
+	c.hedges.Earn()
+	c.fairness.recordArrival(p.version.function, c.slots, c.freeSlots, now)
+	switch {
+	case c.isAtConcurrencyCap(p):
+		c.queueOrRefuse(p, ReasonConcurrencyCap, now)
+	case !request.Accepted && c.fairness.mustYield(p.version.function, c.slots, c.freeSlots, now):
+		c.refuse(p, ReasonFairShare, now)
+	case !c.reserve(p, now):
+		c.queueOrRefuse(p, ReasonNoSlot, now)
+	default:
+		c.unanswered = append(c.unanswered, p)
+	}
+}
+
+// Cancel frees a reservation that this cell has answered with.
+func (c *Cell) Cancel(cancellation *wire.Cancellation) {
+	for _, h := range c.hosts {
+		if h.member.Epoch == cancellation.HostEpoch {
+			h.commander.CancelReservation(cancellation.ReservationId)
+		}
+	}
+}
+
+// Tick hedges and answers overdue placements. The caller repeats it every few milliseconds for as
+// long as NeedsTick is true.
+func (c *Cell) Tick(now time.Time) {
+	for _, p := range c.unanswered {
+		age := now.Sub(p.startedAt)
+		switch {
+		case p.answered || len(p.awaited) == 0 || age < HedgeDelay:
+		case !p.hedged && c.hedge(p, now):
+		case age >= AckTimeout:
+			c.Counters.Unacknowledged++
+			c.grant(p, slices.MaxFunc(p.awaited, func(a, b *Host) int { return a.heardAt.Compare(b.heardAt) }))
+		}
+	}
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(p *placement) bool { return len(p.awaited) == 0 })
+	for len(c.queued) > 0 && now.Sub(c.queued[0].startedAt) >= QueueTimeout {
+		c.refuse(c.queued[0], ReasonNoSlot, now)
+		c.queued = c.queued[1:]
+	}
+}
+
+// NeedsTick reports whether a timeout is pending or the summary is out of date.
+func (c *Cell) NeedsTick() bool {
+	return c.changed || len(c.unanswered) > 0 || len(c.queued) > 0
+}
+
+func (c *Cell) isAtConcurrencyCap(p *placement) bool {
+	share := int(p.request.ConcurrencyShare)
+	return share > 0 && c.fairness.getBusyCount(p.version.function) >= share
+}
+
+// reserve asks the best host that p has not tried. It returns false if there is none.
+func (c *Cell) reserve(p *placement, now time.Time) bool {
+	if c.freeSlots == 0 || len(p.tried) >= maxHostsPerPlacement {
+		return false
+	}
+	h := c.chooseHost(p, now)
+	if h == nil {
+		return false
+	}
+	if _, isRepeat := h.unacknowledged[p.request.ReservationId]; isRepeat {
+		p.tried = append(p.tried, h)
+		return c.reserve(p, now)
+	}
+	isFirstRestore := len(p.tried) == 0
+	c.updateHolding(h, p.version.key, now, func(held *holding) {
+		isFirstRestore = isFirstRestore && held.freeIdleCount() == 0
+		held.reservingCount++
+	})
+	c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
+	p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)
+	h.commander.Reserve(&wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version})
+	if isFirstRestore {
+		c.RecordDemand(p.request.Version, now)
+	}
+	return true
+}
+
+// hedge marks p's hosts as silent and asks another, within the hedge budget.
+func (c *Cell) hedge(p *placement, now time.Time) bool {
+	p.hedged = true
+	for _, h := range p.awaited {
+		h.silent = true
+	}
+	if !c.hedges.Spend() || !c.reserve(p, now) {
+		return false
+	}
+	c.Counters.Hedged++
+	return true
+}
+
+func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
+	p := h.unacknowledged[ack.ReservationId]
+	if p == nil {
+		return
+	}
+	c.updateHost(h, func() { delete(h.unacknowledged, ack.ReservationId) })
+	c.updateHolding(h, p.version.key, now, func(held *holding) { held.reservingCount-- })
+	if p.answered {
+		return
+	}
+	if ack.Granted {
+		c.grant(p, h)
+		return
+	}
+	c.Counters.Rejected++
+	p.awaited = slices.DeleteFunc(p.awaited, func(other *Host) bool { return other == h })
+	if len(p.awaited) == 0 && !c.reserve(p, now) {
+		c.queueOrRefuse(p, ReasonNoSlot, now)
+	}
+}
+
+// grant answers p with the winner and cancels its other reservations.
+func (c *Cell) grant(p *placement, winner *Host) {
+	for _, h := range p.awaited {
+		if h != winner {
+			h.commander.CancelReservation(p.request.ReservationId)
+		}
+	}
+	p.answered, p.awaited = true, nil
+	c.Counters.Placed++
+	p.reply(&wire.PlaceResponse{
+		ReservationId: p.request.ReservationId,
+		Placement: &wire.Placement{
+			Host:      winner.member.Name,
+			Address:   winner.member.Address,
+			HostEpoch: winner.member.Epoch,
+			Cell:      c.name,
+		},
+	})
+}
+
+func (c *Cell) refuse(p *placement, reason string, now time.Time) {
+	p.answered = true
+	c.Counters.Refused++
+	p.reply(&wire.PlaceResponse{
+		ReservationId: p.request.ReservationId,
+		RefusalReason: reason,
+		RetryAfterMs:  uint32(c.estimateRetryAfter(now).Milliseconds()),
+	})
+}
+
+// queueOrRefuse refuses a new arrival, and queues an accepted invocation for the next free slot.
+func (c *Cell) queueOrRefuse(p *placement, reason string, now time.Time) {
+	if !p.request.Accepted || len(p.tried) >= maxHostsPerPlacement || len(c.queued) >= maxQueuedCount {
+		c.refuse(p, reason, now)
+		return
+	}
+	// The copy leaves the original, which has no awaited host, for Tick to drop from unanswered.
+	c.queued = append(c.queued, &placement{request: p.request, version: p.version, reply: p.reply, startedAt: now, tried: p.tried})
+	p.reply(&wire.PlaceResponse{ReservationId: p.request.ReservationId, Queued: true})
+}
+
+// placeQueued runs whenever slots may have been freed, so a new arrival never sees a slot that a
+// queued invocation could take.
+func (c *Cell) placeQueued(now time.Time) {
+	if c.freeSlots == 0 {
+		return
+	}
+	c.queued = slices.DeleteFunc(c.queued, func(p *placement) bool {
+		if c.freeSlots == 0 || c.isAtConcurrencyCap(p) || !c.reserve(p, now) {
+			return false
+		}
+		p.startedAt = now
+		c.unanswered = append(c.unanswered, p)
+		return true
+	})
+}

@@ -1,0 +1,158 @@
+// Package scheduler is the scheduler role: it connects package policy to hosts and placers.
+//
+// A scheduler keeps only soft state, for every cell whose hosts open a session to it, and places for
+// any of them on request. Being active or the standby is the placers' convention, not a lock: hosts
+// reject reservations that do not fit, so two schedulers that both act cost a round trip at worst.
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// tickInterval is the resolution of hedges and summaries. An idle scheduler does not tick.
+	tickInterval    = 2 * time.Millisecond
+	cleanupInterval = 2 * time.Second
+)
+
+// Config configures a Scheduler.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	Members  *membership.Watcher
+	Policy   policy.Options
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Scheduler serves wire.Scheduler and relays its hosts' lease renewals.
+type Scheduler struct {
+	wire.UnimplementedSchedulerServer
+	config     Config
+	tickNeeded chan struct{}
+
+	// mu guards the fields below and every Cell. It is taken before an outbox's lock.
+	mu      sync.Mutex
+	cells   map[string]*policy.Cell
+	hosts   map[uint64]*hostSession // by epoch
+	placers map[*placerSession]struct{}
+}
+
+// New registers the scheduler's services. The caller keeps the role's membership.Lease.
+func New(config Config) (*Scheduler, error) {
+	if config.Endpoint == nil || config.Members == nil {
+		return nil, errors.New("create scheduler: Endpoint and Members are required")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Scheduler{
+		config:     config,
+		tickNeeded: make(chan struct{}, 1),
+		cells:      make(map[string]*policy.Cell),
+		hosts:      make(map[uint64]*hostSession),
+		placers:    make(map[*placerSession]struct{}),
+	}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(collector{s}); err != nil {
+			return nil, err
+		}
+	}
+	wire.RegisterSchedulerServer(config.Endpoint, s)
+	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
+	return s, nil
+}
+
+// Run drives timeouts and summaries, and follows the member view, until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) error {
+	cleanup := time.NewTicker(cleanupInterval)
+	defer cleanup.Stop()
+	viewChanged := s.config.Members.Changed()
+	for {
+		select {
+		case <-s.tickNeeded:
+			time.Sleep(tickInterval)
+			s.tick()
+		case <-viewChanged:
+			viewChanged = s.config.Members.Changed()
+			s.update(func(time.Time) {
+				for _, session := range s.hosts {
+					s.applyViewLocked(session)
+				}
+			})
+		case <-cleanup.C:
+			s.update(func(now time.Time) {
+				for _, cell := range s.cells {
+					cell.RemoveInactive(now)
+				}
+			})
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// update runs change under mu and schedules a tick for whatever it starts.
+func (s *Scheduler) update(change func(now time.Time)) {
+	s.mu.Lock()
+	change(time.Now())
+	s.mu.Unlock()
+	s.scheduleTick()
+}
+
+func (s *Scheduler) scheduleTick() {
+	select {
+	case s.tickNeeded <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Scheduler) tick() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	var summaries []*wire.CellSummary
+	for _, cell := range s.cells {
+		cell.Tick(now)
+		if summary := cell.TakeSummary(now); summary != nil {
+			summaries = append(summaries, summary)
+		}
+		if cell.NeedsTick() {
+			s.scheduleTick()
+		}
+	}
+	if len(summaries) == 0 {
+		return
+	}
+	for placer := range s.placers {
+		placer.sendSummaries(summaries...)
+	}
+}
+
+func (s *Scheduler) getCellLocked(name string) *policy.Cell {
+	if s.cells[name] == nil {
+		s.cells[name] = policy.NewCell(name, s.config.Policy)
+	}
+	return s.cells[name]
+}
+
+// visitActiveCellsLocked calls visit for each cell that has this scheduler as its active one.
+func (s *Scheduler) visitActiveCellsLocked(visit func(*policy.Cell)) {
+	view := s.config.Members.View()
+	for name, cell := range s.cells {
+		if schedulers := view.SchedulersFor(name); len(schedulers) > 0 && schedulers[0].Name == s.config.Endpoint.Name() {
+			visit(cell)
+		}
+	}
+}
