@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -18,17 +19,10 @@ import (
 // retryDelay is the mean pause before a failed call to the catalog is repeated.
 const retryDelay = 100 * time.Millisecond
 
-const catalogGroup = 0
-
-// GroupCaller reaches the leader of a Raft group. *router.Router implements it.
-type GroupCaller interface {
-	Call(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) error) error
-}
-
 // Config configures a Watcher or a Relay.
 type Config struct {
 	Endpoint *transport.Endpoint
-	Router   GroupCaller
+	Router   *router.Router
 	Logger   *slog.Logger
 }
 
@@ -100,7 +94,7 @@ func (w *Watcher) Follow(ctx context.Context, visit func(*View)) {
 // Run receives updates from the catalog's leader until ctx ends.
 func (w *Watcher) Run(ctx context.Context) error {
 	for {
-		err := w.config.Router.Call(ctx, catalogGroup, w.receiveUpdates)
+		err := w.config.Router.Call(ctx, router.CatalogGroup, w.receiveUpdates)
 		if !SleepWithJitter(ctx, retryDelay) {
 			return nil
 		}

@@ -432,6 +432,138 @@ func (x *SetDrainingRequest) GetDraining() bool {
 	return false
 }
 
+type PrewarmRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// Zero cancels the function's scheduled request.
+	Concurrency uint32 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	// When the sandboxes must be ready; zero means now. A function has one scheduled request at most.
+	AtUnixMs int64 `protobuf:"varint,3,opt,name=at_unix_ms,json=atUnixMs,proto3" json:"at_unix_ms,omitempty"`
+	// How long after that time unused sandboxes are kept.
+	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrewarmRequest) Reset() {
+	*x = PrewarmRequest{}
+	mi := &file_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrewarmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrewarmRequest) ProtoMessage() {}
+
+func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
+func (*PrewarmRequest) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrewarmRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *PrewarmRequest) GetConcurrency() uint32 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
+func (x *PrewarmRequest) GetAtUnixMs() int64 {
+	if x != nil {
+		return x.AtUnixMs
+	}
+	return 0
+}
+
+func (x *PrewarmRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+type PrewarmResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request was stored for later, and the counts are zero.
+	Scheduled     bool   `protobuf:"varint,1,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
+	SandboxCount  uint32 `protobuf:"varint,2,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HostCount     uint32 `protobuf:"varint,3,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrewarmResponse) Reset() {
+	*x = PrewarmResponse{}
+	mi := &file_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrewarmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrewarmResponse) ProtoMessage() {}
+
+func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
+func (*PrewarmResponse) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PrewarmResponse) GetScheduled() bool {
+	if x != nil {
+		return x.Scheduled
+	}
+	return false
+}
+
+func (x *PrewarmResponse) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
+}
+
+func (x *PrewarmResponse) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -462,7 +594,18 @@ const file_catalog_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining2\xd9\x04\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x85\x01\n" +
+	"\x0ePrewarmRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1c\n" +
+	"\n" +
+	"at_unix_ms\x18\x03 \x01(\x03R\batUnixMs\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"s\n" +
+	"\x0fPrewarmResponse\x12\x1c\n" +
+	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
+	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\x99\x05\n" +
 	"\aCatalog\x12C\n" +
 	"\vBeginDeploy\x12\x1c.burst.v1.BeginDeployRequest\x1a\x16.burst.v1.DeployIntent\x12@\n" +
 	"\fCommitDeploy\x12\x1d.burst.v1.CommitDeployRequest\x1a\x11.burst.v1.Version\x126\n" +
@@ -474,7 +617,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x12@\n" +
 	"\rAddWorkingSet\x12\x1e.burst.v1.AddWorkingSetRequest\x1a\x0f.burst.v1.Empty\x12-\n" +
 	"\tListRoots\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Roots\x12<\n" +
-	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.EmptyB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
+	"\aPrewarm\x12\x18.burst.v1.PrewarmRequest\x1a\x19.burst.v1.PrewarmResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_catalog_proto_rawDescOnce sync.Once
@@ -488,7 +632,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_proto_goTypes = []any{
 	(*BeginDeployRequest)(nil),   // 0: burst.v1.BeginDeployRequest
 	(*DeployIntent)(nil),         // 1: burst.v1.DeployIntent
@@ -498,14 +642,16 @@ var file_catalog_proto_goTypes = []any{
 	(*AddWorkingSetRequest)(nil), // 5: burst.v1.AddWorkingSetRequest
 	(*Roots)(nil),                // 6: burst.v1.Roots
 	(*SetDrainingRequest)(nil),   // 7: burst.v1.SetDrainingRequest
-	(*Version)(nil),              // 8: burst.v1.Version
-	(*Empty)(nil),                // 9: burst.v1.Empty
+	(*PrewarmRequest)(nil),       // 8: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 9: burst.v1.PrewarmResponse
+	(*Version)(nil),              // 10: burst.v1.Version
+	(*Empty)(nil),                // 11: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	8,  // 0: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	8,  // 1: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	10, // 0: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	10, // 1: burst.v1.VersionList.versions:type_name -> burst.v1.Version
 	3,  // 2: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	8,  // 3: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	10, // 3: burst.v1.Roots.versions:type_name -> burst.v1.Version
 	0,  // 4: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
 	2,  // 5: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
 	1,  // 6: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
@@ -514,20 +660,22 @@ var file_catalog_proto_depIdxs = []int32{
 	3,  // 9: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
 	3,  // 10: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
 	5,  // 11: burst.v1.Catalog.AddWorkingSet:input_type -> burst.v1.AddWorkingSetRequest
-	9,  // 12: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	11, // 12: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
 	7,  // 13: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	1,  // 14: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	8,  // 15: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	9,  // 16: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	8,  // 17: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	9,  // 18: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	8,  // 19: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	4,  // 20: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	9,  // 21: burst.v1.Catalog.AddWorkingSet:output_type -> burst.v1.Empty
-	6,  // 22: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	9,  // 23: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	14, // [14:24] is the sub-list for method output_type
-	4,  // [4:14] is the sub-list for method input_type
+	8,  // 14: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	1,  // 15: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	10, // 16: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	11, // 17: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	10, // 18: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	11, // 19: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	10, // 20: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	4,  // 21: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	11, // 22: burst.v1.Catalog.AddWorkingSet:output_type -> burst.v1.Empty
+	6,  // 23: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	11, // 24: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	9,  // 25: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	15, // [15:26] is the sub-list for method output_type
+	4,  // [4:15] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -545,7 +693,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

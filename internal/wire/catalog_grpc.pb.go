@@ -29,6 +29,7 @@ const (
 	Catalog_AddWorkingSet_FullMethodName  = "/burst.v1.Catalog/AddWorkingSet"
 	Catalog_ListRoots_FullMethodName      = "/burst.v1.Catalog/ListRoots"
 	Catalog_SetDraining_FullMethodName    = "/burst.v1.Catalog/SetDraining"
+	Catalog_Prewarm_FullMethodName        = "/burst.v1.Catalog/Prewarm"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -43,6 +44,7 @@ type CatalogClient interface {
 	CommitDeploy(ctx context.Context, in *CommitDeployRequest, opts ...grpc.CallOption) (*Version, error)
 	AbortDeploy(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
+	// Only the form with a manifest is idempotent.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -54,7 +56,10 @@ type CatalogClient interface {
 	AddWorkingSet(ctx context.Context, in *AddWorkingSetRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error)
+	// SetDraining applies to every role of a node, and outlasts its restarts.
 	SetDraining(ctx context.Context, in *SetDrainingRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Prewarm readies sandboxes of a function's current version, now or shortly before a given time.
+	Prewarm(ctx context.Context, in *PrewarmRequest, opts ...grpc.CallOption) (*PrewarmResponse, error)
 }
 
 type catalogClient struct {
@@ -165,6 +170,16 @@ func (c *catalogClient) SetDraining(ctx context.Context, in *SetDrainingRequest,
 	return out, nil
 }
 
+func (c *catalogClient) Prewarm(ctx context.Context, in *PrewarmRequest, opts ...grpc.CallOption) (*PrewarmResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrewarmResponse)
+	err := c.cc.Invoke(ctx, Catalog_Prewarm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -177,6 +192,7 @@ type CatalogServer interface {
 	CommitDeploy(context.Context, *CommitDeployRequest) (*Version, error)
 	AbortDeploy(context.Context, *DeployIntent) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
+	// Only the form with a manifest is idempotent.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -188,7 +204,10 @@ type CatalogServer interface {
 	AddWorkingSet(context.Context, *AddWorkingSetRequest) (*Empty, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(context.Context, *Empty) (*Roots, error)
+	// SetDraining applies to every role of a node, and outlasts its restarts.
 	SetDraining(context.Context, *SetDrainingRequest) (*Empty, error)
+	// Prewarm readies sandboxes of a function's current version, now or shortly before a given time.
+	Prewarm(context.Context, *PrewarmRequest) (*PrewarmResponse, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -228,6 +247,9 @@ func (UnimplementedCatalogServer) ListRoots(context.Context, *Empty) (*Roots, er
 }
 func (UnimplementedCatalogServer) SetDraining(context.Context, *SetDrainingRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDraining not implemented")
+}
+func (UnimplementedCatalogServer) Prewarm(context.Context, *PrewarmRequest) (*PrewarmResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prewarm not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -430,6 +452,24 @@ func _Catalog_SetDraining_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_Prewarm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrewarmRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Prewarm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Prewarm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Prewarm(ctx, req.(*PrewarmRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -476,6 +516,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetDraining",
 			Handler:    _Catalog_SetDraining_Handler,
+		},
+		{
+			MethodName: "Prewarm",
+			Handler:    _Catalog_Prewarm_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

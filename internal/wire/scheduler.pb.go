@@ -83,11 +83,9 @@ type PlaceRequest struct {
 	// Epochs of hosts that failed this invocation.
 	AvoidEpochs []uint64 `protobuf:"varint,4,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	// Set by the placer.
-	Cell string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Set by the placer: the cell's share of the function's max_concurrency. Zero means no cap.
-	ConcurrencyShare uint32 `protobuf:"varint,6,opt,name=concurrency_share,json=concurrencyShare,proto3" json:"concurrency_share,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Cell          string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceRequest) Reset() {
@@ -153,13 +151,6 @@ func (x *PlaceRequest) GetCell() string {
 		return x.Cell
 	}
 	return ""
-}
-
-func (x *PlaceRequest) GetConcurrencyShare() uint32 {
-	if x != nil {
-		return x.ConcurrencyShare
-	}
-	return 0
 }
 
 // DemandHint stands for an arrival that went to another cell only because this one lacked the version.
@@ -1522,14 +1513,13 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\"\xe2\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\"\xb5\x01\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\x12+\n" +
-	"\x11concurrency_share\x18\x06 \x01(\rR\x10concurrencyShare\"M\n" +
+	"\x04cell\x18\x05 \x01(\tR\x04cell\"M\n" +
 	"\n" +
 	"DemandHint\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +

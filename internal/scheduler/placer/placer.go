@@ -1,15 +1,26 @@
 // Package placer finds slots for a store's shard leaders.
+//
+// It keeps one session to every scheduler, picks a cell from the pushed summaries, and asks that
+// cell's active scheduler. A request that stays unanswered is hedged to the standby, and a scheduler
+// that loses a hedge is passed over until it is heard from again, so a silent scheduler delays only
+// the requests of its first few milliseconds.
 package placer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -29,27 +40,133 @@ func (e *RefusedError) Error() string {
 type Config struct {
 	Endpoint *transport.Endpoint
 	Members  *membership.Watcher
+	Policy   policy.Options
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
 }
 
 // Placer is shared by all shards of a store. It is safe for concurrent use.
-type Placer struct{}
+type Placer struct {
+	config Config
+	events *prometheus.CounterVec
+
+	// mu guards the fields below, and every session and call. It is taken before an outbox's lock.
+	mu       sync.Mutex
+	sessions map[string]*session // by scheduler address
+	routes   []route
+	fleet    *policy.Fleet
+	hedges   policy.Budget
+	// estimates is scratch space for listEstimatesLocked.
+	estimates []*policy.CellEstimate
+}
+
+// route is one cell and its links, the active scheduler's first.
+type route struct {
+	cell  membership.Cell
+	links []*link
+}
 
 // New returns a placer that refuses everything until Run has received a cell summary.
-func New(config Config) (*Placer, error) { return &Placer{}, nil }
+func New(config Config) (*Placer, error) {
+	if config.Endpoint == nil || config.Members == nil {
+		return nil, errors.New("create placer: Endpoint and Members are required")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	p := &Placer{
+		config:   config,
+		sessions: make(map[string]*session),
+		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		events: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "burst_placer_events_total",
+			Help: "Departures from the normal path: hedged, failed_over, unreserved and refused.",
+		}, []string{"event"}),
+	}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(p.events); err != nil {
+			return nil, fmt.Errorf("register placer metrics: %w", err)
+		}
+	}
+	return p, nil
+}
 
 // Run keeps a session to every scheduler until ctx ends.
 func (p *Placer) Run(ctx context.Context) error {
-	<-ctx.Done()
+	var workers membership.Workers[*session]
+	defer workers.Stop()
+	p.config.Members.Follow(ctx, func(view *membership.View) {
+		expected := make(map[*session]func(context.Context))
+		for _, s := range p.applyView(view) {
+			expected[s] = s.run
+		}
+		workers.Reconcile(ctx, expected)
+	})
 	return nil
 }
 
-// Place reserves a slot. The error is a *RefusedError, or ctx's error. A request with Accepted set
-// waits up to a second for a slot, ahead of new arrivals.
-func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error) {
-	return nil, &RefusedError{RetryAfter: time.Second, Reason: "no scheduler is reachable"}
+// applyView rebuilds the routes and returns the sessions that they use.
+func (p *Placer) applyView(view *membership.View) map[string]*session {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sessions := make(map[string]*session)
+	for _, scheduler := range view.Schedulers() {
+		sessions[scheduler.Address] = p.sessions[scheduler.Address]
+		if sessions[scheduler.Address] == nil {
+			sessions[scheduler.Address] = newSession(p, scheduler.Address)
+		}
+	}
+	p.sessions, p.routes = sessions, nil
+	for _, cell := range view.Cells() {
+		next := route{cell: cell}
+		for _, scheduler := range view.SchedulersFor(cell.Name) {
+			next.links = append(next.links, sessions[scheduler.Address].getLinkLocked(cell.Name))
+		}
+		p.routes = append(p.routes, next)
+	}
+	return sessions
+}
+
+// chooseLink returns the link to use for the cell, other than those in excluded, or nil. The standby
+// takes over while the active scheduler is silent, or lacks many of the cell's hosts.
+func (r *route) chooseLink(excluded []*link) *link {
+	var best *link
+	for _, candidate := range r.links {
+		switch {
+		case candidate.estimate.HostCount() == 0 || slices.Contains(excluded, candidate):
+		case best == nil,
+			best.session.silent && !candidate.session.silent,
+			!candidate.session.silent && best.estimate.HostCount()*4 < candidate.estimate.HostCount()*3:
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (p *Placer) findRouteLocked(cell string) *route {
+	index, found := slices.BinarySearchFunc(p.routes, cell, func(r route, cell string) int { return cmp.Compare(r.cell.Name, cell) })
+	if !found {
+		return &route{}
+	}
+	return &p.routes[index]
+}
+
+// listEstimatesLocked returns the estimate of each reachable cell that is not in excludedCells.
+func (p *Placer) listEstimatesLocked(excludedCells []string, excludedLinks []*link) []*policy.CellEstimate {
+	p.estimates = p.estimates[:0]
+	for index := range p.routes {
+		if r := &p.routes[index]; !slices.Contains(excludedCells, r.cell.Name) {
+			if chosen := r.chooseLink(excludedLinks); chosen != nil {
+				p.estimates = append(p.estimates, &chosen.estimate)
+			}
+		}
+	}
+	return p.estimates
 }
 
 // Cancel frees a reservation that will not be released. It does not block.
-func (p *Placer) Cancel(placement *wire.Placement, reservationID uint64) {}
+func (p *Placer) Cancel(placement *wire.Placement, reservationID uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.sessions[placement.Scheduler]; s != nil {
+		s.cancelLocked(placement, reservationID)
+	}
+}

@@ -41,13 +41,6 @@ func (f *fairness) addBusy(name string, count int) {
 	}
 }
 
-func (f *fairness) getBusyCount(name string) int {
-	if entry := f.functions[name]; entry != nil {
-		return entry.busyCount
-	}
-	return 0
-}
-
 // recordArrival widens the headroom when functions' arrivals interleave, or when a function below
 // its share finds the cell full.
 func (f *fairness) recordArrival(name string, slots, freeSlots int, now time.Time) {

@@ -1,12 +1,10 @@
 package policy
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -196,26 +194,4 @@ func (f *Fleet) chooseInFullFleet(cells []*CellEstimate, request *wire.PlaceRequ
 		return Choice{Cell: cell}
 	}
 	return Choice{RefusalReason: ReasonNoSlot, RetryAfter: time.Duration(cell.summary.RetryAfterMs) * time.Millisecond}
-}
-
-// SplitConcurrency divides a function's max-concurrency among cells, given their slots. The cell that
-// ranks first for the function owns as much as it can run, the next one the rest, and so on. Every
-// placer with the same member view computes the same shares, so the cells need not coordinate.
-func SplitConcurrency(v *wire.Version, slotsByCell map[string]uint32) map[string]uint32 {
-	ranked := make([]string, 0, len(slotsByCell))
-	for cell := range slotsByCell {
-		ranked = append(ranked, cell)
-	}
-	slices.SortFunc(ranked, func(a, b string) int {
-		return cmp.Compare(xxhash.Sum64String(v.Function+"\x00"+a), xxhash.Sum64String(v.Function+"\x00"+b))
-	})
-	shares := make(map[string]uint32)
-	remaining := v.Config.GetMaxConcurrency()
-	for _, cell := range ranked {
-		if share := min(remaining, slotsByCell[cell]); share > 0 {
-			shares[cell] = share
-			remaining -= share
-		}
-	}
-	return shares
 }

@@ -22,11 +22,10 @@ const (
 
 // The reasons for a refusal. Clients see them, and they label a metric.
 const (
-	ReasonNoSlot         = "no free slot"
-	ReasonFairShare      = "the remaining slots are kept for other functions"
-	ReasonConcurrencyCap = "the function is at its max-concurrency"
-	ReasonCPUFeatures    = "no host has the CPU features that the version needs"
-	ReasonNoScheduler    = "no scheduler with a host is reachable"
+	ReasonNoSlot      = "no free slot"
+	ReasonFairShare   = "the remaining slots are kept for other functions"
+	ReasonCPUFeatures = "no host has the CPU features that the version needs"
+	ReasonNoScheduler = "no scheduler with a host is reachable"
 )
 
 // placement is one request from its arrival to its last acknowledgement.
@@ -49,12 +48,10 @@ func (c *Cell) Place(request *wire.PlaceRequest, reply func(*wire.PlaceResponse)
 	c.hedges.Earn()
 	c.fairness.recordArrival(p.version.function, c.slots, c.freeSlots, now)
 	switch {
-	case c.isAtConcurrencyCap(p):
-		c.queueOrRefuse(p, ReasonConcurrencyCap, now)
 	case !request.Accepted && c.fairness.mustYield(p.version.function, c.slots, c.freeSlots, now):
 		c.refuse(p, ReasonFairShare, now)
 	case !c.reserve(p, now):
-		c.queueOrRefuse(p, ReasonNoSlot, now)
+		c.queueOrRefuse(p, now)
 	default:
 		c.unanswered = append(c.unanswered, p)
 	}
@@ -92,11 +89,6 @@ func (c *Cell) Tick(now time.Time) {
 // NeedsTick reports whether a timeout is pending or the summary is out of date.
 func (c *Cell) NeedsTick() bool {
 	return c.changed || len(c.unanswered) > 0 || len(c.queued) > 0
-}
-
-func (c *Cell) isAtConcurrencyCap(p *placement) bool {
-	share := int(p.request.ConcurrencyShare)
-	return share > 0 && c.fairness.getBusyCount(p.version.function) >= share
 }
 
 // reserve asks the best host that p has not tried. It returns false if there is none.
@@ -156,7 +148,7 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 	c.Counters.Rejected++
 	p.awaited = slices.DeleteFunc(p.awaited, func(other *Host) bool { return other == h })
 	if len(p.awaited) == 0 && !c.reserve(p, now) {
-		c.queueOrRefuse(p, ReasonNoSlot, now)
+		c.queueOrRefuse(p, now)
 	}
 }
 
@@ -191,9 +183,9 @@ func (c *Cell) refuse(p *placement, reason string, now time.Time) {
 }
 
 // queueOrRefuse refuses a new arrival, and queues an accepted invocation for the next free slot.
-func (c *Cell) queueOrRefuse(p *placement, reason string, now time.Time) {
+func (c *Cell) queueOrRefuse(p *placement, now time.Time) {
 	if !p.request.Accepted || len(p.tried) >= maxHostsPerPlacement || len(c.queued) >= maxQueuedCount {
-		c.refuse(p, reason, now)
+		c.refuse(p, ReasonNoSlot, now)
 		return
 	}
 	// The copy leaves the original, which has no awaited host, for Tick to drop from unanswered.
@@ -208,7 +200,7 @@ func (c *Cell) placeQueued(now time.Time) {
 		return
 	}
 	c.queued = slices.DeleteFunc(c.queued, func(p *placement) bool {
-		if c.freeSlots == 0 || c.isAtConcurrencyCap(p) || !c.reserve(p, now) {
+		if !c.reserve(p, now) {
 			return false
 		}
 		p.startedAt = now

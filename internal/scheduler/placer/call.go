@@ -1,0 +1,183 @@
+package placer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// hedgeDelay leaves a working scheduler the time to give up on a silent host first.
+	hedgeDelay = policy.AckTimeout + 4*time.Millisecond
+	// maxCellsPerCall bounds the probes of one request.
+	maxCellsPerCall = 3
+	// callTimeout bounds a call whose context does not.
+	callTimeout = time.Second
+)
+
+// call is one Place. Responses advance it on the sessions' goroutines, under Placer.mu.
+type call struct {
+	placer  *Placer
+	request *wire.PlaceRequest
+	// tried lists every link that was asked, and awaited those that have not answered.
+	tried, awaited []*link
+	refusedCells   []string
+	lastRefusal    *wire.PlaceResponse
+	queued         bool
+
+	// done is closed once placement or err is set.
+	done      chan struct{}
+	finished  bool
+	placement *wire.Placement
+	err       error
+}
+
+// Place reserves a slot. The error is a *RefusedError, or a context's error. A request with Accepted
+// set waits up to a second for a slot, ahead of new arrivals.
+//
+// The placement may lack a reservation: when ctx's deadline passes before any scheduler answers and
+// slots are ample, Place names a host by itself. The release then takes a free slot or is rejected.
+func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error) {
+	c := &call{placer: p, request: request, done: make(chan struct{})}
+	p.mu.Lock()
+	p.hedges.Earn()
+	c.askNextCellLocked()
+	p.mu.Unlock()
+
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	for hedged := false; ; hedged = true {
+		select {
+		case <-c.done:
+			return c.placement, c.err
+		case <-ctx.Done():
+			return c.abandon(ctx.Err())
+		case <-timer.C:
+		}
+		if hedged {
+			return c.abandon(context.DeadlineExceeded)
+		}
+		c.hedge()
+		timer.Reset(callTimeout)
+	}
+}
+
+// askNextCellLocked sends the request to the best cell that has not refused it, or refuses it.
+func (c *call) askNextCellLocked() {
+	p := c.placer
+	var choice policy.Choice
+	if len(c.refusedCells) < maxCellsPerCall {
+		choice = p.fleet.ChooseCell(p.listEstimatesLocked(c.refusedCells, c.tried), c.request, time.Now())
+	}
+	if choice.Cell == nil {
+		if c.lastRefusal != nil {
+			choice.RefusalReason = c.lastRefusal.RefusalReason
+			choice.RetryAfter = time.Duration(c.lastRefusal.RetryAfterMs) * time.Millisecond
+		}
+		p.events.WithLabelValues("refused").Inc()
+		c.finishLocked(nil, &RefusedError{Reason: choice.RefusalReason, RetryAfter: addJitter(choice.RetryAfter)})
+		return
+	}
+	c.sendLocked(p.findRouteLocked(choice.Cell.Name()).chooseLink(c.tried))
+	if choice.HintCell != nil {
+		p.findRouteLocked(choice.HintCell.Name()).chooseLink(c.tried).sendHintLocked(c.request.Version)
+	}
+}
+
+func addJitter(mean time.Duration) time.Duration {
+	return time.Duration(float64(mean) * (0.5 + rand.Float64()))
+}
+
+func (c *call) sendLocked(target *link) {
+	c.tried, c.awaited = append(c.tried, target), append(c.awaited, target)
+	target.sendRequestLocked(c)
+}
+
+// hedge also asks the cell's other scheduler.
+func (c *call) hedge() {
+	p := c.placer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.finished || c.queued {
+		return
+	}
+	slow := c.awaited[0]
+	if other := p.findRouteLocked(slow.cell).chooseLink(c.tried); other != nil && p.hedges.Spend() {
+		p.events.WithLabelValues("hedged").Inc()
+		c.sendLocked(other)
+	}
+}
+
+// applyResponseLocked takes in the final response from one link. A nil response means that the
+// session broke.
+func (c *call) applyResponseLocked(source *link, response *wire.PlaceResponse) {
+	c.awaited = slices.DeleteFunc(c.awaited, func(other *link) bool { return other == source })
+	placement := response.GetPlacement()
+	switch {
+	case c.finished:
+		// Two schedulers often choose the same host, where they then share one reservation.
+		if placement != nil && placement.HostEpoch != c.placement.GetHostEpoch() {
+			source.session.cancelLocked(placement, c.request.ReservationId)
+		}
+		return
+	case placement != nil:
+		placement.Scheduler = source.session.address
+		c.finishLocked(placement, nil)
+		return
+	case response != nil:
+		c.refusedCells, c.lastRefusal = append(c.refusedCells, source.cell), response
+	default:
+		c.placer.events.WithLabelValues("failed_over").Inc()
+	}
+	if len(c.awaited) == 0 {
+		c.askNextCellLocked()
+	}
+}
+
+// abandon ends a call that has run out of time, unless it has just finished.
+func (c *call) abandon(cause error) (*wire.Placement, error) {
+	c.placer.mu.Lock()
+	defer c.placer.mu.Unlock()
+	if c.finished {
+		return c.placement, c.err
+	}
+	if errors.Is(cause, context.DeadlineExceeded) && !c.queued {
+		if placement := c.guessPlacementLocked(); placement != nil {
+			c.placer.events.WithLabelValues("unreserved").Inc()
+			c.finishLocked(placement, nil)
+			return placement, nil
+		}
+	}
+	c.finishLocked(nil, cause)
+	return nil, cause
+}
+
+// guessPlacementLocked picks a random host of the chosen cell, or returns nil if it may well be full.
+func (c *call) guessPlacementLocked() *wire.Placement {
+	slow := c.awaited[0]
+	hosts := slices.DeleteFunc(slices.Clone(c.placer.findRouteLocked(slow.cell).cell.Hosts), func(host *wire.Member) bool {
+		return host.Draining || !policy.HasCPUFeatures(host.CpuFeatures, c.request.Version) ||
+			slices.Contains(c.request.AvoidEpochs, host.Epoch)
+	})
+	if len(hosts) == 0 || !slow.estimate.HasAmpleSlots() {
+		return nil
+	}
+	host := hosts[rand.IntN(len(hosts))]
+	return &wire.Placement{Host: host.Name, Address: host.Address, HostEpoch: host.Epoch, Cell: slow.cell}
+}
+
+// finishLocked ends the call. A scheduler that has said nothing since it was asked becomes silent.
+func (c *call) finishLocked(placement *wire.Placement, err error) {
+	for _, unanswered := range c.awaited {
+		if time.Since(unanswered.session.heardAt) >= hedgeDelay && !c.queued {
+			unanswered.session.silent = true
+		}
+	}
+	c.finished, c.placement, c.err = true, placement, err
+	close(c.done)
+}

@@ -1,0 +1,222 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// retainedVersionCount includes the current version.
+	retainedVersionCount = 5
+	maxWorkingSetCount   = 8
+	// intentLifetime is how long an abandoned deploy delays chunk collection, and so also how long a
+	// deploy may take.
+	intentLifetime = time.Hour
+)
+
+func isPropagated(function *wire.CatalogFunction) bool {
+	return function.PropagatedSequence >= function.Sequence
+}
+
+func (s *state) beginDeploy(store replication.ReadWriter, function string, unixMs int64) outcome {
+	s.counters.LastIntentId++
+	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: function, CreatedUnixMs: unixMs})
+	return outcome{intentID: s.counters.LastIntentId}
+}
+
+func (s *state) commitDeploy(store replication.ReadWriter, request *wire.CommitDeployRequest, unixMs int64) outcome {
+	version := request.Version
+	intent := s.intents.rows[request.IntentId]
+	switch {
+	case intent == nil:
+		return outcome{err: status.Errorf(codes.FailedPrecondition,
+			"deploy intent %d was aborted or is older than %s; deploy again", request.IntentId, intentLifetime)}
+	case intent.Function != version.Function:
+		return outcome{err: status.Errorf(codes.InvalidArgument,
+			"deploy intent %d is for function %q, not %q", request.IntentId, intent.Function, version.Function)}
+	case intent.CommittedVersion != nil:
+		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
+	}
+	version.CreatedUnixMs = unixMs
+	result := s.makeCurrent(store, version)
+	if result.err == nil {
+		intent = proto.CloneOf(intent)
+		intent.CommittedVersion = version
+		s.intents.set(store, request.IntentId, intent)
+	}
+	return result
+}
+
+func (s *state) rollBack(store replication.ReadWriter, key *wire.VersionKey) outcome {
+	function, index, err := s.findVersionLocked(key)
+	switch {
+	case err != nil:
+		return outcome{err: err}
+	case len(key.Manifest) > 0 && index == 0:
+		return outcome{version: function.Versions[0], sequence: function.Sequence}
+	case len(function.Versions) == 1:
+		return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has no previous version", key.Function)}
+	}
+	return s.makeCurrent(store, proto.CloneOf(function.Versions[max(index, 1)]))
+}
+
+// makeCurrent gives version the next generation and puts it first.
+func (s *state) makeCurrent(store replication.ReadWriter, version *wire.Version) outcome {
+	if err := s.checkCPUFeatures(version); err != nil {
+		return outcome{err: err}
+	}
+	function := s.functions.copyRow(version.Function)
+	version.Generation = s.advanceSequence(function)
+	others := slices.DeleteFunc(function.Versions, func(other *wire.Version) bool { return bytes.Equal(other.Manifest, version.Manifest) })
+	function.Versions = append([]*wire.Version{version}, others...)
+	retire(function, retainedVersionCount)
+	s.saveFunction(store, version.Function, function)
+	return outcome{version: version, sequence: function.Sequence}
+}
+
+// checkCPUFeatures fails if there are hosts and none of them can run version.
+func (s *state) checkCPUFeatures(version *wire.Version) error {
+	var closest *wire.Member
+	getMissing := func(host *wire.Member) cpufeature.Set {
+		return cpufeature.Set(host.CpuFeatures).Missing(cpufeature.Set(version.RequiredCpuFeatures))
+	}
+	for _, row := range s.members.rows {
+		if host := row.Member; host.Role == wire.Role_ROLE_HOST && !host.Draining {
+			if getMissing(host) == 0 {
+				return nil
+			}
+			if closest == nil || getMissing(host) < getMissing(closest) {
+				closest = host
+			}
+		}
+	}
+	if closest == nil {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition,
+		"no host can run version %x of function %q: host %s, for one, lacks the CPU features %v; deploy the function again on this fleet",
+		version.Manifest, version.Function, closest.Name, getMissing(closest))
+}
+
+// retire moves all but the first keptCount versions to the retired ones.
+func retire(function *wire.CatalogFunction, keptCount int) {
+	keptCount = min(keptCount, len(function.Versions))
+	function.RetiredVersions = append(function.RetiredVersions, function.Versions[keptCount:]...)
+	function.Versions = function.Versions[:keptCount]
+}
+
+func (s *state) deleteFunction(store replication.ReadWriter, name string) outcome {
+	function := s.functions.copyRow(name)
+	if len(function.Versions) > 0 {
+		retire(function, 0)
+		s.advanceSequence(function)
+		s.saveFunction(store, name, function)
+		s.prewarms.delete(store, name)
+	} else if isPropagated(function) {
+		return outcome{err: newUnknownFunctionError(name)}
+	}
+	return outcome{sequence: function.Sequence}
+}
+
+func (s *state) addWorkingSet(store replication.ReadWriter, request *wire.AddWorkingSetRequest) outcome {
+	function, index, err := s.findVersionLocked(request.Key)
+	if err != nil {
+		return outcome{err: err}
+	}
+	if count := len(function.Versions[index].WorkingSets); count > int(request.KnownCount) || count >= maxWorkingSetCount {
+		return outcome{}
+	}
+	function = proto.CloneOf(function)
+	version := function.Versions[index]
+	version.WorkingSets = append(version.WorkingSets, request.WorkingSet)
+	version.WorkingSetBytes += request.StoredBytes
+	if index == 0 {
+		s.advanceSequence(function)
+	}
+	s.saveFunction(store, request.Key.Function, function)
+	return outcome{}
+}
+
+func (s *state) markPropagated(store replication.ReadWriter, command *wire.CatalogCommand_MarkPropagated) outcome {
+	function := s.functions.copyRow(command.Function)
+	function.PropagatedSequence = max(function.PropagatedSequence, command.Sequence)
+	s.saveFunction(store, command.Function, function)
+	return outcome{}
+}
+
+func (s *state) forgetRetired(store replication.ReadWriter, command *wire.CatalogCommand_ForgetRetired) outcome {
+	function := s.functions.copyRow(command.Function)
+	function.RetiredVersions = slices.DeleteFunc(function.RetiredVersions, func(version *wire.Version) bool {
+		return slices.Contains(command.Generations, version.Generation)
+	})
+	s.saveFunction(store, command.Function, function)
+	return outcome{}
+}
+
+// advanceSequence records a change that the shards must learn.
+func (s *state) advanceSequence(function *wire.CatalogFunction) uint64 {
+	s.counters.LastSequence++
+	function.Sequence = s.counters.LastSequence
+	return function.Sequence
+}
+
+// saveFunction stores a function, or removes a deleted one that nothing refers to any more.
+func (s *state) saveFunction(store replication.ReadWriter, name string, function *wire.CatalogFunction) {
+	if isPropagated(function) {
+		delete(s.unpropagated, name)
+	} else {
+		s.unpropagated[name] = struct{}{}
+	}
+	if isPropagated(function) && len(function.Versions) == 0 && len(function.RetiredVersions) == 0 {
+		s.functions.delete(store, name)
+	} else {
+		s.functions.set(store, name, function)
+	}
+	s.functionsChanged.notify()
+}
+
+// findVersionLocked returns a function and the index of a retained version. An empty manifest means
+// the current version.
+func (s *state) findVersionLocked(key *wire.VersionKey) (function *wire.CatalogFunction, index int, err error) {
+	function = s.functions.rows[key.GetFunction()]
+	if len(function.GetVersions()) == 0 {
+		return nil, 0, newUnknownFunctionError(key.GetFunction())
+	}
+	index = slices.IndexFunc(function.Versions, func(version *wire.Version) bool {
+		return len(key.Manifest) == 0 || bytes.Equal(version.Manifest, key.Manifest)
+	})
+	if index < 0 {
+		return nil, 0, status.Errorf(codes.NotFound, "function %q has no retained version %x", key.Function, key.Manifest)
+	}
+	return function, index, nil
+}
+
+func (s *state) getVersion(key *wire.VersionKey) (*wire.Version, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	function, index, err := s.findVersionLocked(key)
+	if err != nil {
+		return nil, err
+	}
+	return function.Versions[index], nil
+}
+
+// getFunction returns nil for an unknown name.
+func (s *state) getFunction(name string) *wire.CatalogFunction {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.functions.rows[name]
+}
+
+func newUnknownFunctionError(name string) error {
+	return status.Errorf(codes.NotFound, "function %q does not exist", name)
+}

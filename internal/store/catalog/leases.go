@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// checksPerLease sets the resolution of expiry.
+	checksPerLease = 50
+	// marginDivisor gives the part of a lease that is added for clock rate differences and for the
+	// holder to suspend its sandboxes.
+	marginDivisor = 20
+	// maxSilentLeases is for how many lease durations a leader that hears from nobody suspects itself.
+	maxSilentLeases = 4
+
+	firstProbeDelay = 4 * time.Millisecond
+	probeTimeout    = time.Second
+)
+
+// leaseTable holds one leader's lease deadlines. It is safe for concurrent use.
+//
+// A holder counts its lease from the moment it sent a renewal, and only once it has the answer. The
+// leader records the renewal before it confirms its leadership and answers, and a new leader gives
+// every member a whole lease. So each deadline here is later than the holder's own.
+type leaseTable struct {
+	duration time.Duration
+
+	mu        sync.Mutex
+	deadlines map[uint64]time.Time
+	// expired holds the epochs that were found expired but whose end is not applied yet.
+	expired                map[uint64]struct{}
+	checkedAt, lastRenewal time.Time
+	// graceUntil postpones all expiry after the leader itself was stalled or unreachable.
+	graceUntil time.Time
+}
+
+func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
+	return &leaseTable{
+		duration:    duration,
+		deadlines:   make(map[uint64]time.Time),
+		expired:     make(map[uint64]struct{}),
+		checkedAt:   now,
+		lastRenewal: now,
+	}
+}
+
+func (t *leaseTable) getDeadline(now time.Time) time.Time {
+	return now.Add(t.duration + t.duration/marginDivisor)
+}
+
+// renew extends the live epochs that have not expired, and returns the others.
+func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.Time) (ended []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastRenewal = now
+	for _, epoch := range epochs {
+		if _, isExpired := t.expired[epoch]; isExpired || !isLive(epoch) {
+			ended = append(ended, epoch)
+		} else {
+			t.deadlines[epoch] = t.getDeadline(now)
+		}
+	}
+	return ended
+}
+
+// takeExpired returns the members whose lease has expired. They can no longer be renewed.
+func (t *leaseTable) takeExpired(members []*wire.Member, now time.Time) (expired []*wire.Member) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wasStalled := now.Sub(t.checkedAt) > t.duration/4
+	silence := now.Sub(t.lastRenewal)
+	if wasStalled || (silence > t.duration/2 && silence < maxSilentLeases*t.duration) {
+		t.graceUntil = now.Add(t.duration / 2)
+	}
+	t.checkedAt = now
+	for _, member := range members {
+		deadline, found := t.deadlines[member.Epoch]
+		if !found {
+			t.deadlines[member.Epoch] = t.getDeadline(now)
+		} else if now.After(deadline) && now.After(t.graceUntil) {
+			t.expired[member.Epoch] = struct{}{}
+			expired = append(expired, member)
+		}
+	}
+	return expired
+}
+
+// forgetEnded drops the epochs that are no longer live.
+func (t *leaseTable) forgetEnded(isLive func(uint64) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for epoch := range t.deadlines {
+		if !isLive(epoch) {
+			delete(t.deadlines, epoch)
+			delete(t.expired, epoch)
+		}
+	}
+}
+
+// expireLeases ends the epochs whose lease has expired, until the term ends.
+func (l *leader) expireLeases() {
+	ticker := time.NewTicker(l.config.LeaseDuration / checksPerLease)
+	defer ticker.Stop()
+	changed, members := l.state.membersChanged.getChannel(), l.state.listMembers()
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.termCtx.Done():
+			return
+		}
+		select {
+		case <-changed:
+			changed, members = l.state.membersChanged.getChannel(), l.state.listMembers()
+			l.leases.forgetEnded(l.state.isEpochLive)
+		default:
+		}
+		l.endEpochs(l.leases.takeExpired(members, time.Now()), "lease_expired")
+	}
+}
+
+// endEpochsIfGone ends the epochs of the process at address if its port refuses connections. It probes
+// several times, because a dying process closes its listener and its connections in no fixed order.
+func (l *leader) endEpochsIfGone(address string) {
+	// The members are listed before the probe, so a process that starts after it keeps its epochs.
+	members := l.listMembersAt(address)
+	ctx, cancel := context.WithTimeout(l.termCtx, probeTimeout)
+	defer cancel()
+	for delay := firstProbeDelay; len(members) > 0; delay *= 2 {
+		if l.config.Endpoint.IsProcessGone(ctx, address) {
+			l.endEpochs(members, "process_gone")
+			return
+		}
+		if !membership.SleepWithJitter(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (l *leader) listMembersAt(address string) []*wire.Member {
+	return slices.DeleteFunc(l.state.listMembers(), func(member *wire.Member) bool { return member.Address != address })
+}
+
+// endEpochs commits the end of members' epochs. If it fails, lease expiry repeats it.
+func (l *leader) endEpochs(members []*wire.Member, cause string) {
+	if len(members) == 0 {
+		return
+	}
+	command := new(wire.CatalogCommand_EndEpochs)
+	for _, member := range members {
+		command.Epochs = append(command.Epochs, member.Epoch)
+	}
+	if _, err := l.propose(l.termCtx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_EndEpochs_{EndEpochs: command}}); err != nil {
+		return
+	}
+	l.endedEpochs.WithLabelValues(cause).Add(float64(len(members)))
+	for _, member := range members {
+		l.config.Logger.Info("ended epoch", "member", member.Name, "epoch", member.Epoch, "cause", cause)
+	}
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// maxDeltaRevisions is how far behind a watcher may be and still get a delta.
+const maxDeltaRevisions = 8192
+
+func (s *state) register(store replication.ReadWriter, command *wire.CatalogCommand_Register) outcome {
+	request := command.Request
+	member := request.Member
+	var superseded []uint64
+	for epoch, existing := range s.members.rows {
+		if existing.Member.Name != member.Name || existing.Member.Role != member.Role {
+			continue
+		}
+		if existing.Token == request.Token {
+			return outcome{member: existing.Member}
+		}
+		superseded = append(superseded, epoch)
+	}
+	s.endEpochs(store, superseded)
+
+	node := s.nodes.copyRow(member.Name)
+	if member.Role == wire.Role_ROLE_HOST && member.Cell == "" {
+		if node.Cell == "" {
+			node.Cell = s.findOpenCell(int(command.CellSize))
+		}
+		member.Cell = node.Cell
+	}
+	s.nodes.set(store, member.Name, node)
+	s.counters.LastEpoch++
+	member.Epoch, member.Draining = s.counters.LastEpoch, node.Draining
+	s.members.set(store, member.Epoch, request)
+	s.recordMemberChange(member.Epoch)
+	return outcome{member: member}
+}
+
+// findOpenCell returns the first numbered cell with fewer than cellSize live hosts. Counting only live
+// hosts lets a fleet whose names keep changing refill its cells.
+func (s *state) findOpenCell(cellSize int) string {
+	hostCounts := make(map[string]int)
+	for _, row := range s.members.rows {
+		hostCounts[row.Member.Cell]++
+	}
+	for index := 0; ; index++ {
+		if cell := fmt.Sprintf("cell-%d", index); hostCounts[cell] < cellSize {
+			return cell
+		}
+	}
+}
+
+func (s *state) endEpochs(store replication.ReadWriter, epochs []uint64) outcome {
+	for _, epoch := range epochs {
+		if s.members.rows[epoch] != nil {
+			s.members.delete(store, epoch)
+			s.recordMemberChange(epoch)
+		}
+	}
+	return outcome{}
+}
+
+func (s *state) setDraining(store replication.ReadWriter, request *wire.SetDrainingRequest) outcome {
+	if s.nodes.rows[request.Name] == nil {
+		return outcome{err: status.Errorf(codes.NotFound, "no host, scheduler or gateway is named %q", request.Name)}
+	}
+	node := s.nodes.copyRow(request.Name)
+	node.Draining = request.Draining
+	s.nodes.set(store, request.Name, node)
+	for _, epoch := range slices.Sorted(maps.Keys(s.members.rows)) {
+		if row := s.members.rows[epoch]; row.Member.Name == request.Name {
+			row = proto.CloneOf(row)
+			row.Member.Draining = request.Draining
+			s.members.set(store, epoch, row)
+			s.recordMemberChange(epoch)
+		}
+	}
+	return outcome{}
+}
+
+func (s *state) recordMemberChange(epoch uint64) {
+	s.counters.Revision++
+	s.changedEpochs = append(s.changedEpochs, epoch)
+	s.changedEpochs = s.changedEpochs[max(0, len(s.changedEpochs)-maxDeltaRevisions):]
+	s.membersChanged.notify()
+}
+
+// getViewUpdate returns what changed since a revision, and the number of members.
+func (s *state) getViewUpdate(since uint64) (update *wire.ViewUpdate, memberCount int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	update = &wire.ViewUpdate{Revision: s.counters.Revision, LastEpoch: s.counters.LastEpoch}
+	if since == 0 || since > update.Revision || update.Revision-since > uint64(len(s.changedEpochs)) {
+		update.Complete, update.Members = true, s.listMembersLocked()
+		return update, len(s.members.rows)
+	}
+	epochs := slices.Clone(s.changedEpochs[len(s.changedEpochs)-int(update.Revision-since):])
+	slices.Sort(epochs)
+	for _, epoch := range slices.Compact(epochs) {
+		if row := s.members.rows[epoch]; row != nil {
+			update.Members = append(update.Members, row.Member)
+		} else {
+			update.EndedEpochs = append(update.EndedEpochs, epoch)
+		}
+	}
+	return update, len(s.members.rows)
+}
+
+func (s *state) listMembers() []*wire.Member {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.listMembersLocked()
+}
+
+func (s *state) listMembersLocked() []*wire.Member {
+	members := make([]*wire.Member, 0, len(s.members.rows))
+	for _, row := range s.members.rows {
+		members = append(members, row.Member)
+	}
+	return members
+}
+
+func (s *state) isEpochLive(epoch uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.members.rows[epoch] != nil
+}

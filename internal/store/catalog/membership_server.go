@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// A watcher gets the first change after a quiet period at once, and further changes in batches.
+	// For a host the pause grows with the fleet, which bounds the leader's updates per second.
+	minUpdatePause      = 5 * time.Millisecond
+	hostPausePerMember  = 250 * time.Microsecond
+	minPacedUpdateBytes = 4 << 10
+)
+
+type membershipServer struct {
+	wire.UnimplementedMembershipServer
+	*Service
+}
+
+// Register implements wire.MembershipServer.
+func (s membershipServer) Register(ctx context.Context, request *wire.RegisterRequest) (*wire.RegisterResponse, error) {
+	member := request.Member
+	if member.GetName() == "" || member.Address == "" || member.Role == wire.Role_ROLE_UNSPECIFIED {
+		return nil, status.Errorf(codes.InvalidArgument, "register member {%v}: name, address and role are required", member)
+	}
+	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(s.config.CellSize)}
+	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Register_{Register: command}})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.RegisterResponse{Epoch: result.member.Epoch, Cell: result.member.Cell}, nil
+}
+
+// Renew implements wire.MembershipServer. It writes nothing to the log.
+func (s membershipServer) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewResponse, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	ended := l.leases.renew(request.Epochs, s.state.isEpochLive, time.Now())
+	if err := l.group.ConfirmLeader(ctx); err != nil {
+		return nil, err
+	}
+	return &wire.RenewResponse{EndedEpochs: ended, LeaseMs: uint32(s.config.LeaseDuration.Milliseconds())}, nil
+}
+
+// Watch implements wire.MembershipServer. The stream doubles as the crash detector: the kernel resets
+// it when the watcher's process dies.
+func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membership_WatchServer) error {
+	ctx := stream.Context()
+	l, err := s.getLeader()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { l.endEpochsIfGone(request.Address) })
+	// A deposed leader's view could be older than the watcher's.
+	if err := l.group.ConfirmLeader(ctx); err != nil {
+		return err
+	}
+	isHost := false
+	for revision := request.Revision; ; {
+		changed := s.state.membersChanged.getChannel()
+		update, memberCount := s.state.getViewUpdate(revision)
+		if err := s.sendUpdate(stream, update); err != nil {
+			return err
+		}
+		known := update.Members
+		if revision == request.Revision {
+			known = s.state.listMembers()
+		}
+		revision = update.Revision
+		isHost = isHost || slices.ContainsFunc(known, func(member *wire.Member) bool {
+			return member.Address == request.Address && member.Role == wire.Role_ROLE_HOST
+		})
+		pause := minUpdatePause
+		if isHost {
+			pause += time.Duration(memberCount) * hostPausePerMember
+		}
+		membership.SleepWithJitter(ctx, pause)
+		if err := l.waitForChange(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// sendUpdate paces large updates, so that a fleet that starts at once does not delay Raft's messages.
+func (s membershipServer) sendUpdate(stream wire.Membership_WatchServer, update *wire.ViewUpdate) error {
+	if size := proto.Size(update); size >= minPacedUpdateBytes {
+		if err := s.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, size); err != nil {
+			return err
+		}
+	}
+	return stream.Send(update)
+}

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// prewarmLeadTime is how long before the requested time a scheduled request runs.
+	prewarmLeadTime      = time.Minute
+	prewarmCheckInterval = time.Second
+	prewarmCellTimeout   = 70 * time.Second
+	maxPrewarmHold       = 24 * time.Hour
+)
+
+func (s catalogServer) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
+	if hold := time.Duration(request.HoldMs) * time.Millisecond; hold > maxPrewarmHold {
+		return nil, status.Errorf(codes.InvalidArgument, "prewarm: hold is %s, but the limit is %s", hold, maxPrewarmHold)
+	}
+	if request.Concurrency == 0 || !isPrewarmDue(request) {
+		_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}})
+		return &wire.PrewarmResponse{Scheduled: request.Concurrency > 0}, err
+	}
+	l, err := s.getConfirmedLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.prewarm(ctx, request)
+}
+
+func isPrewarmDue(request *wire.PrewarmRequest) bool {
+	return time.Until(time.UnixMilli(request.AtUnixMs)) <= prewarmLeadTime
+}
+
+func (s *state) schedulePrewarm(store replication.ReadWriter, request *wire.PrewarmRequest) outcome {
+	if _, _, err := s.findVersionLocked(&wire.VersionKey{Function: request.Function}); err != nil {
+		return outcome{err: err}
+	}
+	if request.Concurrency == 0 {
+		s.prewarms.delete(store, request.Function)
+	} else {
+		s.prewarms.set(store, request.Function, request)
+	}
+	return outcome{}
+}
+
+func (s *state) finishPrewarm(store replication.ReadWriter, request *wire.PrewarmRequest) outcome {
+	if proto.Equal(s.prewarms.rows[request.Function], request) {
+		s.prewarms.delete(store, request.Function)
+	}
+	return outcome{}
+}
+
+func (s *state) listDuePrewarms() (due []*wire.PrewarmRequest) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, request := range s.prewarms.rows {
+		if isPrewarmDue(request) {
+			due = append(due, request)
+		}
+	}
+	return due
+}
+
+// runScheduledPrewarms runs the stored requests as they fall due, until the term ends. Prewarming is
+// idempotent, so a request that a failover interrupts is run again.
+func (l *leader) runScheduledPrewarms() {
+	for membership.SleepWithJitter(l.termCtx, prewarmCheckInterval) {
+		var runs sync.WaitGroup
+		for _, request := range l.state.listDuePrewarms() {
+			runs.Go(func() {
+				response, err := l.prewarm(l.termCtx, request)
+				if err == nil {
+					_, err = l.propose(l.termCtx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_FinishPrewarm{FinishPrewarm: request}})
+				}
+				l.config.Logger.Info("ran scheduled prewarm", "function", request.Function,
+					"requested_count", request.Concurrency, "ready_count", response.GetSandboxCount(), "error", err)
+			})
+		}
+		runs.Wait()
+	}
+}
+
+// prewarm divides the sandboxes among the cells in proportion to the slots that can run them.
+func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
+	version, err := l.state.getVersion(&wire.VersionKey{Function: request.Function})
+	if err != nil {
+		return nil, err
+	}
+	countSlots := func(hosts []*wire.Member) (slotCount uint64) {
+		for _, host := range hosts {
+			if !host.Draining && policy.HasCPUFeatures(host.CpuFeatures, version) {
+				slotCount += uint64(host.Slots)
+			}
+		}
+		return slotCount
+	}
+	view := membership.NewView(l.state.listMembers())
+	holdMs := request.HoldMs + uint32(max(0, time.Until(time.UnixMilli(request.AtUnixMs)).Milliseconds()))
+	remainingCount, remainingSlots := uint64(request.Concurrency), countSlots(view.Hosts())
+
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	total := &wire.PrewarmResponse{}
+	for _, cell := range view.Cells() {
+		slotCount := countSlots(cell.Hosts)
+		share := remainingCount * slotCount / max(1, remainingSlots)
+		remainingCount, remainingSlots = remainingCount-share, remainingSlots-slotCount
+		calls.Go(func() {
+			response := l.prewarmCell(ctx, view.SchedulersFor(cell.Name),
+				&wire.PrewarmCellRequest{Cell: cell.Name, Version: version, SandboxCount: uint32(share), HoldMs: holdMs})
+			mu.Lock()
+			defer mu.Unlock()
+			total.SandboxCount += response.GetSandboxCount()
+			total.HostCount += response.GetHostCount()
+		})
+	}
+	calls.Wait()
+	return total, nil
+}
+
+// prewarmCell returns the answer of the first scheduler that gives one, or nil.
+func (l *leader) prewarmCell(ctx context.Context, schedulers []*wire.Member, request *wire.PrewarmCellRequest) *wire.PrewarmCellResponse {
+	for _, scheduler := range schedulers {
+		callCtx, cancel := context.WithTimeout(ctx, prewarmCellTimeout)
+		response, err := wire.NewSchedulerClient(l.config.Endpoint.Conn(scheduler.Address, transport.ClassControl)).Prewarm(callCtx, request)
+		cancel()
+		if err == nil {
+			return response
+		}
+		l.config.Logger.Warn("prewarm call failed", "cell", request.Cell, "scheduler", scheduler.Name, "error", err)
+	}
+	return nil
+}

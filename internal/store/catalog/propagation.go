@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	maxConcurrentPropagations = 64
+	// shardTimeout bounds one round of calls to the shards.
+	shardTimeout = 5 * time.Second
+)
+
+// propagateFunctions writes each changed function into every shard's log, until the term ends. The
+// changes are replicated state, so a deploy is driven to its end whichever of its caller and its first
+// leader survive.
+func (l *leader) propagateFunctions() {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	running := make(map[string]bool)
+	finished := make(chan string, maxConcurrentPropagations)
+	for {
+		changed := l.state.functionsChanged.getChannel()
+		l.state.mu.RLock()
+		for name := range l.state.unpropagated {
+			if len(running) == maxConcurrentPropagations {
+				break
+			}
+			if function := l.state.functions.rows[name]; !running[name] {
+				running[name] = true
+				workers.Go(func() {
+					if err := l.propagateFunction(name, function); err != nil && membership.SleepWithJitter(l.termCtx, retryDelay) {
+						l.config.Logger.Warn("not every shard has the function yet; retrying", "function", name, "error", err)
+					}
+					finished <- name
+				})
+			}
+		}
+		l.state.mu.RUnlock()
+		select {
+		case <-changed:
+		case name := <-finished:
+			delete(running, name)
+		case <-l.termCtx.Done():
+			return
+		}
+	}
+}
+
+func (l *leader) propagateFunction(name string, function *wire.CatalogFunction) error {
+	version, isDeleted := &wire.Version{Function: name, Generation: function.Sequence}, true
+	if len(function.Versions) > 0 {
+		version, isDeleted = function.Versions[0], false
+	}
+	err := l.callEveryShard(l.termCtx, func(ctx context.Context, client wire.LedgerClient, shard uint32) error {
+		_, err := client.SetFunction(ctx, &wire.SetFunctionRequest{Shard: shard, Version: version, Deleted: isDeleted})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	command := &wire.CatalogCommand_MarkPropagated{Function: name, Sequence: function.Sequence}
+	_, err = l.propose(l.termCtx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_MarkPropagated_{MarkPropagated: command}})
+	return err
+}
+
+// callEveryShard runs call on each shard's leader concurrently. One shard's failure cancels no other.
+func (s *Service) callEveryShard(ctx context.Context, call func(context.Context, wire.LedgerClient, uint32) error) error {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	if err := s.config.Router.WaitReady(ctx); err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	for index := range s.config.Router.ShardCount() {
+		shard := uint32(index + 1)
+		calls.Go(func() error {
+			return s.config.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+				return call(ctx, wire.NewLedgerClient(conn), shard)
+			})
+		})
+	}
+	return calls.Wait()
+}
+
+// commitAndPropagate commits a change to a function, and returns once every shard has it or a later one.
+func (s *Service) commitAndPropagate(ctx context.Context, name string, command *wire.CatalogCommand) (*wire.Version, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.propose(ctx, command)
+	for err == nil {
+		changed := s.state.functionsChanged.getChannel()
+		function := s.state.getFunction(name)
+		// The state is reloaded only on a follower, so it is trusted only if the term outlasts the read.
+		if (function == nil || function.PropagatedSequence >= result.sequence) && l.termCtx.Err() == nil {
+			return result.version, nil
+		}
+		err = l.waitForChange(ctx, changed)
+	}
+	return nil, err
+}

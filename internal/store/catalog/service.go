@@ -1,0 +1,168 @@
+// Package catalog is the state machine and the services of Raft group 0: members and their leases,
+// functions and their versions, and deploy intents. It is off the start path.
+//
+// The replicated state changes only in Apply, which is deterministic. Everything that depends on time
+// or on other nodes belongs to the leader of one term, and is rebuilt by the next: lease deadlines, the
+// propagation of versions to the shards, and scheduled prewarming.
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	defaultCellSize = 64
+	// defaultLeaseDuration, with the expiry margin and a commit, keeps the rerun after a silent
+	// failure under 3 s.
+	defaultLeaseDuration = 2500 * time.Millisecond
+	retryDelay           = 100 * time.Millisecond
+)
+
+// Config configures a Service. Zero values of tuning fields select the defaults.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	// CellSize is the number of hosts without a cell label that share a cell. The default is 64.
+	CellSize int
+	// LeaseDuration must be the same on every store. The default is 2.5 s.
+	LeaseDuration time.Duration
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Service serves wire.Catalog and wire.Membership while this store leads the catalog group.
+type Service struct {
+	config      Config
+	state       *state
+	leader      atomic.Pointer[leader]
+	endedEpochs *prometheus.CounterVec
+}
+
+// New registers the catalog's services on the endpoint.
+func New(config Config) (*Service, error) {
+	if config.Endpoint == nil || config.Router == nil {
+		return nil, errors.New("create catalog: Endpoint and Router are required")
+	}
+	config.CellSize = cmp.Or(config.CellSize, defaultCellSize)
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, defaultLeaseDuration)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Service{
+		config: config,
+		state:  newState(),
+		endedEpochs: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "burst_catalog_ended_epochs_total",
+			Help: "Epochs that this store ended as the catalog's leader, by cause: process_gone or lease_expired.",
+		}, []string{"cause"}),
+	}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(s.endedEpochs); err != nil {
+			return nil, fmt.Errorf("register catalog metrics: %w", err)
+		}
+	}
+	wire.RegisterCatalogServer(config.Endpoint, catalogServer{Service: s})
+	wire.RegisterMembershipServer(config.Endpoint, membershipServer{Service: s})
+	return s, nil
+}
+
+// NewStateMachine returns the state machine of the catalog group.
+func (s *Service) NewStateMachine(uint32) replication.StateMachine {
+	return stateMachine{state: s.state, service: s}
+}
+
+type stateMachine struct {
+	*state
+	service *Service
+}
+
+// leader is this store's leadership of the catalog for one term.
+type leader struct {
+	*Service
+	// termCtx ends with the term.
+	termCtx context.Context
+	group   *replication.Group
+	leases  *leaseTable
+}
+
+// Lead implements replication.StateMachine.
+func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint64) {
+	l := &leader{
+		Service: m.service,
+		termCtx: ctx,
+		group:   group,
+		leases:  newLeaseTable(m.service.config.LeaseDuration, time.Now()),
+	}
+	m.service.leader.Store(l)
+	defer m.service.leader.Store(nil)
+	var loops sync.WaitGroup
+	loops.Go(l.expireLeases)
+	loops.Go(l.propagateFunctions)
+	loops.Go(l.runScheduledPrewarms)
+	loops.Wait()
+}
+
+func (s *Service) getLeader() (*leader, error) {
+	if l := s.leader.Load(); l != nil {
+		return l, nil
+	}
+	return nil, router.NotLeaderError(router.CatalogGroup)
+}
+
+// getConfirmedLeader returns the leader once the state includes everything committed before the call.
+func (s *Service) getConfirmedLeader(ctx context.Context) (*leader, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return l, l.group.ConfirmLeader(ctx)
+}
+
+// propose commits a command and returns what Apply made of it.
+func (l *leader) propose(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {
+	command.UnixMs = time.Now().UnixMilli()
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return outcome{}, fmt.Errorf("encode catalog command: %w", err)
+	}
+	applied, err := l.group.Propose(ctx, encoded)
+	if err != nil {
+		return outcome{}, err
+	}
+	result := applied.(outcome)
+	return result, result.err
+}
+
+// commit is propose on the current leader.
+func (s *Service) commit(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return outcome{}, err
+	}
+	return l.propose(ctx, command)
+}
+
+// waitForChange returns nil when changed is closed, or an error when the call or the term ends first.
+func (l *leader) waitForChange(ctx context.Context, changed <-chan struct{}) error {
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.termCtx.Done():
+		return router.NotLeaderError(router.CatalogGroup)
+	}
+}

@@ -1,0 +1,162 @@
+package catalog
+
+import (
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	countersKey   = "c"
+)
+
+// state is the replicated state, all of it in memory and written through to the store.
+type state struct {
+	mu       sync.RWMutex
+	counters *wire.CatalogCounters
+	// members holds the request that started each live epoch, with the epoch and cell filled in.
+	members   table[uint64, *wire.RegisterRequest]
+	nodes     table[string, *wire.CatalogNode]
+	functions table[string, *wire.CatalogFunction]
+	intents   table[uint64, *wire.CatalogIntent]
+	prewarms  table[string, *wire.PrewarmRequest]
+
+	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
+	changedEpochs []uint64
+	// unpropagated holds the functions with a change that not every shard has.
+	unpropagated map[string]struct{}
+
+	membersChanged, functionsChanged signal
+}
+
+// outcome is the result of one command.
+type outcome struct {
+	err      error
+	member   *wire.Member
+	version  *wire.Version
+	intentID uint64
+	// sequence is the change of the function that the caller must see propagated.
+	sequence uint64
+}
+
+func newState() *state {
+	return &state{
+		counters:  &wire.CatalogCounters{FormatVersion: formatVersion},
+		members:   newTable[uint64, *wire.RegisterRequest]('m'),
+		nodes:     newTable[string, *wire.CatalogNode]('n'),
+		functions: newTable[string, *wire.CatalogFunction]('f'),
+		intents:   newTable[uint64, *wire.CatalogIntent]('i'),
+		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
+
+		unpropagated: make(map[string]struct{}),
+	}
+}
+
+// Load implements replication.StateMachine.
+func (s *state) Load(store replication.Reader) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters = &wire.CatalogCounters{FormatVersion: formatVersion}
+	if encoded, found := store.Get([]byte(countersKey)); found {
+		if err := proto.Unmarshal(encoded, s.counters); err != nil {
+			return fmt.Errorf("decode catalog counters: %w", err)
+		}
+	}
+	if s.counters.FormatVersion != formatVersion {
+		return fmt.Errorf("load catalog: format version is %d, expected %d", s.counters.FormatVersion, formatVersion)
+	}
+	for _, load := range []func(replication.Reader) error{
+		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load,
+	} {
+		if err := load(store); err != nil {
+			return err
+		}
+	}
+	s.changedEpochs = nil
+	clear(s.unpropagated)
+	for name, function := range s.functions.rows {
+		if !isPropagated(function) {
+			s.unpropagated[name] = struct{}{}
+		}
+	}
+	return nil
+}
+
+// Apply implements replication.StateMachine. It returns an outcome.
+func (s *state) Apply(store replication.ReadWriter, encoded []byte) any {
+	command := new(wire.CatalogCommand)
+	if err := proto.Unmarshal(encoded, command); err != nil {
+		return outcome{err: status.Errorf(codes.Internal, "decode catalog command: %v", err)}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	result := s.applyLocked(store, command)
+	store.Set([]byte(countersKey), encodeRow(s.counters))
+	return result
+}
+
+func (s *state) applyLocked(store replication.ReadWriter, command *wire.CatalogCommand) outcome {
+	switch operation := command.Operation.(type) {
+	case *wire.CatalogCommand_Register_:
+		return s.register(store, operation.Register)
+	case *wire.CatalogCommand_EndEpochs_:
+		return s.endEpochs(store, operation.EndEpochs.Epochs)
+	case *wire.CatalogCommand_SetDraining:
+		return s.setDraining(store, operation.SetDraining)
+	case *wire.CatalogCommand_BeginDeploy:
+		return s.beginDeploy(store, operation.BeginDeploy.Function, command.UnixMs)
+	case *wire.CatalogCommand_CommitDeploy:
+		return s.commitDeploy(store, operation.CommitDeploy, command.UnixMs)
+	case *wire.CatalogCommand_DeleteIntent:
+		s.intents.delete(store, operation.DeleteIntent.Id)
+		return outcome{}
+	case *wire.CatalogCommand_Rollback:
+		return s.rollBack(store, operation.Rollback)
+	case *wire.CatalogCommand_DeleteFunction:
+		return s.deleteFunction(store, operation.DeleteFunction.Function)
+	case *wire.CatalogCommand_AddWorkingSet:
+		return s.addWorkingSet(store, operation.AddWorkingSet)
+	case *wire.CatalogCommand_MarkPropagated_:
+		return s.markPropagated(store, operation.MarkPropagated)
+	case *wire.CatalogCommand_ForgetRetired_:
+		return s.forgetRetired(store, operation.ForgetRetired)
+	case *wire.CatalogCommand_SchedulePrewarm:
+		return s.schedulePrewarm(store, operation.SchedulePrewarm)
+	case *wire.CatalogCommand_FinishPrewarm:
+		return s.finishPrewarm(store, operation.FinishPrewarm)
+	default:
+		return outcome{err: status.Errorf(codes.Unimplemented, "catalog command has unknown operation %T", operation)}
+	}
+}
+
+// signal wakes every goroutine that waits for the next change. The zero value is ready.
+type signal struct {
+	mu      sync.Mutex
+	channel chan struct{}
+}
+
+// getChannel returns a channel that the next notify closes. Call it before reading the state.
+func (s *signal) getChannel() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
+}
+
+func (s *signal) notify() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
