@@ -38,7 +38,7 @@ type State struct {
 // LeaseConfig configures a Lease.
 type LeaseConfig struct {
 	Endpoint *transport.Endpoint
-	Router   *router.Router
+	Router   GroupCaller
 	// Members names the schedulers that relay a host's renewals. Without it, renewals go directly.
 	Members *Watcher
 	// Member describes the role. Its name and address default to the endpoint's.
@@ -174,7 +174,7 @@ func (l *Lease) update(next func() (State, time.Time)) {
 	}
 }
 
-func renewAtCatalog(ctx context.Context, groups *router.Router, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
+func renewAtCatalog(ctx context.Context, groups GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
 	err = callCatalog(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
 		response, err = client.Renew(ctx, request)
 		return err
@@ -182,7 +182,7 @@ func renewAtCatalog(ctx context.Context, groups *router.Router, request *wire.Re
 	return response, err
 }
 
-func callCatalog(ctx context.Context, groups *router.Router, call func(context.Context, wire.MembershipClient) error) error {
+func callCatalog(ctx context.Context, groups GroupCaller, call func(context.Context, wire.MembershipClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -19,7 +18,7 @@ const batchWindow = 100 * time.Millisecond
 // lease state and answers only with the catalog's own answer, so its loss affects no lease.
 type relay struct {
 	wire.UnimplementedLeaseRelayServer
-	router *router.Router
+	router GroupCaller
 
 	mu   sync.Mutex
 	open *renewalBatch // the batch that still takes epochs, or nil

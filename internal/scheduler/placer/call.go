@@ -2,7 +2,6 @@ package placer
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,7 +16,7 @@ const (
 	// maxCellsPerCall bounds the probes of one request.
 	maxCellsPerCall = 3
 	// callTimeout bounds a call whose context does not.
-	callTimeout = time.Second
+	callTimeout = 2 * time.Second
 )
 
 // call is one Place. Responses advance it on the sessions' goroutines, under Placer.mu.
@@ -38,10 +37,7 @@ type call struct {
 }
 
 // Place reserves a slot. The error is a *RefusedError, or a context's error. A request with Accepted
-// set waits up to a second for a slot, ahead of new arrivals.
-//
-// The placement may lack a reservation: when ctx's deadline passes before any scheduler answers and
-// slots are ample, Place names a host by itself. The release then takes a free slot or is rejected.
+// set waits up to policy.QueueTimeout in each of several cells, ahead of new arrivals.
 func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error) {
 	c := &call{placer: p, request: request, done: make(chan struct{})}
 	p.mu.Lock()
@@ -49,22 +45,21 @@ func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.P
 	c.askNextCellLocked()
 	p.mu.Unlock()
 
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	for hedged := false; ; hedged = true {
+	ticker := time.NewTicker(hedgeDelay)
+	defer ticker.Stop()
+	for deadline := time.Now().Add(callTimeout); time.Now().Before(deadline); {
 		select {
 		case <-c.done:
 			return c.placement, c.err
 		case <-ctx.Done():
 			return c.abandon(ctx.Err())
-		case <-timer.C:
+		case <-ticker.C:
+			if c.hedge() {
+				ticker.Reset(callTimeout / 4)
+			}
 		}
-		if hedged {
-			return c.abandon(context.DeadlineExceeded)
-		}
-		c.hedge()
-		timer.Reset(callTimeout)
 	}
+	return c.abandon(context.DeadlineExceeded)
 }
 
 // askNextCellLocked sends the request to the best cell that has not refused it, or refuses it.
@@ -98,19 +93,25 @@ func (c *call) sendLocked(target *link) {
 	target.sendRequestLocked(c)
 }
 
-// hedge also asks the cell's other scheduler.
-func (c *call) hedge() {
+// hedge also asks the cell's other scheduler. It returns false if the hedge budget made it wait.
+func (c *call) hedge() bool {
 	p := c.placer
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.finished || c.queued {
-		return
+		return true
 	}
 	slow := c.awaited[0]
-	if other := p.findRouteLocked(slow.cell).chooseLink(c.tried); other != nil && p.hedges.Spend() {
-		p.events.WithLabelValues("hedged").Inc()
-		c.sendLocked(other)
+	other := p.findRouteLocked(slow.cell).chooseLink(c.tried)
+	if other == nil {
+		return true
 	}
+	if isReplaced := slow.session.silent && !other.session.silent; !isReplaced && !p.hedges.Spend() {
+		return false
+	}
+	p.events.WithLabelValues("hedged").Inc()
+	c.sendLocked(other)
+	return true
 }
 
 // applyResponseLocked takes in the final response from one link. A nil response means that the
@@ -146,29 +147,8 @@ func (c *call) abandon(cause error) (*wire.Placement, error) {
 	if c.finished {
 		return c.placement, c.err
 	}
-	if errors.Is(cause, context.DeadlineExceeded) && !c.queued {
-		if placement := c.guessPlacementLocked(); placement != nil {
-			c.placer.events.WithLabelValues("unreserved").Inc()
-			c.finishLocked(placement, nil)
-			return placement, nil
-		}
-	}
 	c.finishLocked(nil, cause)
 	return nil, cause
-}
-
-// guessPlacementLocked picks a random host of the chosen cell, or returns nil if it may well be full.
-func (c *call) guessPlacementLocked() *wire.Placement {
-	slow := c.awaited[0]
-	hosts := slices.DeleteFunc(slices.Clone(c.placer.findRouteLocked(slow.cell).cell.Hosts), func(host *wire.Member) bool {
-		return host.Draining || !policy.HasCPUFeatures(host.CpuFeatures, c.request.Version) ||
-			slices.Contains(c.request.AvoidEpochs, host.Epoch)
-	})
-	if len(hosts) == 0 || !slow.estimate.HasAmpleSlots() {
-		return nil
-	}
-	host := hosts[rand.IntN(len(hosts))]
-	return &wire.Placement{Host: host.Name, Address: host.Address, HostEpoch: host.Epoch, Cell: slow.cell}
 }
 
 // finishLocked ends the call. A scheduler that has said nothing since it was asked becomes silent.

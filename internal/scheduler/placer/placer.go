@@ -62,7 +62,7 @@ type Placer struct {
 
 // route is one cell and its links, the active scheduler's first.
 type route struct {
-	cell  membership.Cell
+	cell  string
 	links []*link
 }
 
@@ -78,7 +78,7 @@ func New(config Config) (*Placer, error) {
 		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_placer_events_total",
-			Help: "Departures from the normal path: hedged, failed_over, unreserved and refused.",
+			Help: "Departures from the normal path: hedged, failed_over and refused.",
 		}, []string{"event"}),
 	}
 	if config.Metrics != nil {
@@ -116,7 +116,7 @@ func (p *Placer) applyView(view *membership.View) map[string]*session {
 	}
 	p.sessions, p.routes = sessions, nil
 	for _, cell := range view.Cells() {
-		next := route{cell: cell}
+		next := route{cell: cell.Name}
 		for _, scheduler := range view.SchedulersFor(cell.Name) {
 			next.links = append(next.links, sessions[scheduler.Address].getLinkLocked(cell.Name))
 		}
@@ -142,7 +142,7 @@ func (r *route) chooseLink(excluded []*link) *link {
 }
 
 func (p *Placer) findRouteLocked(cell string) *route {
-	index, found := slices.BinarySearchFunc(p.routes, cell, func(r route, cell string) int { return cmp.Compare(r.cell.Name, cell) })
+	index, found := slices.BinarySearchFunc(p.routes, cell, func(r route, cell string) int { return cmp.Compare(r.cell, cell) })
 	if !found {
 		return &route{}
 	}
@@ -153,7 +153,7 @@ func (p *Placer) findRouteLocked(cell string) *route {
 func (p *Placer) listEstimatesLocked(excludedCells []string, excludedLinks []*link) []*policy.CellEstimate {
 	p.estimates = p.estimates[:0]
 	for index := range p.routes {
-		if r := &p.routes[index]; !slices.Contains(excludedCells, r.cell.Name) {
+		if r := &p.routes[index]; !slices.Contains(excludedCells, r.cell) {
 			if chosen := r.chooseLink(excludedLinks); chosen != nil {
 				p.estimates = append(p.estimates, &chosen.estimate)
 			}

@@ -17,8 +17,6 @@ const (
 	// been freed since. The rest are refused without a message.
 	fullFleetProbeRate  = 1000
 	fullFleetProbeBurst = 128
-	// ampleFreeFraction is the share of free slots above which any host very likely has one.
-	ampleFreeFraction = 0.1
 )
 
 // CellEstimate is what a placer believes about one cell: one scheduler's last summary, corrected by
@@ -59,9 +57,6 @@ func (e *CellEstimate) Name() string { return e.summary.GetCell() }
 
 // HostCount returns the number of hosts that have a session with the scheduler.
 func (e *CellEstimate) HostCount() int { return int(e.summary.GetHostCount()) }
-
-// HasAmpleSlots reports whether a host picked without the scheduler very likely has a free slot.
-func (e *CellEstimate) HasAmpleSlots() bool { return e.getUtilization() < 1-ampleFreeFraction }
 
 func (e *CellEstimate) getFreeSlots() int {
 	return int(e.summary.GetFreeSlots()) - e.unansweredCount - e.placedCount
