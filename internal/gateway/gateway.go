@@ -1,0 +1,95 @@
+// Package gateway serves burst's HTTP API. It keeps no state, so any gateway answers any request.
+package gateway
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+)
+
+const (
+	// catalogTimeout outlasts a leader election and a write to every shard.
+	catalogTimeout = 30 * time.Second
+	maxJSONBytes   = 64 << 10
+)
+
+// Config configures a Gateway.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	Members  *membership.Watcher
+	Clock    *clock.Clock
+	Tokens   auth.Tokens
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Gateway handles HTTP requests.
+type Gateway struct {
+	Config
+	invoker *invoker.Invoker
+}
+
+// Mount adds the API's routes to mux.
+func Mount(mux *http.ServeMux, config Config) {
+	g := &Gateway{Config: config, invoker: invoker.New(config.Router, config.Clock, config.Metrics)}
+	routes := []struct {
+		pattern    string
+		permission auth.Permission
+		handle     problem.HandlerFunc
+	}{
+		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
+		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
+		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.Administer, g.getLogs},
+		{"GET /v1/functions", auth.Administer, g.listVersions},
+		{"DELETE /v1/functions/{function}", auth.Administer, g.deleteFunction},
+		{"POST /v1/functions/{function}/rollback", auth.Administer, g.rollBack},
+		{"POST /v1/functions/{function}/versions", auth.Administer, g.deploy},
+		{"GET /v1/functions/{function}/versions", auth.Administer, g.listVersions},
+		{"GET /v1/functions/{function}/versions/{version}", auth.Administer, g.getVersion},
+		{"GET /v1/status", auth.Administer, g.getStatus},
+		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.setDraining},
+	}
+	for _, route := range routes {
+		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
+	}
+}
+
+func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if name := r.PathValue("function"); name != "" {
+			if err := api.ValidateFunctionName(name); err != nil {
+				return problem.New(http.StatusBadRequest, "%v", err)
+			}
+		}
+		return next(w, r)
+	}
+}
+
+func readJSON(w http.ResponseWriter, r *http.Request, document any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxJSONBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(document); err != nil {
+		return problem.New(http.StatusBadRequest, "parse the request body as JSON: %v", err)
+	}
+	return nil
+}
+
+func writeJSON(w http.ResponseWriter, status int, document any) error {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
+	return nil
+}

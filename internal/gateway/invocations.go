@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) (err error) {
+	request := invoker.Request{Function: r.PathValue("function"), ID: r.Header.Get(api.HeaderIdempotencyKey)}
+	if request.ID == "" {
+		request.ID = uuid.NewString()
+	}
+	if request.Wait, err = parseInvocationRequest(r, request.ID); err != nil {
+		return err
+	}
+	if request.Event, err = g.invoker.ReadEvent(w, r, request.Function); err != nil {
+		return describeUnconfirmed(w, request.ID, err)
+	}
+	outcome, err := g.invoker.Submit(r.Context(), request)
+	if err != nil {
+		return describeUnconfirmed(w, request.ID, err)
+	}
+	w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(outcome.AcceptLatency))
+	return writeState(w, request.Function, request.ID, outcome.InvocationState)
+}
+
+func (g *Gateway) getInvocation(w http.ResponseWriter, r *http.Request) error {
+	state, err := g.readState(w, r)
+	if err != nil {
+		return err
+	}
+	return writeState(w, r.PathValue("function"), r.PathValue("id"), state)
+}
+
+func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
+	state, err := g.readState(w, r)
+	if err != nil {
+		return err
+	}
+	if err := checkAccepted(w, r.PathValue("function"), r.PathValue("id"), state); err != nil {
+		return err
+	}
+	if state.Result == nil {
+		return problem.New(http.StatusConflict, "invocation %q has not finished; its logs are saved with its result", r.PathValue("id"))
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	writeUserContent(w, state.Result.LogTail)
+	return nil
+}
+
+func (g *Gateway) readState(w http.ResponseWriter, r *http.Request) (*wire.InvocationState, error) {
+	id := r.PathValue("id")
+	wait, err := parseInvocationRequest(r, id)
+	if err != nil {
+		return nil, err
+	}
+	state, err := g.invoker.Get(r.Context(), r.PathValue("function"), id, wait)
+	return state, describeUnconfirmed(w, id, err)
+}
+
+// parseInvocationRequest checks id and returns the wait parameter.
+func parseInvocationRequest(r *http.Request, id string) (time.Duration, error) {
+	if err := api.ValidateInvocationID(id); err != nil {
+		return 0, problem.New(http.StatusBadRequest, "%v", err)
+	}
+	text := r.URL.Query().Get("wait")
+	if text == "" {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 {
+		return 0, problem.New(http.StatusBadRequest, "wait=%.40q must be a duration such as 30s", text)
+	}
+	return min(wait, api.MaxWait), nil
+}
+
+// describeUnconfirmed sets the headers of a 503 if err calls for one, and returns err.
+func describeUnconfirmed(w http.ResponseWriter, id string, err error) error {
+	if unconfirmed, ok := errors.AsType[*invoker.UnconfirmedError](err); ok {
+		w.Header().Set(api.HeaderInvocationID, id)
+		setRetryAfter(w.Header(), unconfirmed.RetryAfter)
+	}
+	return err
+}
+
+func setRetryAfter(header http.Header, delay time.Duration) {
+	milliseconds := max(delay.Milliseconds(), 1)
+	header.Set("Retry-After", strconv.FormatInt((milliseconds+999)/1000, 10))
+	header.Set(api.HeaderRetryAfterMs, strconv.FormatInt(milliseconds, 10))
+}
+
+// checkAccepted returns the problem for a state that describes no accepted invocation.
+func checkAccepted(w http.ResponseWriter, function, id string, state *wire.InvocationState) error {
+	switch state.Status {
+	case wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, wire.InvocationStatus_INVOCATION_STATUS_COMPLETED:
+		return nil
+	case wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
+		setRetryAfter(w.Header(), time.Duration(state.RetryAfterMs)*time.Millisecond)
+		return problem.New(http.StatusTooManyRequests, "the invocation was refused and nothing was recorded: %s", state.RefusalReason)
+	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
+		return problem.New(http.StatusNotFound, "function %q is not deployed", function)
+	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
+		return problem.New(http.StatusNotFound, "function %q has no invocation %q, or its result has expired", function, id)
+	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
+		return problem.New(http.StatusUnprocessableEntity, "invocation ID %q was already used with a different event", id)
+	default:
+		return problem.New(http.StatusInternalServerError, "the shard answered with unknown status %d", state.Status)
+	}
+}
+
+func writeState(w http.ResponseWriter, function, id string, state *wire.InvocationState) error {
+	if err := checkAccepted(w, function, id, state); err != nil {
+		return err
+	}
+	header, version, result := w.Header(), hex.EncodeToString(state.Manifest), state.Result
+	header.Set(api.HeaderInvocationID, id)
+	header.Set(api.HeaderVersion, version)
+	if result == nil {
+		header.Set("Location", "/v1/functions/"+function+"/invocations/"+url.PathEscape(id))
+		return writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
+	}
+
+	start := api.StartRestore
+	if result.Reused {
+		start = api.StartReuse
+	}
+	header.Set(api.HeaderStart, start)
+	header.Set(api.HeaderHost, result.Host)
+	header.Set(api.HeaderAttempt, strconv.Itoa(int(result.Attempt)))
+	header.Set(api.HeaderStartLatencyMs, formatMilliseconds(time.Duration(state.StartLatencyNs)))
+	header.Set(api.HeaderHostClockOffsetNs, strconv.FormatInt(result.HostClockOffsetNs, 10))
+	if result.FunctionError != "" {
+		// The function chose this text. Escaping leaves type names such as Runtime.ExitError as they are.
+		header.Set(api.HeaderFunctionError, url.PathEscape(result.FunctionError))
+	}
+	header.Set("Content-Type", "application/json")
+	writeUserContent(w, result.Body)
+	return nil
+}
+
+// writeUserContent sends bytes that a function produced, which a browser must not interpret.
+func writeUserContent(w http.ResponseWriter, content []byte) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	_, _ = w.Write(content) // fails only when the client has gone
+}
+
+func formatMilliseconds(duration time.Duration) string {
+	return strconv.FormatFloat(float64(duration)/float64(time.Millisecond), 'f', 3, 64)
+}
