@@ -1,0 +1,200 @@
+// Package builder turns a function's bundle into a stored version.
+//
+// A build extracts the bundle, initializes and checkpoints the function, and chunks the snapshot.
+// While the chunks upload, it restores throwaway copies from those same chunks, which proves the
+// snapshot and records its working sets.
+package builder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	maxRunningBuilds = 4
+	maxWaitingBuilds = 64
+)
+
+// ErrBusy reports a host whose build queue is full.
+var ErrBusy = errors.New("too many builds are queued on this host")
+
+// Uploader stores chunks in the origin. *origin.Uploader implements it.
+type Uploader interface {
+	chunk.Sink
+	Flush(ctx context.Context) (newBytes int64, err error)
+}
+
+// Config configures a Builder.
+type Config struct {
+	// Directory holds the files of builds in progress. New empties it.
+	Directory   string
+	FileSystem  *imagefs.FileSystem
+	Sandboxes   *sandbox.Manager
+	NewUploader func() Uploader
+	Logger      *slog.Logger
+}
+
+// Builder is safe for concurrent use.
+type Builder struct {
+	config            Config
+	admitted, running *semaphore.Weighted
+	// cleanups removes the files of finished builds without delaying their responses.
+	cleanups errgroup.Group
+}
+
+// build is the state of one Build call.
+type build struct {
+	*Config
+	spec      *wire.BuildSpec
+	directory string
+	spool     *spool
+	version   *wire.Version
+	// stageTimes holds slog attributes.
+	stageTimes []any
+}
+
+// New returns a builder.
+func New(config Config) (*Builder, error) {
+	if err := cmp.Or(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o755)); err != nil {
+		return nil, fmt.Errorf("reset build directory: %w", err)
+	}
+	return &Builder{
+		config:   config,
+		admitted: semaphore.NewWeighted(maxRunningBuilds + maxWaitingBuilds),
+		running:  semaphore.NewWeighted(maxRunningBuilds),
+	}, nil
+}
+
+// Close waits for the builds in progress, whose contexts must have ended, and refuses new ones.
+func (b *Builder) Close() error {
+	return errors.Join(b.admitted.Acquire(context.Background(), maxRunningBuilds+maxWaitingBuilds), b.cleanups.Wait())
+}
+
+// IsFunctionFault reports whether an error from Build is the fault of the function or its package.
+func IsFunctionFault(err error) bool {
+	_, isInvalidPackage := errors.AsType[*bundle.InvalidError](err)
+	_, isInitError := errors.AsType[*sandbox.InitError](err)
+	return isInvalidPackage || isInitError
+}
+
+// Build returns a version whose chunks are durable in the origin.
+func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader io.Reader) (*wire.BuildResponse, error) {
+	if !b.admitted.TryAcquire(1) {
+		return nil, ErrBusy
+	}
+	defer b.admitted.Release(1)
+	if err := b.running.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer b.running.Release(1)
+
+	directory, err := os.MkdirTemp(b.config.Directory, "")
+	if err != nil {
+		return nil, err
+	}
+	defer b.cleanups.Go(func() error { return os.RemoveAll(directory) })
+	spool, err := createSpool(filepath.Join(directory, "chunks"))
+	if err != nil {
+		return nil, err
+	}
+	defer spool.file.Close()
+	current := &build{
+		Config: &b.config, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
+		version: &wire.Version{Function: spec.Function, Config: spec.Config},
+	}
+	return current.run(ctx, bundleReader)
+}
+
+func (b *build) run(ctx context.Context, bundleReader io.Reader) (*wire.BuildResponse, error) {
+	response := &wire.BuildResponse{Version: b.version}
+	for _, stage := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"extract", func(ctx context.Context) error { return b.extractBundle(ctx, bundleReader) }},
+		{"snapshot", b.takeSnapshot},
+		{"chunk", b.chunkSnapshot},
+		{"upload", func(ctx context.Context) error { return b.uploadAndRecord(ctx, response) }},
+	} {
+		startedAt := time.Now()
+		if err := stage.run(ctx); err != nil {
+			return nil, err
+		}
+		b.stageTimes = append(b.stageTimes, slog.Duration(stage.name, time.Since(startedAt).Round(time.Millisecond)))
+	}
+	b.Logger.Info("version built", "function", b.spec.Function, "version", chunk.Hash(b.version.Manifest),
+		"stored_bytes", b.version.StoredBytes, "working_set_bytes", b.version.WorkingSetBytes, slog.Group("time", b.stageTimes...))
+	return response, nil
+}
+
+func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error {
+	if err := os.Mkdir(b.directory, 0o755); err != nil {
+		return err
+	}
+	return bundle.Extract(ctx, bundleReader, filepath.Join(b.directory, "root"))
+}
+
+func (b *build) takeSnapshot(ctx context.Context) error {
+	config := b.spec.GetConfig()
+	info, err := b.Sandboxes.Snapshot(ctx, b.directory, sandbox.Spec{
+		Function: b.spec.Function, Runtime: config.GetRuntime(), Handler: config.GetHandler(), Env: b.spec.Env,
+		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
+	})
+	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)
+	return err
+}
+
+func (b *build) chunkSnapshot(ctx context.Context) error {
+	summary, err := manifest.Build(ctx, b.directory, b.spool)
+	b.version.Manifest = summary.Hash[:]
+	b.version.SnapshotBytes, b.version.StoredBytes = uint64(summary.SnapshotBytes), uint64(summary.StoredBytes)
+	return err
+}
+
+func (b *build) uploadAndRecord(ctx context.Context, response *wire.BuildResponse) error {
+	uploader := b.NewUploader()
+	group, ctx := errgroup.WithContext(ctx)
+	recorded := make(chan struct{})
+	group.Go(func() error {
+		err := b.recordWorkingSets(ctx)
+		if err == nil {
+			close(recorded)
+		}
+		return err
+	})
+	group.Go(func() error {
+		if err := b.spool.copyPending(ctx, uploader); err != nil {
+			return err
+		}
+		select {
+		case <-recorded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := b.spool.copyPending(ctx, uploader); err != nil {
+			return err
+		}
+		newBytes, err := uploader.Flush(ctx)
+		response.NewBytes = uint64(newBytes)
+		return err
+	})
+	return group.Wait()
+}

@@ -1,0 +1,104 @@
+package builder
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+)
+
+// restoreTimeout bounds a throwaway copy's restore, including its after-restore hooks.
+const restoreTimeout = time.Minute
+
+// recordWorkingSets proves that a restored copy asks for an event, and records the pages that it
+// needs as the first working set. The pages that the warm-up events add are the second.
+func (b *build) recordWorkingSets(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	volume, err := b.FileSystem.OpenVolume(ctx, imagefs.VolumeConfig{
+		Manifest: chunk.Hash(b.version.Manifest), Source: b.spool, OnReadError: cancel, DisableReadahead: true,
+	})
+	if err != nil {
+		return err
+	}
+	defer volume.Close()
+	traces, err := b.traceCopies(ctx, volume)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
+	}
+	for _, pages := range traces {
+		hash, storedBytes, err := volume.Manifest().BuildWorkingSet(ctx, pages, b.spool)
+		if err != nil {
+			return err
+		}
+		b.version.WorkingSets = append(b.version.WorkingSets, hash[:])
+		b.version.WorkingSetBytes += uint64(storedBytes)
+		b.version.StoredBytes += uint64(storedBytes)
+	}
+	return nil
+}
+
+func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]manifest.Page, error) {
+	volume.StartTrace()
+	image, err := b.Sandboxes.OpenImage(volume.Directory(), volume)
+	if err != nil {
+		return nil, fmt.Errorf("open the new snapshot: %w", err)
+	}
+	defer image.Close()
+	if err := useCopy(ctx, image, func(*sandbox.Sandbox) error { return nil }); err != nil {
+		return nil, err
+	}
+	traces := [][]manifest.Page{volume.StopTrace()}
+	if len(b.spec.WarmupEvents) == 0 {
+		return traces, nil
+	}
+	volume.StartTrace()
+	for index := range b.spec.WarmupEvents {
+		if err := useCopy(ctx, image, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
+			return nil, err
+		}
+	}
+	return append(traces, volume.StopTrace()), nil
+}
+
+// useCopy restores a copy, calls use once it is idle, and waits for its death.
+func useCopy(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbox) error) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	process, err := image.Restore(ctx)
+	if err != nil {
+		return fmt.Errorf("restore the new snapshot: %w", err)
+	}
+	defer func() {
+		process.Kill()
+		<-process.Done()
+	}()
+	if err := process.WaitIdle(ctx); err != nil {
+		return fmt.Errorf("restore the new snapshot: %w", err)
+	}
+	return use(process)
+}
+
+// runWarmup tolerates a function error, because a handler that fails still shows which pages it needs.
+func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume, index int) error {
+	result, err := process.Invoke(ctx, runtimeapi.Invocation{
+		ID:        fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
+		Event:     b.spec.WarmupEvents[index],
+		Timeout:   time.Duration(b.spec.GetConfig().GetTimeoutMs()) * time.Millisecond,
+		StallTime: volume.StallTime,
+	})
+	if err != nil {
+		return fmt.Errorf("run warm-up event %d: %w", index+1, err)
+	}
+	if result.FunctionError != "" {
+		b.Logger.Warn("warm-up event failed", "function", b.spec.Function, "event", index+1, "error", result.FunctionError)
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+// Package host is the role that runs sandboxes.
+//
+// A scheduler reserves a slot, which starts the restore. The shard leader then releases the committed
+// event, and the host sends the result until it commits. Each assignment of an invocation runs at
+// most once, and only in the epoch and on the version that the release names. While its lease has
+// lapsed the host suspends its sandboxes; when its epoch ends it kills them.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/delivery/swarm"
+	"github.com/burst-runtime/burst/internal/host/builder"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/runs"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/host/versions"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/session"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// DefaultSlots is the default limit on a host's sandboxes.
+	DefaultSlots = 256
+
+	maintenanceInterval = 250 * time.Millisecond
+)
+
+// Config configures a Host.
+type Config struct {
+	Endpoint      *transport.Endpoint
+	Router        *router.Router
+	Members       *membership.Watcher
+	Swarm         *swarm.Node
+	Clock         *clock.Clock
+	DataDirectory string
+	// Slots limits the sandboxes that exist at once.
+	Slots int
+	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
+	Cell    string
+	HTTPURL string
+	// CPUFeatures is what the host advertises. Zero means what its CPU has.
+	CPUFeatures cpufeature.Set
+	// UseCgroups enforces each function's memory and process limits with cgroups.
+	UseCgroups bool
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// Host is one node's host role.
+type Host struct {
+	config     Config
+	fileSystem *imagefs.FileSystem
+	sandboxes  *sandbox.Manager
+	builder    *builder.Builder
+	versions   *versions.Cache
+	slots      *slots.Pool[*versions.Sandbox]
+	runs       *runs.Table[*versions.Sandbox]
+	lease      *membership.Lease
+	sessions   *session.Client
+	memory     memoryMonitor
+}
+
+// New mounts the image file system and registers the Host service. The caller must call Run, which
+// releases everything when it returns.
+func New(config Config) (*Host, error) {
+	config.Slots = cmp.Or(config.Slots, DefaultSlots)
+	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	h := &Host{config: config}
+	if err := h.openMachineResources(); err != nil {
+		return nil, fmt.Errorf("start host: %w", errors.Join(err, h.closeMachineResources()))
+	}
+	h.sessions = session.New(session.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
+	h.lease = membership.NewLease(membership.LeaseConfig{
+		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
+		Member: &wire.Member{
+			Role: wire.Role_ROLE_HOST, Cell: config.Cell, Slots: uint32(config.Slots),
+			CpuFeatures: uint64(config.CPUFeatures), HttpUrl: config.HTTPURL,
+		},
+	})
+	stageSeconds := newStageHistogram(config.Metrics)
+	h.versions = versions.New(versions.Config{
+		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: config.Swarm, PublishWorkingSet: h.publishWorkingSet,
+		OnChange: h.sessions.MarkChanged, StageSeconds: stageSeconds, Logger: config.Logger,
+	})
+	h.slots = slots.New(slots.Config[*versions.Sandbox]{
+		Capacity: config.Slots, Restore: h.versions.Restore, CanRestore: h.canRestore, OnChange: h.sessions.MarkChanged,
+	})
+	h.runs = runs.New(runs.Config[*versions.Sandbox]{
+		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: h.completeRun,
+		Clock: config.Clock, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+	})
+	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
+	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, &service{host: h})
+	return h, nil
+}
+
+func (h *Host) openMachineResources() (err error) {
+	config := &h.config
+	if err := sandbox.CheckPrerequisites(); err != nil {
+		return err
+	}
+	// The sandbox launcher copies the mount table, so the mount comes first.
+	h.fileSystem, err = imagefs.Mount(imagefs.Config{
+		Directory: filepath.Join(config.DataDirectory, "images"), Logger: config.Logger, Metrics: config.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	h.sandboxes, err = sandbox.NewManager(sandbox.Config{UseCgroups: config.UseCgroups, Logger: config.Logger, Metrics: config.Metrics})
+	if err != nil {
+		return err
+	}
+	h.builder, err = builder.New(builder.Config{
+		Directory: filepath.Join(config.DataDirectory, "builds"), FileSystem: h.fileSystem, Sandboxes: h.sandboxes,
+		NewUploader: func() builder.Uploader { return origin.NewUploader(config.Endpoint, config.Router) }, Logger: config.Logger,
+	})
+	return err
+}
+
+func (h *Host) closeMachineResources() error {
+	if h.sandboxes != nil {
+		h.sandboxes.Close()
+	}
+	if h.fileSystem != nil {
+		return h.fileSystem.Close()
+	}
+	return nil
+}
+
+// Run serves until ctx ends, then kills every sandbox and unmounts the image file system.
+func (h *Host) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.lease.Run(ctx) })
+	group.Go(func() error { return h.sessions.Run(ctx) })
+	group.Go(func() error { h.maintain(ctx); return nil })
+	err := group.Wait()
+	h.runs.Close()
+	h.slots.Close()
+	h.versions.Close()
+	return errors.Join(err, h.builder.Close(), h.closeMachineResources())
+}
+
+// IsServing reports whether the host holds a valid lease.
+func (h *Host) IsServing() bool { return h.lease.State().Valid }
+
+func (h *Host) handleLease(state membership.State) {
+	h.runs.SetLease(state)
+	if state.Valid {
+		h.sandboxes.Resume()
+	} else {
+		h.sandboxes.Suspend()
+	}
+	h.sessions.SetLease(state)
+}
+
+func (h *Host) maintain(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	wasExhausted := false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		h.runs.Tick()
+		h.slots.Expire(now)
+		h.versions.EvictUnused(now)
+		h.relieveMemoryPressure()
+		if isExhausted := !h.canRestore(); isExhausted != wasExhausted {
+			wasExhausted = isExhausted
+			h.sessions.MarkLoadChanged()
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package runs
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	leasePollInterval = 20 * time.Millisecond
+	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
+	restoreTimeout = time.Minute
+	// completeTimeout bounds one try, so that a leader that never answers is asked again.
+	completeTimeout    = 30 * time.Second
+	completeRetryDelay = 100 * time.Millisecond
+	// maxPageStall bounds the extension of a timeout, because the faults of other copies count too.
+	maxPageStall = time.Minute
+)
+
+// run is an assignment from its release until its outcome has committed.
+type run struct {
+	releasedAt time.Time
+	// delivered is closed when the handler has the event, or never will.
+	delivered      chan struct{}
+	closeDelivered func()
+	startedUnixNs  atomic.Int64
+}
+
+func newRun() *run {
+	r := &run{releasedAt: time.Now(), delivered: make(chan struct{})}
+	r.closeDelivered = sync.OnceFunc(func() { close(r.delivered) })
+	return r
+}
+
+// execute runs the invocation, frees its slot and returns its outcome.
+func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) *wire.CompleteRequest {
+	defer r.closeDelivered()
+	isReused := slot.IsUsed()
+	result, err := t.invokeHandler(ctx, r, request, slot)
+	t.config.Slots.Free(slot, err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
+
+	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch}
+	if err != nil {
+		t.outcomes.WithLabelValues("platform_error").Inc()
+		if ctx.Err() == nil {
+			t.config.Logger.Warn("run failed", "function", request.Run.Function, "invocation", request.Run.InvocationId, "error", err)
+		}
+		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
+		return outcome
+	}
+	if isReused {
+		t.outcomes.WithLabelValues("reuse").Inc()
+	} else {
+		t.outcomes.WithLabelValues("restore").Inc()
+	}
+	offset := t.config.Clock.Offset()
+	r.startedUnixNs.CompareAndSwap(0, result.DeliveredAt.Add(offset).UnixNano())
+	outcome.Result = &wire.Result{
+		Body: result.Body, FunctionError: result.FunctionError, LogTail: result.LogTail,
+		Host: t.config.Name, Attempt: request.Attempt, Reused: isReused,
+		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
+	}
+	return outcome
+}
+
+func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) (runtimeapi.Result, error) {
+	sandbox, err := t.waitForSandbox(ctx, slot)
+	if err != nil {
+		return runtimeapi.Result{}, err
+	}
+	restoredAt, initialStall := time.Now(), sandbox.StallTime()
+	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
+	return sandbox.Invoke(ctx, runtimeapi.Invocation{
+		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
+		FunctionARN: "arn:aws:lambda:us-east-1:000000000000:function:" + request.Run.Function,
+		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
+		StallTime: func() time.Duration {
+			return min(sandbox.StallTime()-initialStall, maxPageStall) + t.suspension.advance()
+		},
+		OnDelivered: func(deliveredAt time.Time) {
+			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
+			r.closeDelivered()
+			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
+		},
+	})
+}
+
+// waitForSandbox returns the slot's sandbox at a moment when the lease is valid.
+func (t *Table[S]) waitForSandbox(ctx context.Context, slot *slots.Slot[S]) (S, error) {
+	restoreCtx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	sandbox, err := slot.WaitRestored(restoreCtx)
+	if err != nil {
+		return sandbox, fmt.Errorf("wait for sandbox: %w", err)
+	}
+	for !t.config.GetLease().Valid && ctx.Err() == nil {
+		membership.SleepWithJitter(ctx, leasePollInterval)
+	}
+	return sandbox, context.Cause(ctx)
+}
+
+// sendOutcome repeats Complete until it succeeds or the epoch ends.
+func (t *Table[S]) sendOutcome(ctx context.Context, outcome *wire.CompleteRequest) {
+	startedAt := time.Now()
+	for ctx.Err() == nil {
+		tryCtx, cancel := context.WithTimeout(ctx, completeTimeout)
+		err := t.config.Complete(tryCtx, outcome)
+		cancel()
+		if err == nil {
+			t.observeStage("complete", time.Since(startedAt))
+			return
+		}
+		t.config.Logger.Debug("outcome not committed", "invocation", outcome.Run.InvocationId, "error", err)
+		membership.SleepWithJitter(ctx, completeRetryDelay)
+	}
+}
+
+func (t *Table[S]) observeStage(stage string, duration time.Duration) {
+	t.config.StageSeconds.WithLabelValues(stage).Observe(duration.Seconds())
+}

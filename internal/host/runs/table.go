@@ -1,0 +1,205 @@
+// Package runs fences the invocations that shard leaders release to a host, runs them, and delivers
+// their outcomes.
+//
+// The first release of an assignment decides its fate: it runs once, or it is rejected. Repeats get
+// the same answer, also from a tombstone after the run has ended.
+package runs
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/host/expiring"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// deliveryWaitTimeout is how long Release waits for the handler to receive the event.
+	deliveryWaitTimeout = time.Second
+	// A tombstone lasts one to two generations of running time, or maxTombstoneCount further runs.
+	tombstoneGeneration = 10 * time.Minute
+	maxTombstoneCount   = 200_000
+)
+
+var errEpochEnded = errors.New("host epoch ended")
+
+// Sandbox runs invocations.
+type Sandbox interface {
+	slots.Sandbox
+	Invoke(context.Context, runtimeapi.Invocation) (runtimeapi.Result, error)
+	// StallTime is a cumulative count of the time for which the sandbox has waited for pages.
+	StallTime() time.Duration
+}
+
+// Config configures a Table.
+type Config[S Sandbox] struct {
+	// Name is the host's node name.
+	Name  string
+	Slots *slots.Pool[S]
+	// GetLease reads the clock, so after a pause it shows a lapse before SetLease does.
+	GetLease func() membership.State
+	// CanRun reports whether the version is well formed and suits this host.
+	CanRun func(*wire.Version) bool
+	// Complete returns nil once the outcome is committed or superseded.
+	Complete func(context.Context, *wire.CompleteRequest) error
+	Clock    *clock.Clock
+	// StageSeconds has one label, the stage.
+	StageSeconds prometheus.ObserverVec
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Table holds the runs of the host's current epoch. It is safe for concurrent use.
+type Table[S Sandbox] struct {
+	config     Config[S]
+	suspension suspensionClock
+	outcomes   *prometheus.CounterVec
+	goroutines sync.WaitGroup
+
+	// mutex is taken before the locks of the slot pool.
+	mutex sync.Mutex
+	epoch uint64
+	// ctx ends with the epoch.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// terms holds the highest Raft term seen from each shard.
+	terms      map[uint32]uint64
+	active     map[runKey]*run
+	tombstones expiring.Map[runKey, tombstone]
+	// rotatedAt is when tombstones last rotated, on a clock that stops during suspension.
+	rotatedAt time.Time
+}
+
+// runKey is a 128-bit hash of a RunID, which keeps tombstones small.
+type runKey [16]byte
+
+type tombstone struct {
+	status        wire.ReleaseStatus
+	startedUnixNs int64
+}
+
+// New returns a table that accepts nothing until SetLease names an epoch.
+func New[S Sandbox](config Config[S]) *Table[S] {
+	t := &Table[S]{
+		config: config,
+		terms:  map[uint32]uint64{}, active: map[runKey]*run{},
+		tombstones: expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}, rotatedAt: time.Now(),
+		outcomes: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "burst_host_runs_total", Help: "Assignments released to this host, by outcome.",
+		}, []string{"outcome"}),
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	return t
+}
+
+// SetLease records a change of the lease. A new epoch kills every sandbox and abandons every run.
+func (t *Table[S]) SetLease(state membership.State) {
+	t.suspension.setSuspended(!state.Valid)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state.Epoch == t.epoch {
+		return
+	}
+	t.cancel(errEpochEnded)
+	t.config.Slots.Reset()
+	t.epoch = state.Epoch
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	clear(t.terms)
+	clear(t.active)
+	t.tombstones = expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}
+}
+
+// Tick expires tombstones and detects pauses of the process. Call it several times a second.
+func (t *Table[S]) Tick() {
+	now := time.Now().Add(-t.suspension.advance())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.rotatedAt) > tombstoneGeneration {
+		t.tombstones.Rotate()
+		t.rotatedAt = now
+	}
+}
+
+// Close ends the epoch and waits for its runs to return.
+func (t *Table[S]) Close() {
+	t.SetLease(membership.State{})
+	t.goroutines.Wait()
+}
+
+// Release starts a run, or adopts or rejects it. It answers for a live run once the handler has the
+// event, the run has ended, or deliveryWaitTimeout has passed.
+func (t *Table[S]) Release(ctx context.Context, request *wire.ReleaseRequest) *wire.ReleaseResponse {
+	r, answer := t.admitRun(request)
+	if r == nil {
+		return &wire.ReleaseResponse{Status: answer.status, StartedUnixNs: answer.startedUnixNs}
+	}
+	timer := time.NewTimer(deliveryWaitTimeout)
+	defer timer.Stop()
+	select {
+	case <-r.delivered:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_RUNNING, StartedUnixNs: r.startedUnixNs.Load()}
+}
+
+// admitRun returns the live run of request, or else the answer to give.
+func (t *Table[S]) admitRun(request *wire.ReleaseRequest) (*run, tombstone) {
+	key, lease := getRunKey(request.Run), t.config.GetLease()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.epoch == 0 || request.HostEpoch != t.epoch {
+		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_WRONG_EPOCH}
+	}
+	if request.Term < t.terms[request.Run.Shard] {
+		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_STALE_TERM}
+	}
+	t.terms[request.Run.Shard] = request.Term
+	if answer, found := t.tombstones.Get(key); found || t.active[key] != nil {
+		return t.active[key], answer
+	}
+	var slot *slots.Slot[S]
+	if lease.Valid && t.config.CanRun(request.Version) {
+		slot = t.config.Slots.Claim(request.ReservationId, request.Version)
+	}
+	if slot == nil {
+		answer := tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_REJECTED}
+		t.tombstones.Set(key, answer)
+		t.config.Slots.Cancel(request.ReservationId)
+		t.outcomes.WithLabelValues("rejected").Inc()
+		return nil, answer
+	}
+	r, ctx := newRun(), t.ctx
+	t.active[key] = r
+	t.goroutines.Go(func() {
+		t.sendOutcome(ctx, t.execute(ctx, r, request, slot))
+		t.finishRun(key, r)
+	})
+	return r, tombstone{}
+}
+
+func (t *Table[S]) finishRun(key runKey, r *run) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.active[key] == r {
+		delete(t.active, key)
+		t.tombstones.Set(key, tombstone{wire.ReleaseStatus_RELEASE_STATUS_RUNNING, r.startedUnixNs.Load()})
+	}
+}
+
+func getRunKey(id *wire.RunID) runKey {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %q %q", id.Shard, id.Assignment, id.Function, id.InvocationId))
+	return runKey(digest[:])
+}

@@ -1,0 +1,76 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/host/builder"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// service implements wire.HostServer.
+type service struct {
+	wire.UnimplementedHostServer
+	host *Host
+}
+
+func (s *service) Release(ctx context.Context, request *wire.ReleaseRequest) (*wire.ReleaseResponse, error) {
+	if request.Run == nil {
+		return nil, status.Error(codes.InvalidArgument, "release names no run")
+	}
+	return s.host.runs.Release(ctx, request), nil
+}
+
+func (s *service) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
+	s.host.slots.EvictIdle(s.host.config.Slots)
+	s.host.versions.Drop()
+	return &wire.Empty{}, s.host.config.Swarm.DropCache()
+}
+
+func (s *service) Build(stream wire.Host_BuildServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if first.GetSpec() == nil {
+		return status.Error(codes.InvalidArgument, "the first message of a build has no spec")
+	}
+	reader := &bundleReader{stream: stream}
+	response, err := s.host.builder.Build(stream.Context(), first.GetSpec(), reader)
+	if err == nil {
+		return stream.SendAndClose(response)
+	}
+	code := codes.Unavailable
+	switch {
+	case errors.Is(err, builder.ErrBusy), errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		code = codes.ResourceExhausted
+	case builder.IsFunctionFault(err):
+		return status.Error(codes.InvalidArgument, strings.ToValidUTF8(err.Error(), "\uFFFD"))
+	}
+	s.host.config.Logger.Warn("build failed", "function", first.GetSpec().Function, "error", err)
+	return status.Errorf(code, "build on %s: %v", s.host.config.Endpoint.Name(), err)
+}
+
+// bundleReader reads the bundle from the messages that follow the spec.
+type bundleReader struct {
+	stream wire.Host_BuildServer
+	unread []byte
+}
+
+func (r *bundleReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		request, err := r.stream.Recv()
+		if err != nil {
+			return 0, err
+		}
+		r.unread = request.GetBundle()
+	}
+	byteCount := copy(buffer, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
+}

@@ -1,0 +1,275 @@
+// Package slots decides which sandboxes a host runs. It has the last word on capacity, whatever a
+// scheduler believes.
+//
+// A slot holds one sandbox from the start of its restore. It is busy (reserved or running) or idle:
+//
+//	Reserve -> reserved -> Claim -> running -> Free -> idle -> Reserve ...
+//
+// Busy and idle slots together never exceed the capacity. New work evicts the oldest idle slot.
+package slots
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/expiring"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// ReservationTimeout is how long a reservation waits for its release.
+	ReservationTimeout = 2 * time.Second
+	// IdleTimeout is how long a sandbox that has run an invocation waits for another.
+	IdleTimeout = 5 * time.Minute
+	// UnusedTimeout is how long the sandbox of an abandoned reservation waits for another.
+	UnusedTimeout = 5 * time.Second
+
+	settledGeneration = 30 * time.Second
+	maxSettledCount   = 100_000
+)
+
+// Sandbox is the part of a sandbox that the pool controls.
+type Sandbox interface {
+	// Kill does not block.
+	Kill()
+	// WaitExit returns when the sandbox is dead. The pool calls it once.
+	WaitExit()
+}
+
+// Config configures a Pool.
+type Config[S Sandbox] struct {
+	Capacity int
+	// Restore starts a sandbox. It runs in a goroutine of its own.
+	Restore func(ctx context.Context, version *wire.Version) (S, error)
+	// CanRestore reports whether the host has the memory and CPU for another sandbox. It must not block.
+	CanRestore func() bool
+	// OnChange is called, with the pool locked, when the counts of a version change other than in Reserve.
+	OnChange func(manifest chunk.Hash)
+}
+
+// Counts describes all slots or those of one version. Restoring slots are also busy or idle.
+type Counts struct {
+	Reserved, Running, Idle, Restoring int
+}
+
+// Busy returns the number of slots that new work cannot take.
+func (c Counts) Busy() int { return c.Reserved + c.Running }
+
+// Pool is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
+type Pool[S Sandbox] struct {
+	config     Config[S]
+	goroutines sync.WaitGroup
+
+	mutex        sync.Mutex
+	counts       Counts
+	slots        map[*Slot[S]]struct{}
+	groups       map[chunk.Hash]*group
+	reservations map[uint64]*Slot[S]
+	// idle holds every idle slot, oldest first.
+	idle list.List
+	// settled holds the IDs of claimed and cancelled reservations, which Reserve may still repeat.
+	settled   expiring.Map[uint64, struct{}]
+	rotatedAt time.Time
+}
+
+// group is the slots of one version.
+type group struct {
+	manifest chunk.Hash
+	counts   Counts
+	// idle holds the idle slots, oldest first.
+	idle list.List
+}
+
+// New returns an empty pool.
+func New[S Sandbox](config Config[S]) *Pool[S] {
+	return &Pool[S]{
+		config: config, slots: map[*Slot[S]]struct{}{}, groups: map[chunk.Hash]*group{}, reservations: map[uint64]*Slot[S]{},
+		settled: expiring.Map[uint64, struct{}]{Limit: maxSettledCount}, rotatedAt: time.Now(),
+	}
+}
+
+// Reserve takes an idle sandbox of version or starts a restore. A repeated ID takes no second slot,
+// even after its Claim or Cancel.
+func (p *Pool[S]) Reserve(reservationID uint64, version *wire.Version) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, isSettled := p.settled.Get(reservationID); isSettled || p.reservations[reservationID] != nil {
+		return true
+	}
+	slot := p.takeSlotLocked(version)
+	if slot == nil {
+		return false
+	}
+	p.setStateLocked(slot, stateReserved)
+	slot.expiresAt = time.Now().Add(ReservationTimeout)
+	p.reservations[reservationID] = slot
+	return true
+}
+
+// Cancel abandons a reservation that has not been claimed.
+func (p *Pool[S]) Cancel(reservationID uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if slot := p.settleLocked(reservationID); slot != nil {
+		p.makeIdleLocked(slot)
+	}
+}
+
+// Claim returns a running slot of exactly this version: the reserved one, or else any that is free.
+// It returns nil if there is none. The caller must Free the slot.
+func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Slot[S] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot := p.settleLocked(reservationID)
+	if slot != nil && slot.group.manifest == chunk.Hash(version.Manifest) && slot.state == stateReserved {
+		p.setStateLocked(slot, stateRunning)
+		return slot
+	}
+	if slot != nil {
+		p.makeIdleLocked(slot)
+	}
+	if slot = p.takeSlotLocked(version); slot != nil {
+		p.setStateLocked(slot, stateRunning)
+		p.config.OnChange(slot.group.manifest)
+	}
+	return slot
+}
+
+// Free ends a run. The sandbox becomes idle if isReusable, and is killed otherwise.
+func (p *Pool[S]) Free(slot *Slot[S], isReusable bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot.isUsed = true
+	if isReusable {
+		p.makeIdleLocked(slot)
+	} else {
+		p.removeLocked(slot)
+	}
+}
+
+// Prewarm ensures that version has count unused idle sandboxes, as far as free slots allow, and
+// keeps them for hold. It returns their slots.
+func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) []*Slot[S] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var prewarmed []*Slot[S]
+	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil {
+		for element := group.idle.Front(); element != nil && len(prewarmed) < count; element = element.Next() {
+			if slot := element.Value.(*Slot[S]); !slot.isUsed {
+				prewarmed = append(prewarmed, slot)
+			}
+		}
+	}
+	for len(prewarmed) < count && len(p.slots) < p.config.Capacity && p.config.CanRestore() {
+		slot := p.startSlotLocked(version)
+		p.makeIdleLocked(slot)
+		prewarmed = append(prewarmed, slot)
+	}
+	for _, slot := range prewarmed {
+		slot.expiresAt = time.Now().Add(hold)
+	}
+	return prewarmed
+}
+
+// Expire abandons the reservations and kills the idle sandboxes whose time is up.
+func (p *Pool[S]) Expire(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for reservationID, slot := range p.reservations {
+		if now.After(slot.expiresAt) {
+			p.makeIdleLocked(p.settleLocked(reservationID))
+		}
+	}
+	for slot := range p.slots {
+		if slot.state == stateIdle && now.After(slot.expiresAt) {
+			p.removeLocked(slot)
+		}
+	}
+	if now.Sub(p.rotatedAt) > settledGeneration {
+		p.settled.Rotate()
+		p.rotatedAt = now
+	}
+}
+
+// EvictIdle kills up to count idle sandboxes, oldest first.
+func (p *Pool[S]) EvictIdle(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for range min(count, p.idle.Len()) {
+		p.removeLocked(p.idle.Front().Value.(*Slot[S]))
+	}
+}
+
+// Reset kills every sandbox and forgets every reservation.
+func (p *Pool[S]) Reset() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	clear(p.reservations)
+	for slot := range p.slots {
+		p.removeLocked(slot)
+	}
+}
+
+// Close kills every sandbox, refuses further work, and waits until all have exited.
+func (p *Pool[S]) Close() {
+	p.mutex.Lock()
+	p.config.Capacity = 0
+	p.mutex.Unlock()
+	p.Reset()
+	p.goroutines.Wait()
+}
+
+// GetCounts returns the counts of all slots.
+func (p *Pool[S]) GetCounts() Counts {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.counts
+}
+
+// GetVersionCounts returns the counts of one version's slots.
+func (p *Pool[S]) GetVersionCounts(manifest chunk.Hash) Counts {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if group := p.groups[manifest]; group != nil {
+		return group.counts
+	}
+	return Counts{}
+}
+
+// ListVersions returns the versions that have a slot.
+func (p *Pool[S]) ListVersions() (manifests []chunk.Hash) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for manifest := range p.groups {
+		manifests = append(manifests, manifest)
+	}
+	return manifests
+}
+
+// settleLocked ends a reservation and returns its slot, or nil if there is no such reservation.
+func (p *Pool[S]) settleLocked(reservationID uint64) *Slot[S] {
+	slot := p.reservations[reservationID]
+	delete(p.reservations, reservationID)
+	p.settled.Set(reservationID, struct{}{})
+	return slot
+}
+
+// takeSlotLocked returns the most recently idle slot of version, a new slot, or nil.
+func (p *Pool[S]) takeSlotLocked(version *wire.Version) *Slot[S] {
+	if p.counts.Busy() >= p.config.Capacity {
+		return nil
+	}
+	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil && group.idle.Len() > 0 {
+		return group.idle.Back().Value.(*Slot[S])
+	}
+	if !p.config.CanRestore() {
+		return nil
+	}
+	if len(p.slots) >= p.config.Capacity {
+		p.removeLocked(p.idle.Front().Value.(*Slot[S]))
+	}
+	return p.startSlotLocked(version)
+}

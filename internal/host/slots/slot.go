@@ -1,0 +1,156 @@
+package slots
+
+import (
+	"container/list"
+	"context"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+type state int
+
+const (
+	// stateNone is the state of a slot that is outside the pool.
+	stateNone state = iota
+	stateReserved
+	stateRunning
+	stateIdle
+)
+
+// Slot holds one sandbox.
+type Slot[S Sandbox] struct {
+	group         *group
+	cancelRestore context.CancelFunc
+	// restored is closed once sandbox and err are set.
+	restored chan struct{}
+	sandbox  S
+	err      error
+
+	// The fields below are guarded by Pool.mutex.
+	state                     state
+	isAlive, isDead, isUsed   bool
+	expiresAt                 time.Time
+	poolElement, groupElement *list.Element
+}
+
+// WaitRestored returns the slot's sandbox.
+func (s *Slot[S]) WaitRestored(ctx context.Context) (sandbox S, err error) {
+	select {
+	case <-s.restored:
+		return s.sandbox, s.err
+	case <-ctx.Done():
+		return sandbox, context.Cause(ctx)
+	}
+}
+
+// IsUsed reports whether the sandbox has run an invocation. Only the slot's claimant may call it.
+func (s *Slot[S]) IsUsed() bool { return s.isUsed }
+
+// startSlotLocked starts a restore. The caller gives the slot a state before it unlocks.
+func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
+	manifest := chunk.Hash(version.Manifest)
+	if p.groups[manifest] == nil {
+		p.groups[manifest] = &group{manifest: manifest}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{})}
+	p.slots[slot] = struct{}{}
+	p.counts.Restoring++
+	slot.group.counts.Restoring++
+	p.goroutines.Go(func() {
+		if p.restoreSandbox(ctx, slot, version) {
+			slot.sandbox.WaitExit()
+		}
+		p.handleExit(slot)
+	})
+	return slot
+}
+
+func (p *Pool[S]) restoreSandbox(ctx context.Context, slot *Slot[S], version *wire.Version) bool {
+	defer close(slot.restored)
+	slot.sandbox, slot.err = p.config.Restore(ctx, version)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.counts.Restoring--
+	slot.group.counts.Restoring--
+	slot.isAlive = slot.err == nil
+	if slot.isAlive && slot.state == stateNone {
+		slot.sandbox.Kill()
+	}
+	p.config.OnChange(slot.group.manifest)
+	return slot.isAlive
+}
+
+// handleExit frees the slot at once, unless a run holds it.
+func (p *Pool[S]) handleExit(slot *Slot[S]) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slot.isAlive, slot.isDead = false, true
+	if slot.state != stateRunning {
+		p.removeLocked(slot)
+	}
+}
+
+func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
+	if slot.isDead || !p.hasSlotLocked(slot) {
+		p.removeLocked(slot)
+		return
+	}
+	p.setStateLocked(slot, stateIdle)
+	timeout := UnusedTimeout
+	if slot.isUsed {
+		timeout = IdleTimeout
+	}
+	slot.expiresAt = time.Now().Add(timeout)
+	p.config.OnChange(slot.group.manifest)
+}
+
+func (p *Pool[S]) hasSlotLocked(slot *Slot[S]) bool {
+	_, found := p.slots[slot]
+	return found
+}
+
+// removeLocked kills the slot's sandbox. It does nothing for a slot that has been removed.
+func (p *Pool[S]) removeLocked(slot *Slot[S]) {
+	if !p.hasSlotLocked(slot) {
+		return
+	}
+	delete(p.slots, slot)
+	p.setStateLocked(slot, stateNone)
+	slot.cancelRestore()
+	if slot.isAlive {
+		slot.sandbox.Kill()
+	}
+	if slot.group.counts.Busy()+slot.group.counts.Idle == 0 {
+		delete(p.groups, slot.group.manifest)
+	}
+	p.config.OnChange(slot.group.manifest)
+}
+
+func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
+	if slot.state == stateIdle {
+		p.idle.Remove(slot.poolElement)
+		slot.group.idle.Remove(slot.groupElement)
+	}
+	if next == stateIdle {
+		slot.poolElement, slot.groupElement = p.idle.PushBack(slot), slot.group.idle.PushBack(slot)
+	}
+	for _, counts := range []*Counts{&p.counts, &slot.group.counts} {
+		counts.add(slot.state, -1)
+		counts.add(next, 1)
+	}
+	slot.state = next
+}
+
+func (c *Counts) add(s state, delta int) {
+	switch s {
+	case stateReserved:
+		c.Reserved += delta
+	case stateRunning:
+		c.Running += delta
+	case stateIdle:
+		c.Idle += delta
+	}
+}

@@ -1,0 +1,53 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const publishTimeout = time.Minute
+
+func (h *Host) completeRun(ctx context.Context, request *wire.CompleteRequest) error {
+	return h.config.Router.Call(ctx, request.Run.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := wire.NewLedgerClient(conn).Complete(ctx, request)
+		return err
+	})
+}
+
+// publishWorkingSet uploads a learned working set, unless another host has published one first.
+func (h *Host) publishWorkingSet(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	key := &wire.VersionKey{Function: version.Function, Manifest: version.Manifest}
+	var current *wire.Version
+	err := h.config.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		current, err = wire.NewCatalogClient(conn).GetVersion(ctx, key)
+		return err
+	})
+	if err != nil || len(current.WorkingSets) != len(version.WorkingSets) {
+		return err
+	}
+	uploader := origin.NewUploader(h.config.Endpoint, h.config.Router)
+	hash, storedBytes, err := tree.BuildWorkingSet(ctx, pages, uploader)
+	if err != nil {
+		return err
+	}
+	if _, err := uploader.Flush(ctx); err != nil {
+		return fmt.Errorf("upload working set: %w", err)
+	}
+	h.config.Logger.Info("working set learned", "function", version.Function, "pages", len(pages), "stored_bytes", storedBytes)
+	return h.config.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := wire.NewCatalogClient(conn).AddWorkingSet(ctx, &wire.AddWorkingSetRequest{
+			Key: key, WorkingSet: hash[:], StoredBytes: uint64(storedBytes), KnownCount: uint32(len(version.WorkingSets)),
+		})
+		return err
+	})
+}

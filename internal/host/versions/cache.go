@@ -1,0 +1,230 @@
+// Package versions keeps the versions that a host runs open, and restores sandboxes from them.
+//
+// A version is opened on first use: its volume is mounted, its working sets are installed and its
+// process image is parsed. It stays open while it has a sandbox, and afterwards until it expires or
+// more valuable versions displace it. A version with an unfetchable page fails all its sandboxes and
+// is opened afresh by the next restore.
+package versions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxUnusedCount bounds the open versions that have no sandbox.
+	maxUnusedCount = 32
+	unusedTimeout  = 30 * time.Minute
+	// Each start, up to maxCreditedStarts, postpones a version's eviction by startCredit, so that
+	// one-off versions displace each other first.
+	startCredit       = 10 * time.Second
+	maxCreditedStarts = 60
+)
+
+var errClosed = errors.New("version was closed")
+
+// Delivery fetches chunks. *swarm.Node implements it.
+type Delivery interface {
+	Source(version chunk.Hash) chunk.Source
+	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+	FillRoots(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
+}
+
+// Config configures a Cache.
+type Config struct {
+	FileSystem *imagefs.FileSystem
+	Sandboxes  *sandbox.Manager
+	Delivery   Delivery
+	// PublishWorkingSet adds pages, learned from traffic, to version's working sets.
+	PublishWorkingSet func(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error
+	// OnChange is called, with no lock held, when a version's State changes.
+	OnChange func(manifest chunk.Hash)
+	// StageSeconds has one label, the stage.
+	StageSeconds prometheus.ObserverVec
+	Logger       *slog.Logger
+}
+
+// State says how much of a version the host has.
+type State int
+
+// The states, in order.
+const (
+	StateAbsent State = iota
+	StateLoading
+	StateCached
+)
+
+// Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
+type Cache struct {
+	config     Config
+	goroutines sync.WaitGroup
+	// launchCount counts the restores that have their image and wait only for CPU or pages.
+	launchCount atomic.Int64
+
+	mutex   sync.Mutex
+	entries map[chunk.Hash]*entry
+}
+
+// New returns an empty cache.
+func New(config Config) *Cache {
+	return &Cache{config: config, entries: map[chunk.Hash]*entry{}}
+}
+
+// Restore starts a sandbox of version, which it opens if necessary.
+func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, error) {
+	startedAt := time.Now()
+	e := c.acquireEntry(version, true)
+	if err := e.waitFor(ctx, e.startable); err != nil {
+		c.releaseEntry(e)
+		return nil, err
+	}
+	startedAt = c.observeStage("image_wait", startedAt)
+	c.launchCount.Add(1)
+	process, err := e.image.Load().Restore(ctx)
+	c.launchCount.Add(-1)
+	if err != nil {
+		c.releaseEntry(e)
+		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
+	}
+	c.observeStage("restore", startedAt)
+	return &Sandbox{Sandbox: process, entry: e}, nil
+}
+
+// Prefetch returns when the working sets of version are in the page cache.
+func (c *Cache) Prefetch(ctx context.Context, version *wire.Version) error {
+	e := c.acquireEntry(version, false)
+	defer c.releaseEntry(e)
+	return e.waitFor(ctx, e.installed)
+}
+
+// LaunchCount returns the number of restores in progress, without those that wait for their version.
+func (c *Cache) LaunchCount() int { return int(c.launchCount.Load()) }
+
+// GetState returns the state of one version.
+func (c *Cache) GetState(manifest chunk.Hash) State {
+	c.mutex.Lock()
+	e := c.entries[manifest]
+	c.mutex.Unlock()
+	switch {
+	case e == nil:
+		return StateAbsent
+	case isClosed(e.installed):
+		return StateCached
+	}
+	return StateLoading
+}
+
+// ListVersions returns the versions that are not absent.
+func (c *Cache) ListVersions() []chunk.Hash {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.entries))
+}
+
+// EvictUnused closes the versions without a sandbox that have expired or exceed their limit.
+func (c *Cache) EvictUnused(now time.Time) {
+	c.mutex.Lock()
+	var unused []*entry
+	for _, e := range c.entries {
+		if e.referenceCount == 0 {
+			unused = append(unused, e)
+		}
+	}
+	slices.SortFunc(unused, func(a, b *entry) int { return a.getCreditedTime().Compare(b.getCreditedTime()) })
+	evictedCount := max(0, len(unused)-maxUnusedCount)
+	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getCreditedTime()) > unusedTimeout {
+		evictedCount++
+	}
+	c.mutex.Unlock()
+	for _, e := range unused[:evictedCount] {
+		c.retireEntry(e)
+	}
+}
+
+// Drop forgets every version. One that has sandboxes is closed when the last exits.
+func (c *Cache) Drop() {
+	c.mutex.Lock()
+	entries := slices.Collect(maps.Values(c.entries))
+	c.mutex.Unlock()
+	for _, e := range entries {
+		c.retireEntry(e)
+	}
+}
+
+// Close closes every version. All sandboxes must have exited, and no other call may be in progress.
+func (c *Cache) Close() {
+	c.Drop()
+	c.goroutines.Wait()
+}
+
+func (c *Cache) acquireEntry(version *wire.Version, isStart bool) *entry {
+	manifest := chunk.Hash(version.Manifest)
+	c.mutex.Lock()
+	e, found := c.entries[manifest]
+	if !found {
+		e = newEntry(c, version)
+		c.entries[manifest] = e
+		c.goroutines.Go(e.run)
+	}
+	e.referenceCount++
+	e.updateLocked(version, isStart)
+	c.mutex.Unlock()
+	if !found {
+		c.config.OnChange(manifest)
+	}
+	return e
+}
+
+func (c *Cache) releaseEntry(e *entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	e.referenceCount--
+	e.lastUsedAt = time.Now()
+	if e.referenceCount == 0 && c.entries[e.manifest] != e {
+		e.cancel(errClosed)
+	}
+}
+
+// retireEntry makes later restores open the version again, and closes e once it has no user.
+func (c *Cache) retireEntry(e *entry) {
+	c.mutex.Lock()
+	if c.entries[e.manifest] == e {
+		delete(c.entries, e.manifest)
+	}
+	if e.referenceCount == 0 {
+		e.cancel(errClosed)
+	}
+	c.mutex.Unlock()
+	c.config.OnChange(e.manifest)
+}
+
+// observeStage records a stage that began at startedAt and returns the time at which it ended.
+func (c *Cache) observeStage(stage string, startedAt time.Time) time.Time {
+	now := time.Now()
+	c.config.StageSeconds.WithLabelValues(stage).Observe(now.Sub(startedAt).Seconds())
+	return now
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,204 @@
+package versions
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A version is hot on this host after hotStartCount restores, each within hotStartGap of the last.
+const (
+	hotStartCount = 4
+	hotStartGap   = 2 * time.Second
+)
+
+// entry is one opening of a version. Its run goroutine owns the volume and the image.
+type entry struct {
+	cache    *Cache
+	manifest chunk.Hash
+	// ctx ends when opening has failed, or when the entry is retired and has no reference.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// version is the description with the most working sets so far.
+	version atomic.Pointer[wire.Version]
+	// updated is signalled when version changes.
+	updated chan struct{}
+	// startable is closed when volume, image and learner are set, and installed when all working sets are.
+	startable, installed chan struct{}
+	// hot is closed when the version becomes hot.
+	hot     chan struct{}
+	volume  *imagefs.Volume
+	image   atomic.Pointer[sandbox.Image]
+	learner *learner
+
+	// The fields below are guarded by Cache.mutex.
+	referenceCount          int
+	startCount, burstLength int
+	lastUsedAt, lastStartAt time.Time
+}
+
+func newEntry(cache *Cache, version *wire.Version) *entry {
+	e := &entry{
+		cache: cache, manifest: chunk.Hash(version.Manifest), updated: make(chan struct{}, 1),
+		startable: make(chan struct{}), installed: make(chan struct{}), hot: make(chan struct{}),
+	}
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.version.Store(version)
+	return e
+}
+
+func (e *entry) getCreditedTime() time.Time {
+	return e.lastUsedAt.Add(time.Duration(min(e.startCount, maxCreditedStarts)) * startCredit)
+}
+
+// updateLocked notes a use of the version.
+func (e *entry) updateLocked(version *wire.Version, isStart bool) {
+	if len(version.WorkingSets) > len(e.version.Load().WorkingSets) {
+		e.version.Store(version)
+		select {
+		case e.updated <- struct{}{}:
+		default:
+		}
+	}
+	if !isStart {
+		return
+	}
+	now := time.Now()
+	if now.Sub(e.lastStartAt) > hotStartGap {
+		e.burstLength = 0
+	}
+	e.startCount, e.burstLength, e.lastStartAt = e.startCount+1, e.burstLength+1, now
+	if e.burstLength == hotStartCount && !isClosed(e.hot) {
+		close(e.hot)
+	}
+}
+
+// waitFor waits until stage is closed. The caller holds a reference.
+func (e *entry) waitFor(ctx context.Context, stage <-chan struct{}) error {
+	select {
+	case <-stage:
+		return nil
+	case <-e.ctx.Done():
+		return fmt.Errorf("open version %s: %w", e.manifest, context.Cause(e.ctx))
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// run opens the version, maintains it, and closes it when ctx ends.
+func (e *entry) run() {
+	defer e.close()
+	if err := e.open(); err != nil {
+		e.cache.retireEntry(e)
+		e.cancel(err)
+		return
+	}
+	hot := e.hot
+	for {
+		select {
+		case <-hot:
+			hot = nil
+			e.cache.goroutines.Go(e.fillRoots)
+		case <-e.updated:
+			e.volume.AddWorkingSets(listWorkingSets(e.version.Load()))
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+func (e *entry) open() (err error) {
+	config, version, startedAt := &e.cache.config, e.version.Load(), time.Now()
+	e.volume, err = config.FileSystem.OpenVolume(e.ctx, imagefs.VolumeConfig{
+		Manifest:    e.manifest,
+		WorkingSets: listWorkingSets(version),
+		Source:      config.Delivery.Source(e.manifest),
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			return config.Delivery.Subscribe(ctx, e.manifest, hashes, deliver)
+		},
+		OnReadError: e.fail,
+	})
+	if err != nil {
+		return err
+	}
+	startedAt = e.cache.observeStage("manifest", startedAt)
+	image, err := config.Sandboxes.OpenImage(e.volume.Directory(), e.volume)
+	if err != nil {
+		return err
+	}
+	e.image.Store(image)
+	if err := e.volume.WaitStartable(e.ctx); err != nil {
+		return err
+	}
+	e.cache.observeStage("working_set", startedAt)
+	e.learner = e.startLearner(version)
+	close(e.startable)
+	if err := e.volume.WaitInstalled(e.ctx); err != nil {
+		return err
+	}
+	close(e.installed)
+	config.OnChange(e.manifest)
+	return nil
+}
+
+func (e *entry) close() {
+	if image := e.image.Load(); image != nil {
+		image.Close()
+	}
+	if e.volume != nil {
+		e.volume.Close()
+	}
+}
+
+// fail kills every sandbox of the entry, so that none can observe a read error and save a wrong result.
+func (e *entry) fail(cause error) {
+	if e.ctx.Err() != nil {
+		return
+	}
+	e.cache.config.Logger.Error("page cannot be fetched; killing the version's sandboxes", "version", e.manifest, "error", cause)
+	e.cache.retireEntry(e)
+	if image := e.image.Load(); image != nil {
+		image.Fail(cause)
+	}
+}
+
+// fillRoots fetches the chunks that this host serves to its cell, so that faults need one hop.
+func (e *entry) fillRoots() {
+	hashes, err := e.volume.Manifest().ListDataChunks(e.ctx)
+	if err == nil {
+		err = e.cache.config.Delivery.FillRoots(e.ctx, e.manifest, hashes)
+	}
+	if err != nil && e.ctx.Err() == nil {
+		e.cache.config.Logger.Warn("background fill failed", "version", e.manifest, "error", err)
+	}
+}
+
+// listWorkingSets skips malformed hashes, because working sets are hints.
+func listWorkingSets(version *wire.Version) (hashes []chunk.Hash) {
+	for _, encoded := range version.WorkingSets {
+		if hash, err := chunk.HashFromBytes(encoded); err == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+func (e *entry) startLearner(version *wire.Version) *learner {
+	l := newLearner(e.volume, len(version.WorkingSets))
+	e.cache.goroutines.Go(func() {
+		pages := l.learnPages(e.ctx, func() bool { return e.version.Load() != version })
+		if len(pages) == 0 {
+			return
+		}
+		if err := e.cache.config.PublishWorkingSet(e.ctx, version, e.volume.Manifest(), pages); err != nil && e.ctx.Err() == nil {
+			e.cache.config.Logger.Warn("learned working set not published", "version", e.manifest, "error", err)
+		}
+	})
+	return l
+}
