@@ -62,7 +62,7 @@ func (h *Host) canRun(version *wire.Version) bool {
 type schedulerInterface struct{ *Host }
 
 func (h schedulerInterface) Reserve(reservationID uint64, version *wire.Version) bool {
-	return h.IsServing() && h.canRun(version) && h.slots.Reserve(reservationID, version)
+	return h.lease.State().Valid && h.canRun(version) && h.slots.Reserve(reservationID, version)
 }
 
 func (h schedulerInterface) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }

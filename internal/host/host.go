@@ -38,6 +38,8 @@ import (
 const (
 	// DefaultSlots is the default limit on a host's sandboxes.
 	DefaultSlots = 256
+	// DefaultCacheBytes is the default size of a host's chunk cache.
+	DefaultCacheBytes = 10 << 30
 
 	maintenanceInterval = 250 * time.Millisecond
 )
@@ -47,11 +49,12 @@ type Config struct {
 	Endpoint      *transport.Endpoint
 	Router        *router.Router
 	Members       *membership.Watcher
-	Swarm         *swarm.Node
 	Clock         *clock.Clock
 	DataDirectory string
 	// Slots limits the sandboxes that exist at once.
 	Slots int
+	// CacheBytes limits the chunks on disk.
+	CacheBytes int64
 	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
 	Cell    string
 	HTTPURL string
@@ -66,6 +69,7 @@ type Config struct {
 // Host is one node's host role.
 type Host struct {
 	config     Config
+	swarm      *swarm.Node
 	fileSystem *imagefs.FileSystem
 	sandboxes  *sandbox.Manager
 	builder    *builder.Builder
@@ -97,7 +101,7 @@ func New(config Config) (*Host, error) {
 	})
 	stageSeconds := newStageHistogram(config.Metrics)
 	h.versions = versions.New(versions.Config{
-		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: config.Swarm, PublishWorkingSet: h.publishWorkingSet,
+		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, PublishWorkingSet: h.publishWorkingSet,
 		OnChange: h.sessions.MarkChanged, StageSeconds: stageSeconds, Logger: config.Logger,
 	})
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
@@ -108,13 +112,20 @@ func New(config Config) (*Host, error) {
 		Clock: config.Clock, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
-	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, &service{host: h})
+	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, service{Host: h})
 	return h, nil
 }
 
 func (h *Host) openMachineResources() (err error) {
 	config := &h.config
 	if err := sandbox.CheckPrerequisites(); err != nil {
+		return err
+	}
+	h.swarm, err = swarm.New(swarm.Config{
+		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
+		CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes), Logger: config.Logger, Metrics: config.Metrics,
+	})
+	if err != nil {
 		return err
 	}
 	// The sandbox launcher copies the mount table, so the mount comes first.
@@ -148,6 +159,7 @@ func (h *Host) closeMachineResources() error {
 // Run serves until ctx ends, then kills every sandbox and unmounts the image file system.
 func (h *Host) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.swarm.Run(ctx) })
 	group.Go(func() error { return h.lease.Run(ctx) })
 	group.Go(func() error { return h.sessions.Run(ctx) })
 	group.Go(func() error { h.maintain(ctx); return nil })
@@ -158,8 +170,20 @@ func (h *Host) Run(ctx context.Context) error {
 	return errors.Join(err, h.builder.Close(), h.closeMachineResources())
 }
 
-// IsServing reports whether the host holds a valid lease.
-func (h *Host) IsServing() bool { return h.lease.State().Valid }
+// CheckReady returns an error unless the host holds a valid lease.
+func (h *Host) CheckReady() error {
+	if !h.lease.State().Valid {
+		return errors.New("host has no valid lease")
+	}
+	return nil
+}
+
+// DropCaches discards all idle sandboxes, open versions and cached chunks.
+func (h *Host) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
+	h.slots.EvictIdle(h.config.Slots)
+	h.versions.Drop()
+	return &wire.Empty{}, h.swarm.DropCache()
+}
 
 func (h *Host) handleLease(state membership.State) {
 	h.runs.SetLease(state)

@@ -13,26 +13,22 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// service implements wire.HostServer.
+var _ wire.HostServer = service{}
+
+// service is the host's gRPC interface.
 type service struct {
-	wire.UnimplementedHostServer
-	host *Host
+	wire.UnsafeHostServer
+	*Host
 }
 
-func (s *service) Release(ctx context.Context, request *wire.ReleaseRequest) (*wire.ReleaseResponse, error) {
+func (s service) Release(ctx context.Context, request *wire.ReleaseRequest) (*wire.ReleaseResponse, error) {
 	if request.Run == nil {
 		return nil, status.Error(codes.InvalidArgument, "release names no run")
 	}
-	return s.host.runs.Release(ctx, request), nil
+	return s.runs.Release(ctx, request), nil
 }
 
-func (s *service) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
-	s.host.slots.EvictIdle(s.host.config.Slots)
-	s.host.versions.Drop()
-	return &wire.Empty{}, s.host.config.Swarm.DropCache()
-}
-
-func (s *service) Build(stream wire.Host_BuildServer) error {
+func (s service) Build(stream wire.Host_BuildServer) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -41,7 +37,7 @@ func (s *service) Build(stream wire.Host_BuildServer) error {
 		return status.Error(codes.InvalidArgument, "the first message of a build has no spec")
 	}
 	reader := &bundleReader{stream: stream}
-	response, err := s.host.builder.Build(stream.Context(), first.GetSpec(), reader)
+	response, err := s.builder.Build(stream.Context(), first.GetSpec(), reader)
 	if err == nil {
 		return stream.SendAndClose(response)
 	}
@@ -52,8 +48,8 @@ func (s *service) Build(stream wire.Host_BuildServer) error {
 	case builder.IsFunctionFault(err):
 		return status.Error(codes.InvalidArgument, strings.ToValidUTF8(err.Error(), "\uFFFD"))
 	}
-	s.host.config.Logger.Warn("build failed", "function", first.GetSpec().Function, "error", err)
-	return status.Errorf(code, "build on %s: %v", s.host.config.Endpoint.Name(), err)
+	s.config.Logger.Warn("build failed", "function", first.GetSpec().Function, "error", err)
+	return status.Errorf(code, "build on %s: %v", s.config.Endpoint.Name(), err)
 }
 
 // bundleReader reads the bundle from the messages that follow the spec.
