@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host/builder"
@@ -39,7 +40,7 @@ const (
 	// DefaultSlots is the default limit on a host's sandboxes.
 	DefaultSlots = 256
 	// DefaultCacheBytes is the default size of a host's chunk cache.
-	DefaultCacheBytes = 10 << 30
+	DefaultCacheBytes = cache.DefaultCapacityBytes
 
 	maintenanceInterval = 250 * time.Millisecond
 )
@@ -123,7 +124,7 @@ func (h *Host) openMachineResources() (err error) {
 	}
 	h.swarm, err = swarm.New(swarm.Config{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
-		CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes), Logger: config.Logger, Metrics: config.Metrics,
+		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return err
