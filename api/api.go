@@ -4,6 +4,7 @@ package api
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 )
 
@@ -65,14 +66,12 @@ func ValidateFunctionName(name string) error {
 	return nil
 }
 
-// ValidateInvocationID checks that an ID can be sent in a header and in a URL path.
+// ValidateInvocationID checks that an ID can be sent in a header and in a URL path. Lambda's runtime
+// clients put it into a URL without escaping it.
 func ValidateInvocationID(id string) error {
-	isValid := id != "" && id != "." && id != ".." && len(id) <= MaxInvocationIDBytes
-	for index := 0; isValid && index < len(id); index++ {
-		isValid = id[index] >= ' ' && id[index] <= '~'
-	}
-	if !isValid {
-		return fmt.Errorf("invocation ID %.80q must be 1 to %d printable ASCII characters, and not . or ..", id, MaxInvocationIDBytes) //nolint:staticcheck // the dots are the value
+	isForbidden := func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune("#%?", r) }
+	if strings.Trim(id, "./") == "" || len(id) > MaxInvocationIDBytes || strings.ContainsFunc(id, isForbidden) {
+		return fmt.Errorf("invocation ID %.80q must be 1 to %d visible ASCII characters without #, %% or ?, and more than dots and slashes", id, MaxInvocationIDBytes)
 	}
 	return nil
 }

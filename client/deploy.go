@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"mime/multipart"
+	"net/http"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/bundle"
+)
+
+// deployAttemptCount bounds how often a deploy starts over because a node failed under it.
+const deployAttemptCount = 3
+
+// Deployment is a function to deploy.
+type Deployment struct {
+	Function string
+	// Path is a directory or a zip file.
+	Path string
+	// Interpreter is the python or node executable to include. The default is the one on PATH.
+	Interpreter string
+	api.DeploySpec
+	// Progress, if set, receives a copy of the uploaded bytes.
+	Progress io.Writer
+}
+
+// Deploy uploads a package, with this machine's interpreter if the runtime has one, and returns when
+// new invocations start only on the new version.
+func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api.Version, err error) {
+	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
+		return version, err
+	}
+	for range max(deployAttemptCount, len(c.endpoints)) {
+		version, err = c.deployOnce(ctx, deployment)
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		isTemporary := isNetworkError(err) || isProblem && problem.Status == http.StatusServiceUnavailable
+		if !isTemporary || ctx.Err() != nil {
+			break
+		}
+	}
+	return version, err
+}
+
+func (c *Client) deployOnce(ctx context.Context, deployment Deployment) (version api.Version, err error) {
+	body, bodyWriter := io.Pipe()
+	parts := multipart.NewWriter(bodyWriter)
+	writeResult := make(chan error, 1)
+	go func() {
+		err := writeDeployParts(ctx, parts, deployment)
+		bodyWriter.CloseWithError(err)
+		writeResult <- err
+	}()
+
+	header := http.Header{"Content-Type": {parts.FormDataContentType()}}
+	response, err := c.send(ctx, http.MethodPost, formatFunctionPath(deployment.Function)+"/versions", header, body)
+	if err == nil {
+		err = decodeResponse(response, &version)
+	}
+	_ = body.Close()
+	if writeErr := <-writeResult; writeErr != nil && !errors.Is(writeErr, io.ErrClosedPipe) {
+		return version, writeErr // the package's fault explains the failed request
+	}
+	return version, err
+}
+
+func writeDeployParts(ctx context.Context, parts *multipart.Writer, deployment Deployment) error {
+	part, err := parts.CreateFormField(api.PartSpec)
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(part).Encode(deployment.DeploySpec); err != nil {
+		return err
+	}
+	if part, err = parts.CreateFormFile(api.PartBundle, "bundle.tar.zst"); err != nil {
+		return err
+	}
+	if deployment.Progress != nil {
+		part = io.MultiWriter(part, deployment.Progress)
+	}
+	options := bundle.Options{Path: deployment.Path, Runtime: deployment.Runtime, Handler: deployment.Handler, Interpreter: deployment.Interpreter}
+	if err := bundle.Write(ctx, part, options); err != nil {
+		return err
+	}
+	return parts.Close()
+}
