@@ -1,0 +1,43 @@
+package main
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/internal/transport/pki"
+)
+
+func newCertCommand() *cobra.Command {
+	var directory string
+	var validity time.Duration
+	issue := &cobra.Command{
+		Use:   "issue NODE...",
+		Short: "Issue or renew node certificates",
+		Long: `Issue or renew node certificates.
+
+The first use creates the cluster's certificate authority in DIR/authority; keep that off the nodes.
+Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SIGHUP.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, names []string) error {
+			authority, err := pki.OpenAuthority(filepath.Join(directory, "authority"))
+			if err != nil {
+				return err
+			}
+			for _, name := range names {
+				nodeDirectory := filepath.Join(directory, "nodes", filepath.Base(name))
+				if err := authority.Issue(nodeDirectory, name, validity); err != nil {
+					return err
+				}
+				printNotice("Wrote %s", nodeDirectory)
+			}
+			return nil
+		},
+	}
+	issue.Flags().StringVar(&directory, "dir", "burst-certificates", "directory of the authority and the issued certificates")
+	issue.Flags().DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
+	command := &cobra.Command{Use: "cert", Short: "Manage the certificates of a cluster"}
+	command.AddCommand(issue)
+	return command
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+func newClusterCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{Use: "cluster", Short: "Run a cluster on this machine and inject faults"}
+	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster (default: the one started last)")
+	command.AddCommand(newClusterUpCommand(&directory))
+
+	addAction := func(use, short string, act func(*localcluster.Cluster, context.Context, string) error) {
+		command.AddCommand(&cobra.Command{
+			Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				cluster, err := openLocalCluster(directory)
+				if err != nil {
+					return err
+				}
+				return act(cluster, command.Context(), strings.Join(arguments, ""))
+			},
+		})
+	}
+	addAction("down", "Stop every node and keep the data", func(cluster *localcluster.Cluster, _ context.Context, _ string) error {
+		return cluster.Down()
+	})
+	addAction("drop-caches", "Discard every host's chunks and idle sandboxes", func(cluster *localcluster.Cluster, ctx context.Context, _ string) error {
+		return cluster.DropCaches(ctx)
+	})
+	addAction("kill NODE", "Send SIGKILL to a node and its sandboxes", (*localcluster.Cluster).Kill)
+	addAction("pause NODE", "Stop a node and its sandboxes", (*localcluster.Cluster).Pause)
+	addAction("resume NODE", "Continue a paused node", (*localcluster.Cluster).Resume)
+	addAction("restart NODE", "Start a node again under its name and URLs", (*localcluster.Cluster).Restart)
+	addAction("wipe NODE", "Empty a stopped node's data directory", (*localcluster.Cluster).Wipe)
+	addAction("corrupt NODE", "Change bytes in every chunk on a stopped node's disk", (*localcluster.Cluster).Corrupt)
+	addAction("isolate NODE", "Silently drop a node's traffic with all other nodes", (*localcluster.Cluster).Isolate)
+	addAction("heal NODE", "End a node's isolation", (*localcluster.Cluster).Heal)
+	return command
+}
+
+func newClusterUpCommand(directory *string) *cobra.Command {
+	var options localcluster.Options
+	command := &cobra.Command{
+		Use:   "up [flags] [-- NODE_FLAGS...]",
+		Short: "Start a cluster, each node as its own process",
+		Long: `Start a cluster, each node as its own process.
+
+A directory that holds a stopped cluster starts that cluster again, with its data and its original flags.
+Flags after -- go to every "burst node".`,
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q", arguments[0])
+			}
+			if options.Directory, options.NodeFlags = *directory, arguments; options.Directory == "" {
+				if options.Directory, err = getStatePath("cluster"); err != nil {
+					return err
+				}
+			}
+			return runLocalCluster(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.Hosts, "hosts", localcluster.DefaultHosts, "number of hosts")
+	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "number of gateways")
+	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "number of schedulers")
+	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "number of stores: 1, or at least 3")
+	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default: that of \"burst node\")")
+	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "cap on each node's traffic in each direction, in Mbit/s")
+	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default: that of \"burst node\")")
+	flags.StringVar(&options.Origin, "origin", "", "s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
+	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster serves, and leave it running")
+	return command
+}
+
+func runLocalCluster(ctx context.Context, options localcluster.Options) error {
+	cluster, err := localcluster.Up(ctx, options)
+	if err != nil {
+		return err
+	}
+	if err := setCurrentCluster(cluster.Directory()); err != nil {
+		printNotice("Client commands need BURST_ENDPOINT and BURST_TOKEN from cluster.json: %v", err)
+	}
+	description, err := cluster.Describe()
+	if err != nil {
+		return err
+	}
+	err = printOutput(description, func(w io.Writer) {
+		fmt.Fprintf(w, "%d nodes are serving.\n", len(description.Nodes))
+		fmt.Fprintf(w, "Gateways:\t%s\n", strings.Join(description.Gateways, ","))
+		fmt.Fprintf(w, "Token:\tin %s/cluster.json\n", cluster.Directory())
+	})
+	if err != nil || options.Detach {
+		return err
+	}
+	printNotice("Press Ctrl-C to stop.")
+	<-ctx.Done()
+	return cluster.Down()
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+)
+
+func newFunctionsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "functions",
+		Short: "List functions with their current versions",
+		Args:  cobra.NoArgs,
+		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			return printVersions(c.ListFunctions(ctx))
+		}),
+	}
+}
+
+func newVersionsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "versions NAME",
+		Short:             "List a function's retained versions, the current one first",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			return printVersions(c.ListVersions(ctx, arguments[0]))
+		}),
+	}
+}
+
+func printVersions(versions []api.Version, err error) error {
+	if err != nil {
+		return err
+	}
+	return printOutput(versions, func(w io.Writer) {
+		fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED")
+		for _, version := range versions {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
+				humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), version.CreatedAt.Format(time.RFC3339))
+		}
+	})
+}
+
+func newRollbackCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "rollback NAME [VERSION]",
+		Short:             "Make a retained version current, by default the previous one",
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			version, err := c.Rollback(ctx, arguments[0], strings.Join(arguments[1:], ""))
+			return printVersions([]api.Version{version}, err)
+		}),
+	}
+}
+
+func newDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "delete NAME",
+		Short:             "Delete a function; its accepted invocations finish",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			return c.DeleteFunction(ctx, arguments[0])
+		}),
+	}
+}

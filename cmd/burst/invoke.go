@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/burst-runtime/burst/client"
+)
+
+func newInvokeCommand() *cobra.Command {
+	var id, data string
+	var isAsync bool
+	command := &cobra.Command{
+		Use:               "invoke NAME",
+		Short:             "Invoke a function and print its result",
+		Example:           `  burst invoke hello --data '{"name": "Ada"}'`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) (err error) {
+			request := client.Request{Function: arguments[0], ID: id, Event: []byte(data)}
+			if path, ok := strings.CutPrefix(data, "@"); ok {
+				if request.Event, err = readEventFile(path); err != nil {
+					return err
+				}
+			}
+			submit := c.Invoke
+			if isAsync {
+				submit = c.Enqueue
+			}
+			invocation, err := submit(ctx, request)
+			if err != nil {
+				return err
+			}
+			if isAsync && !isJSONOutput {
+				_, err = fmt.Println(invocation.ID)
+				return err
+			}
+			return printInvocation(invocation)
+		}),
+	}
+	command.Flags().StringVar(&id, "id", "", "invocation ID; a repeat returns the first result (default: random)")
+	command.Flags().StringVar(&data, "data", "{}", "the event, or @FILE")
+	command.Flags().BoolVar(&isAsync, "async", false, "print the ID as soon as the invocation is accepted")
+	return command
+}
+
+// readEventFile reads an event as an editor saved it: a byte order mark selects the encoding.
+func readEventFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read event: %w", err)
+	}
+	event, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return event, err
+}
+
+func newResultCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:               "result NAME ID",
+		Short:             "Print an invocation's result or state",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			invocation, err := c.Get(ctx, arguments[0], arguments[1], wait)
+			if err != nil {
+				return err
+			}
+			return printInvocation(invocation)
+		}),
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "how long to wait for the result")
+	return command
+}
+
+func newLogsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "logs NAME ID",
+		Short:             "Print the end of a finished invocation's output",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			logs, err := c.GetLogs(ctx, arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			if isJSONOutput {
+				return printJSON(map[string]string{"logs": string(logs)})
+			}
+			_, err = os.Stdout.Write(logs)
+			return err
+		}),
+	}
+}
+
+type invocationDocument struct {
+	ID             string  `json:"id"`
+	Version        string  `json:"version"`
+	Completed      bool    `json:"completed"`
+	Result         any     `json:"result,omitempty"`
+	FunctionError  string  `json:"function_error,omitempty"`
+	Host           string  `json:"host,omitempty"`
+	Attempt        int     `json:"attempt,omitempty"`
+	Start          string  `json:"start,omitempty"`
+	StartLatencyMs float64 `json:"start_latency_ms,omitempty"`
+}
+
+// printInvocation returns an error after printing a function error, so that the exit status shows it.
+func printInvocation(invocation *client.Invocation) (err error) {
+	switch {
+	case isJSONOutput:
+		err = printJSON(describeInvocation(invocation))
+	case invocation.Completed:
+		_, err = io.WriteString(os.Stdout, strings.TrimSuffix(string(invocation.Body), "\n")+"\n")
+	default:
+		printNotice("Invocation %s is accepted and has not finished.", invocation.ID)
+	}
+	if err == nil && invocation.FunctionError != "" {
+		return fmt.Errorf("invocation %s failed with %s", invocation.ID, invocation.FunctionError)
+	}
+	return err
+}
+
+func describeInvocation(invocation *client.Invocation) invocationDocument {
+	document := invocationDocument{
+		ID: invocation.ID, Version: invocation.Version, Completed: invocation.Completed,
+		FunctionError: invocation.FunctionError, Host: invocation.Host, Attempt: invocation.Attempt,
+		Start: invocation.Start, StartLatencyMs: float64(invocation.StartLatency.Microseconds()) / 1000,
+	}
+	if json.Valid(invocation.Body) {
+		document.Result = json.RawMessage(invocation.Body)
+	} else if invocation.Completed {
+		document.Result = string(invocation.Body)
+	}
+	return document
+}

@@ -1,0 +1,57 @@
+// Command burst runs the nodes of a function runtime, and is its command-line client.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The main goroutine stays on the main thread, which alone carries the parent-death signal through
+// the exec with which a host enters its mount namespace.
+func init() { runtime.LockOSThread() }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "burst:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "burst",
+		Short: "A function runtime that starts thousands of sandboxes from snapshots in seconds",
+		Long: `A function runtime that starts thousands of sandboxes from snapshots in seconds.
+
+Client commands read BURST_ENDPOINT (comma-separated gateway URLs) and BURST_TOKEN,
+or else use the local cluster that "burst cluster up" started last.`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	root.PersistentFlags().BoolVar(&isJSONOutput, "json", false, "print JSON")
+
+	addGroup(root, "Functions", newDeployCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
+		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand())
+	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newCertCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/host"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var config node.Config
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "node --roles ROLES --stores NAME=HOST:PORT,...",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster.
+
+A gateway reads its tokens from BURST_TOKEN (administrators) and BURST_INVOKE_TOKEN (callers).
+Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if config.HasRole(api.RoleHost) {
+				if err := imagefs.EnterMountNamespace(); err != nil {
+					return err
+				}
+			}
+			config.Tokens.Admin, config.Tokens.Invoke = readTokens("BURST_TOKEN"), readTokens("BURST_INVOKE_TOKEN")
+			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
+			return node.Run(command.Context(), config, logger)
+		},
+	}
+	hostname, _ := os.Hostname() // without one, --name is required
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&config.Roles, "roles", nil, "any of gateway, scheduler, store and host")
+	flags.StringSliceVar(&config.Stores, "stores", nil, "store nodes as NAME=HOST:PORT; the same list on every founding store")
+	flags.StringVar(&config.Name, "name", hostname, "unique name of the node")
+	flags.StringVar(&config.ListenAddress, "listen", ":7400", "address for other nodes")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", ":7480", "address for the API, /metrics and /healthz")
+	flags.StringVar(&config.AdvertiseHost, "advertise", "", "host name or IP address at which others reach the node (default: the listen address, else --name)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "/var/lib/burst", "directory for the node's data")
+	flags.StringVar(&config.CertificateDirectory, "cert-dir", "/etc/burst", "directory written by \"burst cert issue\"")
+	flags.StringVar(&config.HTTPCertificatePath, "http-cert", "", "PEM certificate; turns on TLS for --http-listen")
+	flags.StringVar(&config.HTTPKeyPath, "http-key", "", "PEM key of --http-cert")
+	flags.IntVar(&config.LinkMbit, "link-mbit", 0, "link rate in Mbit/s each way; chunks are paced below it")
+	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
+	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+
+	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is founded (default 12)")
+	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
+	flags.StringVar(&config.Origin, "origin", "", "store: s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
+	flags.DurationVar(&config.ResultRetention, "result-retention", 0, "store: how long results are kept (default 24h)")
+	flags.DurationVar(&config.FailureTimeout, "failure-timeout", 0, "store: silence after which a leader is replaced (default 140ms)")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "store: vote without hearing from every peer; see docs/store.md")
+
+	flags.IntVar(&config.Slots, "slots", host.DefaultSlots, "host: sandbox limit")
+	config.CacheBytes = host.DefaultCacheBytes
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")
+	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
+	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory and process limits with cgroups")
+	return command
+}
+
+func readTokens(variable string) []string {
+	return strings.FieldsFunc(os.Getenv(variable), func(r rune) bool { return r == ',' })
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+)
+
+// isJSONOutput is the --json flag.
+var isJSONOutput bool
+
+func printJSON(document any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(document)
+}
+
+// printOutput prints document with --json, and otherwise what writeText writes, aligned at tabs.
+func printOutput(document any, writeText func(io.Writer)) error {
+	if isJSONOutput {
+		return printJSON(document)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writeText(table)
+	return table.Flush()
+}
+
+// printNotice tells a person what happened, without touching the command's data.
+func printNotice(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+)
+
+const drainPollInterval = 500 * time.Millisecond
+
+func newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the backlog and whether the cluster can lose a node",
+		Args:  cobra.NoArgs,
+		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			status, err := c.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			return printOutput(status, func(w io.Writer) { writeStatus(w, status) })
+		}),
+	}
+}
+
+func writeStatus(w io.Writer, status api.Status) {
+	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tCELL\tBUSY/IDLE/SLOTS\t")
+	for _, node := range status.Nodes {
+		var slots, state string
+		if node.Slots > 0 {
+			slots = fmt.Sprintf("%d/%d/%d", node.BusyCount, node.IdleCount, node.Slots)
+		}
+		if node.Draining {
+			state = "draining"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, state)
+	}
+	fmt.Fprintf(w, "\nFully replicated: %t\n", status.FullyReplicated)
+	fmt.Fprintf(w, "Unfinished invocations: %d, the oldest for %s\n", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
+	for _, description := range status.Problems {
+		fmt.Fprintf(w, "Problem: %s\n", description)
+	}
+}
+
+func newDrainCommand() *cobra.Command {
+	var undo bool
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move work away from a node, and return when it can be stopped",
+		Args:  cobra.ExactArgs(1),
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			if err := c.SetDraining(ctx, arguments[0], !undo); err != nil || undo {
+				return err
+			}
+			return waitDrained(ctx, c, arguments[0])
+		}),
+	}
+	command.Flags().BoolVar(&undo, "undo", false, "let a host, scheduler or gateway take work again")
+	return command
+}
+
+// waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and
+// its data is on three others.
+func waitDrained(ctx context.Context, c *client.Client, name string) error {
+	hasWork := func(node api.Node) bool {
+		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
+	}
+	for {
+		select {
+		case <-time.After(drainPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
+			printNotice("%s can be stopped.", name)
+			return nil
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Config holds the flags of `burst node`. A setting for a role that the node lacks is ignored.
+type Config struct {
+	Name  string
+	Roles []string
+	// Stores holds NAME=HOST:PORT entries.
+	Stores               []string
+	ListenAddress        string
+	AdvertiseHost        string
+	DataDirectory        string
+	CertificateDirectory string
+
+	HTTPListenAddress                string
+	HTTPCertificatePath, HTTPKeyPath string
+	Tokens                           auth.Tokens
+	AllowFaultInjection              bool
+
+	LinkMbit int
+	// ShapeLink enforces LinkMbit in this process, for a link that is really faster.
+	ShapeLink bool
+
+	// Stores.
+	ShardCount      int
+	CellSize        int
+	Origin          string
+	ResultRetention time.Duration
+	FailureTimeout  time.Duration
+	TrustDisk       bool
+
+	// Hosts.
+	Slots      int
+	CacheBytes int64
+	Cell       string
+	UseCgroups bool
+}
+
+// HasRole reports whether the node has a role.
+func (c Config) HasRole(role string) bool { return slices.Contains(c.Roles, role) }
+
+func (c Config) validate() error {
+	for _, role := range c.Roles {
+		if !slices.Contains([]string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost}, role) {
+			return fmt.Errorf("role %q must be gateway, scheduler, store or host", role)
+		}
+	}
+	switch {
+	case len(c.Roles) == 0:
+		return errors.New("--roles must name at least one role")
+	case c.Name == "":
+		return errors.New("--name must not be empty")
+	case c.LinkMbit < 0 || c.Slots < 0:
+		return fmt.Errorf("--link-mbit %d and --slots %d must not be negative", c.LinkMbit, c.Slots)
+	case len(c.Tokens.Admin) == 0 && (c.HasRole(api.RoleGateway) || c.AllowFaultInjection):
+		return errors.New("set BURST_TOKEN to the cluster's administrator token, a long random string")
+	case (c.HTTPCertificatePath == "") != (c.HTTPKeyPath == ""):
+		return errors.New("--http-cert and --http-key must be given together")
+	}
+	return nil
+}
+
+func (c Config) parseStores() ([]*wire.Store, error) {
+	if len(c.Stores) == 0 {
+		return nil, errors.New("--stores must list the store nodes as NAME=HOST:PORT")
+	}
+	stores := make([]*wire.Store, len(c.Stores))
+	for index, entry := range c.Stores {
+		name, address, _ := strings.Cut(entry, "=")
+		if _, _, err := net.SplitHostPort(address); err != nil || name == "" {
+			return nil, fmt.Errorf("--stores entry %q must be NAME=HOST:PORT", entry)
+		}
+		stores[index] = &wire.Store{Name: name, Address: address}
+	}
+	return stores, nil
+}
+
+// getAdvertisedAddress returns where others reach a listener. For a wildcard address, the default
+// host is the node's name.
+func (c Config) getAdvertisedAddress(listenAddress string) (string, error) {
+	host, port, err := net.SplitHostPort(listenAddress)
+	if err != nil {
+		return "", fmt.Errorf("listen address: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = c.Name
+	}
+	return net.JoinHostPort(cmp.Or(c.AdvertiseHost, host), port), nil
+}
+
+func (c Config) getLinkBitsPerSecond() int64 { return int64(c.LinkMbit) * 1e6 }

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/transport/pki"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 10 * time.Minute
+	maxHeaderBytes    = 64 << 10
+	// A request that waits for its result holds a stream for the whole run.
+	maxConcurrentStreams = 100_000
+	receiveBufferBytes   = 4<<20 - 1 // the most that net/http allows
+)
+
+func (n *node) addHTTPServer() error {
+	address, err := n.config.getAdvertisedAddress(n.config.HTTPListenAddress)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           n.mux,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		Protocols:         new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveBufferBytes},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	serve := server.Serve
+	n.httpURL = "http://" + address
+	if n.config.HTTPCertificatePath != "" {
+		pair, err := pki.LoadKeyPair(n.config.HTTPCertificatePath, n.config.HTTPKeyPath)
+		if err != nil {
+			return err
+		}
+		n.addKeyPair("http", pair)
+		server.TLSConfig = &tls.Config{GetCertificate: pair.GetCertificate}
+		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+		n.httpURL = "https://" + address
+	}
+
+	listener, err := net.Listen("tcp", n.config.HTTPListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for HTTP: %w", err)
+	}
+	n.addRoutes()
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, func() { server.Close() })()
+		if err := serve(n.link.WrapListener(listener, nil)); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	return nil
+}
+
+func (n *node) addRoutes() {
+	n.mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	n.mux.Handle("GET /healthz", problem.HandlerFunc(n.checkHealth))
+	n.mux.Handle("/", problem.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) error {
+		return problem.New(http.StatusNotFound, "no route matches %s %.200q", r.Method, r.URL.Path)
+	}))
+	for name, handle := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		n.mux.Handle("GET /debug/pprof/"+name, n.config.Tokens.Require(auth.Administer, func(w http.ResponseWriter, r *http.Request) error {
+			handle(w, r)
+			return nil
+		}))
+	}
+	for name, isolated := range map[string]bool{"isolate": true, "heal": false} {
+		n.addFault(name, func(context.Context) error {
+			n.endpoint.SetIsolated(isolated)
+			return nil
+		})
+	}
+}
+
+// addFault serves POST /faults/name on a node that allows fault injection.
+func (n *node) addFault(name string, inject func(context.Context) error) {
+	if !n.config.AllowFaultInjection {
+		return
+	}
+	n.mux.Handle("POST /faults/"+name, n.config.Tokens.Require(auth.Administer, func(w http.ResponseWriter, r *http.Request) error {
+		n.logger.Warn("injecting fault", "fault", name)
+		err := inject(r.Context())
+		if err == nil {
+			w.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	}))
+}
+
+func (n *node) checkHealth(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set(api.HeaderTimeNs, strconv.FormatInt(n.clock.Now().UnixNano(), 10))
+	for _, check := range n.readinessChecks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintln(w, "ok")
+	return nil
+}

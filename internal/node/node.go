@@ -1,0 +1,151 @@
+// Package node assembles one process from its roles.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/transport/link"
+	"github.com/burst-runtime/burst/internal/transport/pki"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// node holds what all roles of a process share.
+type node struct {
+	config   Config
+	logger   *slog.Logger
+	metrics  *prometheus.Registry
+	clock    *clock.Clock
+	link     *link.Link
+	stores   []*wire.Store
+	endpoint *transport.Endpoint
+	router   *router.Router
+	members  *membership.Watcher
+	mux      *http.ServeMux
+	httpURL  string
+
+	// Roles append to these while they are added.
+	keyPairs        []*pki.KeyPair
+	tasks           []func(context.Context) error
+	readinessChecks []func() error
+}
+
+// Run runs a node until ctx ends or one of its parts fails.
+func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for _, add := range []func() error{n.addTransport, n.addClusterView, n.addHTTPServer, n.addRoles} {
+		if err := add(); err != nil {
+			return err
+		}
+	}
+	logger.Info("started", "roles", config.Roles, "address", n.endpoint.Address(), "url", n.httpURL)
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, task := range n.tasks {
+		group.Go(func() error { return task(groupCtx) })
+	}
+	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) addTransport() error {
+	credentials, err := pki.LoadCredentials(n.config.CertificateDirectory)
+	if err != nil {
+		return err
+	}
+	n.addKeyPair("node", credentials.KeyPair)
+	address, err := n.config.getAdvertisedAddress(n.config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	bitsPerSecond := n.config.getLinkBitsPerSecond()
+	if n.config.ShapeLink {
+		n.link = link.New(bitsPerSecond, n.metrics)
+	} else {
+		n.link = link.New(0, n.metrics)
+	}
+	n.endpoint, err = transport.Listen(transport.Config{
+		Name: n.config.Name, ListenAddress: n.config.ListenAddress, AdvertiseAddress: address,
+		Credentials: credentials, Link: n.link, PaceBitsPerSecond: bitsPerSecond,
+	})
+	if err != nil {
+		return err
+	}
+	wire.RegisterNodeServer(n.endpoint, infoServer{node: n})
+	n.tasks = append(n.tasks, n.endpoint.Serve, n.reloadCertificatesOnHangup)
+	return nil
+}
+
+func (n *node) addClusterView() (err error) {
+	if n.stores, err = n.config.parseStores(); err != nil {
+		return err
+	}
+	seeds := make([]string, len(n.stores))
+	for index, store := range n.stores {
+		seeds[index] = store.Address
+	}
+	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, Logger: n.logger}); err != nil {
+		return err
+	}
+	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})
+	n.tasks = append(n.tasks, n.router.Run, n.members.Run, n.synchronizeClock)
+	n.readinessChecks = append(n.readinessChecks, func() error {
+		if n.router.ShardCount() == 0 {
+			return errors.New("no store has answered")
+		}
+		return nil
+	})
+	return nil
+}
+
+func (n *node) addKeyPair(listener string, pair *pki.KeyPair) {
+	n.keyPairs = append(n.keyPairs, pair)
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "burst_certificate_expiry_timestamp_seconds", Help: "End of the validity of a listener's certificate.",
+		ConstLabels: prometheus.Labels{"listener": listener},
+	}, func() float64 { return float64(pair.Expiry().Unix()) })
+}
+
+func (n *node) reloadCertificatesOnHangup(ctx context.Context) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-hangups:
+		}
+		for _, pair := range n.keyPairs {
+			if err := pair.Reload(); err != nil {
+				n.logger.Error("the previous certificate stays in use", "error", err)
+			} else {
+				n.logger.Info("reloaded certificate", "expiry", pair.Expiry())
+			}
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/gateway"
+	"github.com/burst-runtime/burst/internal/host"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler"
+	"github.com/burst-runtime/burst/internal/scheduler/placer"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/store/catalog"
+	"github.com/burst-runtime/burst/internal/store/dispatch"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (n *node) addRoles() error {
+	for role, add := range map[string]func() error{
+		api.RoleStore: n.addStore, api.RoleScheduler: n.addScheduler, api.RoleGateway: n.addGateway, api.RoleHost: n.addHost,
+	} {
+		if !n.config.HasRole(role) {
+			continue
+		}
+		if err := add(); err != nil {
+			return fmt.Errorf("start role %s: %w", role, err)
+		}
+	}
+	return nil
+}
+
+func (n *node) addStore() error {
+	catalogService, err := catalog.New(catalog.Config{
+		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	slotPlacer, err := placer.New(placer.Config{
+		Endpoint: n.endpoint, Members: n.members, Policy: n.getPlacementOptions(), Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	dispatchService, err := dispatch.New(dispatch.Config{
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
+		ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	replicationNode, err := replication.New(replication.Config{
+		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
+		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
+		NewStateMachine: func(groupID uint32) replication.StateMachine {
+			if groupID == router.CatalogGroup {
+				return catalogService.NewStateMachine(groupID)
+			}
+			return dispatchService.NewStateMachine(groupID)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	originService, err := origin.New(origin.Config{
+		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.tasks = append(n.tasks, slotPlacer.Run, dispatchService.Run, replicationNode.Run, originService.Run)
+	return nil
+}
+
+func (n *node) addScheduler() error {
+	service, err := scheduler.New(scheduler.Config{
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Policy: n.getPlacementOptions(), Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.tasks = append(n.tasks, service.Run)
+	n.addLease(wire.Role_ROLE_SCHEDULER)
+	return nil
+}
+
+func (n *node) addGateway() error {
+	gateway.Mount(n.mux, gateway.Config{
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
+	})
+	n.addLease(wire.Role_ROLE_GATEWAY)
+	// A draining gateway goes on serving, but tells its load balancer to stop sending.
+	n.readinessChecks = append(n.readinessChecks, func() error {
+		if n.members.View().Member(n.config.Name).GetDraining() {
+			return errors.New("the node is draining")
+		}
+		return nil
+	})
+	return nil
+}
+
+func (n *node) addHost() error {
+	service, err := host.New(host.Config{
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, DataDirectory: n.config.DataDirectory,
+		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, Cell: n.config.Cell,
+		HTTPURL: n.httpURL, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.tasks = append(n.tasks, service.Run)
+	n.readinessChecks = append(n.readinessChecks, service.CheckReady)
+	n.addFault("drop-caches", func(ctx context.Context) error {
+		_, err := service.DropCaches(ctx, &wire.Empty{})
+		return err
+	})
+	return nil
+}
+
+// addLease makes a role a member of the cluster. The host role keeps its own lease.
+func (n *node) addLease(role wire.Role) {
+	lease := membership.NewLease(membership.LeaseConfig{
+		Endpoint: n.endpoint, Router: n.router, Member: &wire.Member{Role: role, HttpUrl: n.httpURL}, Logger: n.logger,
+	})
+	n.tasks = append(n.tasks, lease.Run)
+	n.readinessChecks = append(n.readinessChecks, func() error {
+		if !lease.State().Valid {
+			return errors.New("the node holds no lease from the catalog")
+		}
+		return nil
+	})
+}
+
+func (n *node) getPlacementOptions() policy.Options {
+	return policy.Options{LinkBitsPerSecond: n.config.getLinkBitsPerSecond()}
+}
