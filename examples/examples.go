@@ -19,16 +19,27 @@ var seatHoldSource []byte
 
 // Example names an example function and the way to deploy it.
 type Example struct {
-	Name    string `json:"name"`
-	Runtime string `json:"runtime"`
-	Handler string `json:"handler,omitempty"`
+	Name    string
+	Runtime string
+	Handler string
 }
 
 // The examples read the same environment and give the same answer to the same event.
 var (
 	SeatHold = Example{Name: "seat-hold", Runtime: "python", Handler: "app.handler"}
 	Payment  = Example{Name: "payment", Runtime: "provided"}
+	All      = []Example{SeatHold, Payment}
 )
+
+// Find returns the example with the given name.
+func Find(name string) (Example, error) {
+	for _, example := range All {
+		if example.Name == name {
+			return example, nil
+		}
+	}
+	return Example{}, fmt.Errorf("example %q must be %s or %s", name, SeatHold.Name, Payment.Name)
+}
 
 // ServeIfBootstrap serves the payment example, and does not return, if this executable was started
 // as a function's bootstrap. A program that calls WritePackage must call it at the start of main.

@@ -93,7 +93,8 @@ type Settings struct {
 	VersionCount   int           `json:"versions,omitempty"`
 	LargeTailCount int           `json:"large_tail_versions,omitempty"`
 	TailRate       int           `json:"tail_rate,omitempty"`
-	// Functions names the examples that the measured load calls.
+	// Functions names the examples that the measured load calls. In the overload profile, the first is
+	// overloaded and the last is the second function.
 	Functions []string `json:"functions"`
 	Warmup    bool     `json:"warmup_event"`
 	Preseed   bool     `json:"preseed"`

@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+const (
+	// Each run's seed owns this many state seeds: one for each main function, and the last for the deploy under load.
+	stateSeedsPerRun = 16
+	// Tail functions have their own range of state seeds, so they serve every run.
+	firstTailSeed    = maxSeed * stateSeedsPerRun
+	smallTailStateMB = 1
+	// timeoutMargin is added to the load's duration and hold to give the functions' timeout.
+	timeoutMargin = 2 * time.Minute
+)
+
+func countTailFunctions(s report.Settings) int {
+	return max(0, s.VersionCount-len(s.Functions))
+}
+
+// listFunctions returns the main functions and then the tail, most popular first. A name identifies
+// the function's state, so the cluster's function list shows what is already deployed.
+func listFunctions(s report.Settings) []workload.Function {
+	var functions []workload.Function
+	for index, exampleName := range s.Functions {
+		example, _ := examples.Find(exampleName) // ValidateSettings has checked the name.
+		function := workload.Function{
+			Name: fmt.Sprintf("%s-%s-%d-%d", s.Profile, exampleName, s.Seed, index), Example: example,
+			Seed: s.Seed*stateSeedsPerRun + uint64(index), StateMB: s.StateMB,
+			Timeout: min(s.Duration+s.Hold+timeoutMargin, api.MaxTimeout), NoPreseed: !s.Preseed, NoReuse: !s.Reuse,
+		}
+		if s.Warmup {
+			function.WarmupEvent = &workload.Event{HoldMs: 1, ScanPages: getScanPageCount(s)}
+		}
+		functions = append(functions, function)
+	}
+	tailCount := countTailFunctions(s)
+	for rank := range tailCount {
+		// The large versions are spread evenly over the ranks.
+		stateMB := smallTailStateMB
+		if (rank+1)*s.LargeTailCount/tailCount > rank*s.LargeTailCount/tailCount {
+			stateMB = s.StateMB
+		}
+		functions = append(functions, workload.Function{
+			Name: fmt.Sprintf("tail-%d-%dmb", rank, stateMB), Example: examples.SeatHold, Seed: firstTailSeed + uint64(rank), StateMB: stateMB,
+		})
+	}
+	return functions
+}
+
+// getReplacement returns the version of the first main function that is deployed under load.
+func getReplacement(s report.Settings) workload.Function {
+	function := listFunctions(s)[0]
+	function.Seed += stateSeedsPerRun - 1
+	return function
+}
+
+// Deploy deploys those of this part's functions that the cluster lacks, parallelCount at a time.
+// After an interruption it resumes where it stopped.
+func Deploy(ctx context.Context, options Options, parallelCount int) error {
+	cluster, err := options.newClient()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	deployed, err := listCurrentVersions(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	missing := slices.DeleteFunc(selectPart(listFunctions(options.Settings), options.Part, options.PartCount), func(function workload.Function) bool {
+		_, ok := deployed[function.Name]
+		return ok
+	})
+	deployer, err := workload.NewDeployer(cluster)
+	if err != nil {
+		return err
+	}
+	defer deployer.Close()
+
+	bar := newProgressBar(options.Progress, len(missing), "Deploying")
+	defer bar.Close()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCount)
+	for _, function := range missing {
+		group.Go(func() error {
+			if _, err := deployer.Deploy(groupCtx, function); err != nil {
+				return err
+			}
+			return bar.Add(1)
+		})
+	}
+	return group.Wait()
+}
+
+func listCurrentVersions(ctx context.Context, cluster *client.Client) (map[string]api.Version, error) {
+	versions, err := cluster.ListFunctions(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list functions: %w", err)
+	}
+	byFunction := make(map[string]api.Version, len(versions))
+	for _, version := range versions {
+		byFunction[version.Function] = version
+	}
+	return byFunction, nil
+}

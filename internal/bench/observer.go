@@ -1,0 +1,129 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+const (
+	// baselineScrapeLead is the time before the main traffic at which the counters are read.
+	baselineScrapeLead = 500 * time.Millisecond
+	// overloadScrapeCount scrapes follow the memory during an overload.
+	overloadScrapeCount  = 12
+	parallelVersionCount = 16
+	// The deploy under load begins after this part of the load's duration.
+	deployFraction = 0.1
+)
+
+// observer is the first part's work beside the load: scrapes, the host crash and the deploy.
+type observer struct {
+	options  Options
+	cluster  *client.Client
+	scraper  *scraper
+	deployer *workload.Deployer
+	// versions gains the version that is deployed under load.
+	versions     []api.Version
+	observations report.Observations
+}
+
+// observeLoad returns after the last scheduled scrape and the deploy's acknowledgement.
+func (o *observer) observeLoad(ctx context.Context, start time.Time) error {
+	var group errgroup.Group
+	group.Go(func() error { return o.scrapeAndCrash(ctx, start) })
+	if o.options.Settings.Profile == report.ProfileOnsale {
+		group.Go(func() error { return o.deployUnderLoad(ctx, start) })
+	}
+	return group.Wait()
+}
+
+func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) error {
+	settings := o.options.Settings
+	offsets := []time.Duration{-baselineScrapeLead, max(settings.Duration, baselineScrapeLead)}
+	if settings.Profile == report.ProfileOverload {
+		for index := 1; index < overloadScrapeCount; index++ {
+			offsets = append(offsets, settings.Duration*time.Duration(index)/overloadScrapeCount)
+		}
+	}
+	if o.options.KillHost != nil {
+		offsets = append(offsets, o.options.CrashAt)
+	}
+	slices.Sort(offsets)
+	for _, offset := range slices.Compact(offsets) {
+		if !sleepUntil(ctx, start.Add(offset)) {
+			break
+		}
+		o.scraper.scrapeAll(ctx)
+		if o.options.KillHost != nil && offset == o.options.CrashAt {
+			if err := o.killBusiestHost(ctx, start); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *observer) killBusiestHost(ctx context.Context, start time.Time) error {
+	host, servedBytes, ok := o.scraper.findBusiestHost()
+	if !ok {
+		return errors.New("crash a host: no node has only the host role")
+	}
+	o.observations.Crash = &report.Crash{Host: host.Name, AtMs: report.ToMilliseconds(time.Since(start)), ServedBytes: servedBytes}
+	if err := o.options.KillHost(ctx, host); err != nil {
+		return fmt.Errorf("kill %s: %w", host.Name, err)
+	}
+	return nil
+}
+
+func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
+	replacement := getReplacement(o.options.Settings)
+	sleepUntil(ctx, start.Add(time.Duration(deployFraction*float64(o.options.Settings.Duration))))
+	began := time.Since(start)
+	version, err := o.deployer.Deploy(ctx, replacement)
+	if err != nil {
+		return err
+	}
+	o.observations.Deploy = &report.Deploy{BeganMs: report.ToMilliseconds(began), AcknowledgedMs: report.ToMilliseconds(time.Since(start))}
+	o.versions = append(o.versions, version)
+	return nil
+}
+
+// finish reads the final counters and each version's origin reads.
+func (o *observer) finish(ctx context.Context, start time.Time) (report.Observations, error) {
+	o.scraper.scrapeAll(ctx)
+	o.observations.Usage = o.scraper.summarizeUsage(start.Add(o.options.Settings.Duration * 2 / 3))
+	o.observations.Versions = make([]report.VersionUse, len(o.versions))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelVersionCount)
+	for index, version := range o.versions {
+		group.Go(func() (err error) {
+			o.observations.Versions[index], err = ReadVersionUse(ctx, o.cluster, version)
+			return err
+		})
+	}
+	err := group.Wait()
+	return o.observations, err
+}
+
+// ReadVersionUse returns the version's size and the origin's reads for it so far.
+func ReadVersionUse(ctx context.Context, cluster *client.Client, version api.Version) (report.VersionUse, error) {
+	detail, err := cluster.GetVersion(ctx, version.Function, version.Version)
+	if err == nil && detail.OriginReadBytes == nil {
+		err = errors.New("the response lacks origin_read_bytes")
+	}
+	if err != nil {
+		return report.VersionUse{}, fmt.Errorf("read origin reads of %s: %w", version.Function, err)
+	}
+	return report.VersionUse{
+		Function: version.Function, SnapshotBytes: detail.SnapshotBytes, StoredBytes: detail.StoredBytes, OriginReadBytes: *detail.OriginReadBytes,
+	}, nil
+}

@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/bench/probe"
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+// Options configures Deploy and Run.
+type Options struct {
+	// Settings must have passed ValidateSettings.
+	Settings report.Settings
+	Gateways []string
+	Token    string
+	// IsLocal says that every node runs on this machine and shares its clock and its CPU.
+	IsLocal bool
+	// KillHost, if set, is called with the busiest chunk server CrashAt after the main traffic begins.
+	KillHost func(ctx context.Context, host api.Node) error
+	CrashAt  time.Duration
+	// Part, from 1 to PartCount, selects this process's share. Part 1 also observes the cluster.
+	Part, PartCount int
+	// StartAt is the cluster time at which the main traffic begins. Zero means as soon as possible.
+	StartAt time.Time
+	// Progress receives messages for the user.
+	Progress io.Writer
+}
+
+func (o Options) newClient() (*client.Client, error) {
+	return client.New(client.Config{Endpoints: o.Gateways, Token: o.Token})
+}
+
+// Run sends this part of the load to functions that Deploy has deployed. An error means that the
+// benchmark could not run; violations are in the recording.
+func Run(ctx context.Context, options Options) (report.Recording, error) {
+	cluster, err := options.newClient()
+	if err != nil {
+		return report.Recording{}, err
+	}
+	defer cluster.Close()
+	status, err := cluster.GetStatus(ctx)
+	if err != nil {
+		return report.Recording{}, fmt.Errorf("read cluster status: %w", err)
+	}
+	slotCount := 0
+	for _, node := range status.Nodes {
+		slotCount += int(node.Slots)
+	}
+	options.Settings = resolveSettings(options.Settings, slotCount)
+	targets, versions, err := findTargets(ctx, cluster, options.Settings)
+	if err != nil {
+		return report.Recording{}, err
+	}
+	g := &generator{
+		settings: options.Settings, targets: targets, sharesClock: options.IsLocal,
+		arrivals: selectPart(buildSchedule(options.Settings), options.Part, options.PartCount),
+	}
+	if len(g.arrivals) == 0 {
+		return report.Recording{}, fmt.Errorf("part %d of %d has no invocation to send", options.Part, options.PartCount)
+	}
+	if g.pool, err = probe.Open(ctx, options.Gateways, options.Token, min(len(g.arrivals), 2*slotCount/options.PartCount)); err != nil {
+		return report.Recording{}, err
+	}
+	defer g.pool.Close()
+	if options.Part != 1 {
+		return recordLoad(ctx, options, g, func(context.Context, time.Time) error { return nil })
+	}
+	return recordObservedLoad(ctx, g, &observer{options: options, cluster: cluster, scraper: newScraper(status.Nodes), versions: versions})
+}
+
+func findTargets(ctx context.Context, cluster *client.Client, settings report.Settings) ([]target, []api.Version, error) {
+	deployed, err := listCurrentVersions(ctx, cluster)
+	if err != nil {
+		return nil, nil, err
+	}
+	var targets []target
+	var versions []api.Version
+	for _, function := range listFunctions(settings) {
+		version, ok := deployed[function.Name]
+		if !ok {
+			return nil, nil, fmt.Errorf("function %s is not deployed: run the same command with --deploy-only first", function.Name)
+		}
+		targets = append(targets, target{name: function.Name, versionID: version.Version, oracle: workload.NewOracle(function.Seed, function.StateMB)})
+		versions = append(versions, version)
+	}
+	if settings.Profile == report.ProfileOnsale {
+		if history, err := cluster.ListVersions(ctx, targets[0].name); err == nil && len(history) > 1 {
+			return nil, nil, fmt.Errorf("an earlier run with --seed %d has replaced %s: use a new seed", settings.Seed, targets[0].name)
+		}
+		targets[0].replacement = workload.NewOracle(getReplacement(settings).Seed, settings.StateMB)
+	}
+	return targets, versions, nil
+}
+
+func recordObservedLoad(ctx context.Context, g *generator, o *observer) (recording report.Recording, err error) {
+	if o.deployer, err = workload.NewDeployer(o.cluster); err != nil {
+		return recording, err
+	}
+	defer o.deployer.Close()
+	defer o.scraper.httpClient.CloseIdleConnections()
+	o.scraper.scrapeAll(ctx)
+	if recording, err = recordLoad(ctx, o.options, g, o.observeLoad); err != nil {
+		return recording, err
+	}
+	machineCPUSeconds := recording.Observations.Usage.MachineCPUSeconds
+	recording.Observations, err = o.finish(ctx, g.start)
+	recording.Observations.Usage.MachineCPUSeconds = machineCPUSeconds
+	return recording, err
+}
+
+// recordLoad runs the generator, with observe beside it, and then replays the results.
+func recordLoad(ctx context.Context, options Options, g *generator, observe func(context.Context, time.Time) error) (report.Recording, error) {
+	clockError, err := g.setStart(ctx, options)
+	if err != nil {
+		return report.Recording{}, err
+	}
+	machineCPUBefore, processCPUBefore := readCPUSeconds()
+	group, groupCtx := errgroup.WithContext(ctx)
+	progressCtx, stopProgress := context.WithCancel(groupCtx)
+	group.Go(func() error { return observe(groupCtx, g.start) })
+	group.Go(func() error {
+		g.showProgress(progressCtx, options.Progress)
+		return nil
+	})
+	g.sendAll(groupCtx)
+	stopProgress()
+	if err := group.Wait(); err != nil {
+		return report.Recording{}, err
+	}
+	machineCPUAfter, processCPUAfter := readCPUSeconds()
+	replayCount := g.replayResults(ctx)
+
+	recording := report.Recording{
+		Settings: options.Settings, StartUnixNs: options.StartAt.UnixNano(), Samples: g.samples,
+		ReplayCount: replayCount, ChangedCount: int(g.changedCount.Load()), Evidence: g.evidence,
+		Generator: report.Generator{
+			Part: options.Part, PartCount: options.PartCount, Hardware: describeHardware(),
+			CPUSeconds: processCPUAfter - processCPUBefore, ClockErrorMs: report.ToMilliseconds(clockError),
+		},
+	}
+	if options.StartAt.IsZero() {
+		recording.StartUnixNs = g.start.Add(g.clockOffset).UnixNano()
+	}
+	if options.IsLocal {
+		recording.Observations.Usage.MachineCPUSeconds = machineCPUAfter - machineCPUBefore - recording.Generator.CPUSeconds
+	}
+	return recording, ctx.Err()
+}
+
+// setStart fixes the local time of offset zero and returns the error bound of the clock estimate.
+func (g *generator) setStart(ctx context.Context, options Options) (clockError time.Duration, err error) {
+	leadIn := max(-g.arrivals[0].at, 2*baselineScrapeLead)
+	if !options.StartAt.IsZero() {
+		// A fresh estimate leaves no time for the clocks to drift apart.
+		sleepUntil(ctx, options.StartAt.Add(-leadIn-2*time.Second))
+	}
+	if !options.IsLocal {
+		var roundTrip time.Duration
+		if g.clockOffset, roundTrip, err = g.pool.EstimateClockOffset(ctx); err != nil {
+			return 0, err
+		}
+		clockError = roundTrip / 2
+	}
+	now := time.Now()
+	g.start = now.Add(leadIn)
+	if !options.StartAt.IsZero() {
+		available := options.StartAt.Sub(now) - g.clockOffset
+		if available < leadIn {
+			return 0, fmt.Errorf("--start-at is %s away after setup, and the profile needs %s before it", available.Round(time.Millisecond), leadIn)
+		}
+		g.start = now.Add(available)
+	}
+	g.idPrefix = fmt.Sprintf("%s-%d-", strconv.FormatInt(now.UnixMilli(), 36), options.Part)
+	return clockError, nil
+}

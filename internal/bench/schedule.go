@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+const (
+	// The traffic that runs before a burst begins this long before it.
+	burstLeadIn  = 3 * time.Second
+	onsaleLeadIn = 10 * time.Second
+
+	onsaleBackgroundHold = time.Second
+	shortHold            = 20 * time.Millisecond
+	bystanderRate        = 10
+	recoveryCount        = 10
+)
+
+// arrival is one scheduled invocation.
+type arrival struct {
+	// at is measured from the start of the main traffic.
+	at            time.Duration
+	class         report.Class
+	functionIndex int
+	event         workload.Event
+}
+
+type scheduleBuilder struct {
+	random   *rand.Rand
+	keys     *rand.Zipf
+	arrivals []arrival
+}
+
+// add schedules count arrivals as a Poisson process, conditioned on their count, over [from, from+duration].
+func (b *scheduleBuilder) add(class report.Class, count int, from, duration time.Duration, event workload.Event, selectFunction func() int) {
+	for range count {
+		event.Key = b.keys.Uint64()
+		at := from + time.Duration(b.random.Float64()*float64(duration))
+		b.arrivals = append(b.arrivals, arrival{at, class, selectFunction(), event})
+	}
+}
+
+// buildSchedule returns the whole load in send order. It depends only on the settings, so every part
+// of a distributed run computes the same one. Function indexes refer to the result of listFunctions.
+func buildSchedule(s report.Settings) []arrival {
+	random := rand.New(rand.NewPCG(s.Seed, 0))
+	b := &scheduleBuilder{random: random, keys: workload.NewKeyGenerator(random)}
+	holdFor := func(hold time.Duration) workload.Event { return workload.Event{HoldMs: hold.Milliseconds()} }
+	countArrivals := func(rate int, duration time.Duration) int { return int(float64(rate) * duration.Seconds()) }
+	selectMain := func() int { return random.IntN(len(s.Functions)) }
+
+	switch s.Profile {
+	case report.ProfileOnsale:
+		b.add(report.ClassBackground, s.RunningCount*int(onsaleLeadIn/onsaleBackgroundHold), -onsaleLeadIn, onsaleLeadIn, holdFor(onsaleBackgroundHold), selectMain)
+		if tailCount := countTailFunctions(s); tailCount > 0 {
+			ranks := workload.NewZipf(random, tailCount)
+			duration := onsaleLeadIn + s.Duration
+			b.add(report.ClassTail, countArrivals(s.TailRate, duration), -onsaleLeadIn, duration, holdFor(shortHold), func() int {
+				return len(s.Functions) + int(ranks.Uint64())
+			})
+		}
+	case report.ProfileOverload:
+		selectMain = func() int { return 0 }
+		b.add(report.ClassBystander, countArrivals(bystanderRate, s.Duration), 0, s.Duration, holdFor(shortHold), func() int { return len(s.Functions) - 1 })
+		b.add(report.ClassRecovery, recoveryCount, s.Duration+s.Hold+holdMargin, time.Second, holdFor(0), selectMain)
+	default:
+		b.add(report.ClassBackground, s.RunningCount, -burstLeadIn, time.Second, holdFor(burstLeadIn+s.Hold), selectMain)
+	}
+	b.add(report.ClassMain, s.StartCount, 0, s.Duration, workload.Event{HoldMs: s.Hold.Milliseconds(), ScanPages: getScanPageCount(s)}, selectMain)
+	slices.SortStableFunc(b.arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	return b.arrivals
+}
+
+// selectPart returns the share of one of partCount generators, where part counts from 1.
+func selectPart[T any](items []T, part, partCount int) []T {
+	var selected []T
+	for index := part - 1; index < len(items); index += partCount {
+		selected = append(selected, items[index])
+	}
+	return selected
+}
