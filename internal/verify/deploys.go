@@ -1,0 +1,98 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/bench"
+	"github.com/burst-runtime/burst/internal/bench/probe"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+const (
+	// functionTimeout is far above any hold and pause, so every function error is the platform's fault.
+	functionTimeout = 5 * time.Minute
+	deployTimeout   = 3 * time.Minute
+)
+
+// listFunctions covers both runtimes, restores and reuse, and both preseeded and cold versions.
+func listFunctions(runName string, stateMB int, witnessAddress string) []workload.Function {
+	functions := []workload.Function{
+		{Example: examples.SeatHold, NoReuse: true, NoPreseed: true},
+		{Example: examples.Payment, WarmupEvent: &workload.Event{}},
+	}
+	for index := range functions {
+		function := &functions[index]
+		function.Name = fmt.Sprintf("verify-%s-%s", function.Example.Name, runName)
+		function.StateMB, function.Timeout, function.WitnessAddress = stateMB, functionTimeout, witnessAddress
+	}
+	return functions
+}
+
+// deployLoop replaces the functions in turn, each time with new state.
+type deployLoop struct {
+	*session
+	deployer *workload.Deployer
+	deploys  []history.Deploy
+}
+
+// newDeployLoop deploys the first version of each function.
+func newDeployLoop(ctx context.Context, s *session) (*deployLoop, error) {
+	deployer, err := workload.NewDeployer(s.cluster)
+	if err != nil {
+		return nil, err
+	}
+	loop := &deployLoop{session: s, deployer: deployer}
+	for range s.functions {
+		if err := loop.deployNext(ctx); err != nil {
+			deployer.Close()
+			return nil, err
+		}
+	}
+	return loop, nil
+}
+
+// deployRepeatedly starts deploys until loadCtx ends. A deploy may fail during a fault, and is recorded so.
+func (l *deployLoop) deployRepeatedly(ctx, loadCtx context.Context) {
+	for l.options.DeployInterval > 0 && probe.Sleep(loadCtx, l.options.DeployInterval) {
+		_ = l.deployNext(ctx)
+		// The cluster retains few versions, so their counters are read while they exist.
+		l.readOriginUse(loadCtx, l.deploys[max(0, len(l.deploys)-2*len(l.functions)):])
+	}
+}
+
+func (l *deployLoop) deployNext(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, deployTimeout)
+	defer cancel()
+	function := l.functions[len(l.deploys)%len(l.functions)]
+	function.Seed = uint64(l.origin.UnixMilli())*1000 + uint64(len(l.deploys))
+	deploy := history.Deploy{Function: function.Name, Seed: function.Seed, Call: l.getElapsed()}
+	version, err := l.deployer.Deploy(ctx, function)
+	deploy.Return = l.getElapsed()
+	if err == nil {
+		deploy.Version = version.Version
+	} else {
+		deploy.Error = err.Error()
+	}
+	l.deploys = append(l.deploys, deploy)
+	return err
+}
+
+// readOriginUse keeps the highest reading for each version that the cluster still knows.
+func (l *deployLoop) readOriginUse(ctx context.Context, deploys []history.Deploy) {
+	for index, deploy := range deploys {
+		if deploy.Version == "" {
+			continue
+		}
+		readCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		use, err := bench.ReadVersionUse(readCtx, l.cluster, api.Version{Function: deploy.Function, Version: deploy.Version})
+		cancel()
+		if err == nil && use.OriginReadBytes >= deploy.Use.OriginReadBytes {
+			deploys[index].Use = use
+		}
+	}
+}

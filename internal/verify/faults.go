@@ -1,0 +1,175 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/bench/probe"
+	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+const (
+	// Half of the faults are shorter than a lease and half are longer.
+	maxShortFault = time.Second
+	minLongFault  = 3 * time.Second
+	// faultInterval of normal service separates two faults.
+	faultInterval   = time.Second
+	recoveryTimeout = 2 * time.Minute
+	statusTimeout   = 5 * time.Second
+)
+
+// ListFaultKinds returns every fault as ROLE:ACTION.
+func ListFaultKinds() []string {
+	kinds := []string{history.RoleAll + ":" + history.ActionKill}
+	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
+		actions := []string{history.ActionKill, history.ActionPause, history.ActionIsolate}
+		if role == api.RoleStore || role == api.RoleHost {
+			actions = append(actions, history.ActionWipe, history.ActionCorrupt, history.ActionRollback)
+		}
+		for _, action := range actions {
+			kinds = append(kinds, role+":"+action)
+		}
+	}
+	return kinds
+}
+
+// plannedFault is a fault and the time for which it lasts.
+type plannedFault struct {
+	history.Fault
+	duration time.Duration
+}
+
+// planFaults draws faultCount faults. Every kind occurs once before any occurs again.
+func planFaults(seed uint64, faultCount int, kinds []string, listNodes func(role string) []string) []plannedFault {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var plan []plannedFault
+	for len(plan) < faultCount {
+		for _, index := range random.Perm(len(kinds)) {
+			fault := plannedFault{duration: time.Duration(random.Int64N(int64(maxShortFault))) + time.Duration(random.IntN(2))*minLongFault}
+			fault.Role, fault.Action, _ = strings.Cut(kinds[index], ":")
+			if nodes := listNodes(fault.Role); len(nodes) > 0 {
+				fault.Node = nodes[random.IntN(len(nodes))]
+			}
+			plan = append(plan, fault)
+		}
+	}
+	return plan[:faultCount]
+}
+
+// injectFaults runs the plan, one fault at a time, and stops at the first that the cluster does not recover from.
+func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []history.Fault {
+	var faults []history.Fault
+	for index, fault := range plan {
+		if !probe.Sleep(ctx, faultInterval) {
+			break
+		}
+		fault.Began = s.getElapsed()
+		fmt.Fprintf(s.options.Progress, "%6.1f s  fault %d/%d: %s %s for %.1f s; %d invocations so far\n", fault.Began.Seconds(),
+			index+1, len(plan), fault.Action, cmp.Or(fault.Node, "every node"), fault.duration.Seconds(), s.invocationCount.Load())
+		err := s.injectFault(ctx, fault)
+		if err == nil {
+			err = s.waitForRecovery(ctx)
+		}
+		fault.Recovered = s.getElapsed()
+		if err != nil {
+			fault.Error = err.Error()
+			return append(faults, fault.Fault)
+		}
+		faults = append(faults, fault.Fault)
+	}
+	return faults
+}
+
+// step is one operation on a node.
+type step func(ctx context.Context, node string) error
+
+// injectFault applies a fault and undoes it.
+func (s *session) injectFault(ctx context.Context, fault plannedFault) error {
+	cluster := s.options.Cluster
+	wait := func(ctx context.Context, _ string) error {
+		probe.Sleep(ctx, fault.duration)
+		return ctx.Err()
+	}
+	waitForRecovery := func(ctx context.Context, _ string) error { return s.waitForRecovery(ctx) }
+	steps := map[string][]step{
+		history.ActionKill:    {cluster.Kill, wait, cluster.Restart},
+		history.ActionPause:   {cluster.Pause, wait, cluster.Resume},
+		history.ActionIsolate: {cluster.Isolate, wait, cluster.Heal},
+		history.ActionWipe:    {cluster.Kill, cluster.Wipe, wait, cluster.Restart},
+		history.ActionCorrupt: {cluster.Kill, cluster.Corrupt, wait, cluster.Restart},
+		history.ActionRollback: {
+			cluster.Kill, s.saveDisk, cluster.Restart, waitForRecovery, wait,
+			cluster.Kill, s.restoreDisk, cluster.Restart,
+		},
+	}[fault.Action]
+	description, err := cluster.Describe()
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(description.Nodes, func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
+	for _, step := range steps {
+		var group errgroup.Group
+		for _, node := range nodes {
+			group.Go(func() error { return step(ctx, node.Name) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) getSavedDiskPath(node string) string {
+	return s.options.Cluster.DataDirectory(node) + ".saved"
+}
+
+// saveDisk uses cp because it keeps holes, modes and links.
+func (s *session) saveDisk(ctx context.Context, node string) error {
+	if output, err := exec.CommandContext(ctx, "cp", "-aT", s.options.Cluster.DataDirectory(node), s.getSavedDiskPath(node)).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy the data directory of %s: %w: %s", node, err, output)
+	}
+	return nil
+}
+
+func (s *session) restoreDisk(_ context.Context, node string) error {
+	directory := s.options.Cluster.DataDirectory(node)
+	return errors.Join(os.RemoveAll(directory), os.Rename(s.getSavedDiskPath(node), directory))
+}
+
+// waitForRecovery returns when every node is a member and the cluster can lose another one.
+func (s *session) waitForRecovery(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		description, err := s.options.Cluster.Describe()
+		if err != nil {
+			return err
+		}
+		for _, node := range description.Nodes {
+			if !node.IsRunning() {
+				return fmt.Errorf("%s exited by itself; see %s", node.Name, s.options.Cluster.LogPath(node.Name))
+			}
+		}
+		statusCtx, cancelStatus := context.WithTimeout(ctx, statusTimeout)
+		status, err := s.cluster.GetStatus(statusCtx)
+		cancelStatus()
+		if err == nil && status.FullyReplicated && len(status.Nodes) >= len(description.Nodes) {
+			return nil
+		}
+		if !probe.Sleep(ctx, 5*retryDelay) {
+			return errors.Join(fmt.Errorf("no recovery within %s: %d of %d nodes, problems %q", recoveryTimeout, len(status.Nodes), len(description.Nodes), status.Problems), err)
+		}
+	}
+}

@@ -1,0 +1,285 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+// faultSlack extends a fault past the cluster's recovery, for work that was already under way.
+const faultSlack = time.Second
+
+// Rule names one thing that a history must satisfy. It starts with the number of its promise.
+type Rule string
+
+// The rules.
+const (
+	RuleDecided      Rule = "1: every response is an acceptance or a refusal with retry-after"
+	RuleDecisionTime Rule = "1: decisions take at most 50 ms"
+	RuleNotLost      Rule = "1: every accepted invocation has a result"
+	RuleRefusedIdle  Rule = "1: a refused invocation never runs"
+	RuleRecovers     Rule = "1: the cluster recovers from each fault"
+	RuleLinearizable Rule = "2: each ID has one record and one result"
+	RuleFenced       Rule = "2: a superseded run neither completes nor acts"
+	RuleRerunCause   Rule = "2: only a host fault causes a rerun"
+	RuleAnswer       Rule = "3: every answer is right for its version"
+	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
+	RuleOrigin       Rule = "4: origin reads stay under 3x"
+	RuleExercised    Rule = "the run has results, and the witness saw them"
+)
+
+var invocationRules = []struct {
+	rule  Rule
+	check func(*checker, *subject) error
+}{
+	{RuleDecided, (*checker).checkDecided},
+	{RuleDecisionTime, (*checker).checkDecisionTime},
+	{RuleNotLost, (*checker).checkNotLost},
+	{RuleRefusedIdle, (*checker).checkRefusedIdle},
+	{RuleLinearizable, (*checker).checkLinearizable},
+	{RuleFenced, (*checker).checkFenced},
+	{RuleRerunCause, (*checker).checkRerunCause},
+	{RuleAnswer, (*checker).checkAnswer},
+	{RuleCurrent, (*checker).checkCurrent},
+}
+
+// subject is an invocation with the facts that several rules need.
+type subject struct {
+	*Invocation
+	// firstEffectiveCall is the call time of the first submit that was not answered with 429.
+	firstEffectiveCall time.Duration
+	// result is the first 200, or nil. answer is its body, if that parses.
+	result *Exchange
+	answer workload.Answer
+}
+
+func newSubject(invocation *Invocation) *subject {
+	s := &subject{Invocation: invocation, firstEffectiveCall: math.MaxInt64}
+	for index, exchange := range invocation.Exchanges {
+		if exchange.Operation == OperationSubmit && exchange.Status != http.StatusTooManyRequests {
+			s.firstEffectiveCall = min(s.firstEffectiveCall, exchange.Call)
+		}
+		if exchange.Status == http.StatusOK && s.result == nil {
+			s.result = &invocation.Exchanges[index]
+			s.answer, _ = workload.DecodeAnswer([]byte(exchange.Body)) // checkAnswer reports a body that is no answer.
+		}
+	}
+	return s
+}
+
+type checker struct {
+	history *History
+	summary *Summary
+	// deployIndexes maps a state seed to its deploy.
+	deployIndexes map[uint64]int
+	oracles       map[uint64]*workload.Oracle
+	// versionSeeds maps a version ID to the state seed of its deploy or of its first answer.
+	versionSeeds map[string]uint64
+}
+
+// Check applies every rule to the history.
+func Check(history *History) *Summary {
+	c := &checker{
+		history: history, summary: newSummary(history),
+		deployIndexes: map[uint64]int{}, oracles: map[uint64]*workload.Oracle{}, versionSeeds: map[string]uint64{},
+	}
+	for index, deploy := range history.Deploys {
+		c.deployIndexes[deploy.Seed], c.oracles[deploy.Seed] = index, workload.NewOracle(deploy.Seed, history.StateMB)
+		c.versionSeeds[deploy.Version] = deploy.Seed
+	}
+	delete(c.versionSeeds, "")
+	for _, invocation := range history.Invocations {
+		s := newSubject(invocation)
+		c.summary.addInvocation(s)
+		for _, entry := range invocationRules {
+			if err := entry.check(c, s); err != nil {
+				c.summary.addViolation(entry.rule, fmt.Sprintf("%s/%s: %v", s.Function, s.ID, err))
+			}
+		}
+	}
+	c.checkRun()
+	c.summary.addFaultImpacts(history)
+	return c.summary
+}
+
+func (c *checker) checkRun() {
+	for _, deploy := range c.history.Deploys {
+		ratio := deploy.Use.GetOriginRatio()
+		c.summary.MaxOriginRatio = max(c.summary.MaxOriginRatio, ratio)
+		if ratio >= report.OriginRatioLimit {
+			c.summary.addViolation(RuleOrigin, fmt.Sprintf("%s version %s: %.2fx", deploy.Function, deploy.Version, ratio))
+		}
+	}
+	for _, fault := range c.history.Faults {
+		if fault.Error != "" {
+			c.summary.addViolation(RuleRecovers, fmt.Sprintf("%s %s at %s: %s", fault.Action, fault.Node, fault.Began, fault.Error))
+		}
+	}
+	// A witness that misses most runs would make the rules about runs pass for no reason.
+	if s := c.summary; s.CompletedCount == 0 || c.history.HasWitness && s.WitnessedCount <= s.CompletedCount/2 {
+		s.addViolation(RuleExercised, fmt.Sprintf("%d results, of which the witness saw %d", s.CompletedCount, s.WitnessedCount))
+	}
+}
+
+// hasFault reports whether a fault that matches may have had an effect between from and to.
+func (c *checker) hasFault(from, to time.Duration, matches func(Fault) bool) bool {
+	return slices.ContainsFunc(c.history.Faults, func(fault Fault) bool {
+		return fault.Began <= to && from <= fault.Recovered+faultSlack && matches(fault)
+	})
+}
+
+// hasPause reports whether a node with the role may have been paused between from and to.
+func (c *checker) hasPause(role string, from, to time.Duration) bool {
+	return c.hasFault(from, to, func(fault Fault) bool { return fault.Role == role && fault.Action == ActionPause })
+}
+
+func (c *checker) checkDecided(s *subject) error {
+	for _, exchange := range s.Exchanges {
+		isValid := exchange.Status == 0 || exchange.isAccepted()
+		switch exchange.Status {
+		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+			isValid = exchange.HasRetryAfter
+		case http.StatusNotFound:
+			isValid = exchange.Operation == OperationGet
+		case http.StatusUnprocessableEntity:
+			isValid = exchange.Operation == OperationConflict
+		}
+		if !isValid {
+			return fmt.Errorf("%s at %s returned %d %s", exchange.Operation, exchange.Call, exchange.Status, exchange.Body)
+		}
+	}
+	return nil
+}
+
+// checkDecisionTime excuses only a gateway that was itself paused.
+func (c *checker) checkDecisionTime(s *subject) error {
+	for _, exchange := range s.Exchanges {
+		if exchange.Decision > report.DecisionLimit && !c.hasPause(api.RoleGateway, exchange.Call, exchange.Return) {
+			return fmt.Errorf("the decision %d at %s took %s", exchange.Status, exchange.Call, exchange.Decision)
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkNotLost(s *subject) error {
+	last := s.Exchanges[len(s.Exchanges)-1]
+	if last.Status == http.StatusOK || last.Status == http.StatusNotFound && !s.WasAccepted() && len(s.Runs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("accepted %t, %d runs, and the final read returned %d %s", s.WasAccepted(), len(s.Runs), last.Status, last.Body)
+}
+
+func (c *checker) checkRefusedIdle(s *subject) error {
+	if len(s.Runs) > 0 && s.Runs[0].getFirstReport() < s.firstEffectiveCall {
+		return fmt.Errorf("a run began at %s, when every submit had been answered with 429", s.Runs[0].getFirstReport())
+	}
+	return nil
+}
+
+func (c *checker) checkLinearizable(s *subject) error {
+	if isLinearizable(s.Exchanges) {
+		return nil
+	}
+	var responses []string
+	for _, exchange := range s.Exchanges {
+		if !exchange.isIndeterminate() {
+			responses = append(responses, fmt.Sprintf("%s %s..%s %d %.90s", exchange.Operation, exchange.Call, exchange.Return, exchange.Status, exchange.Body))
+		}
+	}
+	return fmt.Errorf("no sequential order explains %q", responses)
+}
+
+func (r Run) getFirstReport() time.Duration {
+	if r.Started == 0 {
+		return r.Ended
+	}
+	return r.Started
+}
+
+// checkFenced requires that the saved result belongs to the last attempt, and that no earlier
+// attempt reached the witness after a later one did.
+func (c *checker) checkFenced(s *subject) error {
+	if s.result == nil || len(s.Runs) < 2 {
+		return nil
+	}
+	if len(s.Runs) > s.result.Attempt {
+		return fmt.Errorf("the result is from attempt %d, and the witness saw %d runs: %+v", s.result.Attempt, len(s.Runs), s.Runs)
+	}
+	savedIndex := slices.IndexFunc(s.Runs, func(run Run) bool { return run.ID == s.answer.RunID })
+	for index, run := range s.Runs {
+		lastReport := max(run.Started, run.Ended)
+		if savedIndex < 0 || index == savedIndex || lastReport < s.Runs[savedIndex].getFirstReport() {
+			continue
+		}
+		// A host that is paused between its lease check and its write forwards that one write late.
+		// No lease can prevent this, so it is counted and not a violation.
+		if !c.history.HasOutsideFaults && !c.hasPause(api.RoleHost, lastReport, lastReport) {
+			return fmt.Errorf("run %s reached the witness at %s, after the saved run %s began: %+v", run.ID, lastReport, s.answer.RunID, s.Runs)
+		}
+		c.summary.LateReportCount++
+	}
+	return nil
+}
+
+func (c *checker) checkRerunCause(s *subject) error {
+	if s.result == nil || s.result.Attempt < 2 || c.history.HasOutsideFaults {
+		return nil
+	}
+	rerunAt := s.result.Return
+	if len(s.Runs) > 0 {
+		rerunAt = min(rerunAt, s.Runs[len(s.Runs)-1].getFirstReport())
+	}
+	if c.hasFault(s.firstEffectiveCall, rerunAt, func(fault Fault) bool { return fault.Role == api.RoleHost || fault.Role == RoleAll }) {
+		return nil
+	}
+	return fmt.Errorf("attempt %d on %s, and no host failed between %s and %s: %+v", s.result.Attempt, s.result.Host, s.firstEffectiveCall, rerunAt, s.Runs)
+}
+
+func (c *checker) checkAnswer(s *subject) error {
+	if s.result == nil {
+		return nil
+	}
+	index, ok := c.deployIndexes[s.answer.Seed]
+	if s.result.FunctionError != "" || !ok || c.history.Deploys[index].Function != s.Function {
+		return fmt.Errorf("%s at %s returned no answer of this function: %s %.300s", s.result.Host, s.result.Return, s.result.FunctionError, s.result.Body)
+	}
+	for _, exchange := range s.Exchanges {
+		if !exchange.isAccepted() {
+			continue
+		}
+		if seed, ok := c.versionSeeds[exchange.Version]; exchange.Version != s.result.Version || ok && seed != s.answer.Seed {
+			return fmt.Errorf("a response names version %q, and the answer has seed %d of version %q", exchange.Version, s.answer.Seed, s.result.Version)
+		}
+	}
+	c.versionSeeds[s.result.Version] = s.answer.Seed
+	if err := c.oracles[s.answer.Seed].Check(s.ID, s.Event, s.answer); err != nil {
+		return fmt.Errorf("on %s at %s: %w", s.result.Host, s.result.Return, err)
+	}
+	return nil
+}
+
+// checkCurrent treats the function as a regular register, not a linearizable one: until a deploy is
+// acknowledged, one shard may have the new version while another has the old.
+func (c *checker) checkCurrent(s *subject) error {
+	index, ok := c.deployIndexes[s.answer.Seed]
+	if s.result == nil || !ok {
+		return nil
+	}
+	used := c.history.Deploys[index]
+	if used.Call > s.result.Return {
+		return errors.New("the answer precedes its version's deploy")
+	}
+	for _, later := range c.history.Deploys[index+1:] {
+		if used.Version != "" && later.Function == s.Function && later.Version != "" && later.Return < s.firstEffectiveCall {
+			return fmt.Errorf("submitted at %s and ran version %s, which was replaced at %s", s.firstEffectiveCall, used.Version, later.Return)
+		}
+	}
+	return nil
+}

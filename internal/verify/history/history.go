@@ -1,0 +1,143 @@
+// Package history holds what clients, a witness and a fault injector saw during a verification run,
+// and checks that record against the promises. It does no I/O beyond encoding the record.
+//
+// Every time is an offset on the verifier's monotonic clock, so no check depends on the cluster's clocks.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/bench/report"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+const formatVersion = 1
+
+// Operation is the kind of a request.
+type Operation string
+
+// The operations.
+const (
+	OperationSubmit Operation = "submit"
+	OperationGet    Operation = "get"
+	// OperationConflict submits another event under an ID that is known to be accepted.
+	OperationConflict Operation = "conflict"
+)
+
+// Exchange is one request and its response.
+type Exchange struct {
+	Operation Operation     `json:"operation"`
+	Call      time.Duration `json:"call_ns"`
+	Return    time.Duration `json:"return_ns"`
+	// Status is zero after a transport error or a client timeout.
+	Status        int           `json:"status"`
+	Body          string        `json:"body,omitempty"`
+	Version       string        `json:"version,omitempty"`
+	FunctionError string        `json:"function_error,omitempty"`
+	Host          string        `json:"host,omitempty"`
+	Attempt       int           `json:"attempt,omitempty"`
+	HasRetryAfter bool          `json:"has_retry_after,omitempty"`
+	Decision      time.Duration `json:"decision_ns,omitempty"`
+}
+
+func (e Exchange) isAccepted() bool {
+	return e.Status == http.StatusOK || e.Status == http.StatusAccepted
+}
+
+func (e Exchange) isIndeterminate() bool {
+	return e.Status == 0 || e.Status == http.StatusServiceUnavailable
+}
+
+// Run is one execution of a handler, as the witness saw it. A time is zero if no report arrived.
+type Run struct {
+	ID      string        `json:"id"`
+	Started time.Duration `json:"started_ns"`
+	Ended   time.Duration `json:"ended_ns"`
+}
+
+// Invocation is everything known about one ID.
+type Invocation struct {
+	Function string         `json:"function"`
+	ID       string         `json:"id"`
+	Event    workload.Event `json:"event"`
+	// Exchanges are in the order of their return. The last one is the read after all faults.
+	Exchanges []Exchange `json:"exchanges"`
+	// Runs are in the order of their first report.
+	Runs []Run `json:"runs,omitempty"`
+}
+
+// WasAccepted reports whether any response confirmed the invocation.
+func (i *Invocation) WasAccepted() bool {
+	return slices.ContainsFunc(i.Exchanges, Exchange.isAccepted)
+}
+
+// Deploy is one deploy. The deploys of one function do not overlap and are listed in order.
+type Deploy struct {
+	Function string        `json:"function"`
+	Seed     uint64        `json:"seed"`
+	Call     time.Duration `json:"call_ns"`
+	Return   time.Duration `json:"return_ns"`
+	// Version is empty unless the deploy was acknowledged. A failed deploy may still take effect.
+	Version string            `json:"version,omitempty"`
+	Error   string            `json:"error,omitempty"`
+	Use     report.VersionUse `json:"use"`
+}
+
+// RoleAll is the role of a fault that hits every node.
+const RoleAll = "all"
+
+// The fault actions.
+const (
+	ActionKill     = "kill"
+	ActionPause    = "pause"
+	ActionIsolate  = "isolate"
+	ActionWipe     = "wipe"
+	ActionCorrupt  = "corrupt"
+	ActionRollback = "rollback"
+)
+
+// Fault is one injected fault. Faults do not overlap and are listed in order.
+type Fault struct {
+	Role   string        `json:"role"`
+	Action string        `json:"action"`
+	Node   string        `json:"node,omitempty"`
+	Began  time.Duration `json:"began_ns"`
+	// Recovered is the time at which the cluster could lose another node again.
+	Recovered time.Duration `json:"recovered_ns"`
+	// Error is set if the cluster did not recover, or a node exited by itself.
+	Error string `json:"error,omitempty"`
+}
+
+// History is the record of one run.
+type History struct {
+	FormatVersion int           `json:"format_version"`
+	Seed          uint64        `json:"seed"`
+	StateMB       int           `json:"state_mb"`
+	Duration      time.Duration `json:"duration_ns"`
+	HasWitness    bool          `json:"has_witness"`
+	// HasOutsideFaults is set when Faults is incomplete, so any rerun may have a cause.
+	HasOutsideFaults bool          `json:"has_outside_faults"`
+	Faults           []Fault       `json:"faults"`
+	Deploys          []Deploy      `json:"deploys"`
+	Invocations      []*Invocation `json:"-"`
+}
+
+// Write encodes the history as JSON lines: first the run, then one line for each invocation.
+func (h History) Write(w io.Writer) error {
+	h.FormatVersion = formatVersion
+	buffered := bufio.NewWriter(w)
+	encoder := json.NewEncoder(buffered)
+	err := encoder.Encode(h)
+	for index := 0; err == nil && index < len(h.Invocations); index++ {
+		err = encoder.Encode(h.Invocations[index])
+	}
+	if err != nil {
+		return err
+	}
+	return buffered.Flush()
+}

@@ -1,0 +1,165 @@
+// Package verify loads a cluster with concurrent clients and deploys while nodes fail, and records
+// what the clients and a witness saw. Package history checks that record against the promises.
+//
+// The seed fixes the fault schedule and each client's choices. It does not fix their interleaving.
+package verify
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/bench/probe"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+// Options configures Run. The load lasts until FaultCount, MinInvocationCount and MinDuration are all reached.
+type Options struct {
+	ClientConfig client.Config
+	// Cluster receives the faults. It is nil for a remote cluster, whose faults come from outside.
+	Cluster *localcluster.Cluster
+	Seed    uint64
+	// FaultKinds is a subset of ListFaultKinds.
+	FaultKinds         []string
+	FaultCount         int
+	MinInvocationCount int
+	MinDuration        time.Duration
+	ClientCount        int
+	// MaxRate limits the new invocations per second of all clients together.
+	MaxRate        int
+	StateMB        int
+	DeployInterval time.Duration
+	// WitnessAddress is where the witness listens and where hosts reach it. Empty means no witness.
+	WitnessAddress string
+	// Progress receives messages for the user.
+	Progress io.Writer
+}
+
+// Validate rejects options that Run cannot use.
+func (o Options) Validate() error {
+	for _, kind := range o.FaultKinds {
+		if !slices.Contains(ListFaultKinds(), kind) {
+			return fmt.Errorf("fault kind %q must be one of %s", kind, strings.Join(ListFaultKinds(), ", "))
+		}
+	}
+	if min(o.ClientCount, o.MaxRate, o.StateMB, len(o.FaultKinds)) < 1 || o.FaultCount < 0 {
+		return fmt.Errorf("--clients %d, --rate %d, --state-mb %d and the number of --fault-kinds must be at least 1, and --faults %d at least 0",
+			o.ClientCount, o.MaxRate, o.StateMB, o.FaultCount)
+	}
+	return nil
+}
+
+// session is the state that the clients, the deploy loop and the fault injector share.
+type session struct {
+	options Options
+	// runName makes function names and invocation IDs unique on a cluster that outlives the run.
+	runName   string
+	origin    time.Time
+	cluster   *client.Client
+	pool      *probe.Pool
+	functions []workload.Function
+
+	invocationCount atomic.Int64
+	hasFinalTimeout atomic.Bool
+}
+
+func (s *session) getElapsed() time.Duration { return time.Since(s.origin) }
+
+// Run returns the history of one run. An error means that the run could not take place.
+func Run(ctx context.Context, options Options) (_ *history.History, err error) {
+	s := &session{options: options, origin: time.Now()}
+	s.runName = strconv.FormatInt(s.origin.UnixMilli(), 36)
+	if s.cluster, err = client.New(options.ClientConfig); err != nil {
+		return nil, err
+	}
+	defer s.cluster.Close()
+	if s.pool, err = probe.Open(ctx, options.ClientConfig.Endpoints, options.ClientConfig.Token, 2*options.ClientCount); err != nil {
+		return nil, err
+	}
+	defer s.pool.Close()
+	if options.WitnessAddress == "" {
+		return s.recordHistory(ctx, "")
+	}
+
+	witness, err := startWitness(options.WitnessAddress, s.origin)
+	if err != nil {
+		return nil, err
+	}
+	defer witness.listener.Close()
+	record, err := s.recordHistory(ctx, witness.listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	for _, invocation := range record.Invocations {
+		invocation.Runs = witness.getRuns(invocation.ID)
+	}
+	return record, nil
+}
+
+func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
+	s.functions = listFunctions(s.runName, s.options.StateMB, witnessAddress)
+	deploys, err := newDeployLoop(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	defer deploys.deployer.Close()
+
+	// Requests in flight when the load ends run to their end, so they use ctx and not loadCtx.
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	var load sync.WaitGroup
+	load.Go(func() { deploys.deployRepeatedly(ctx, loadCtx) })
+	limiter := rate.NewLimiter(rate.Limit(s.options.MaxRate), s.options.ClientCount)
+	callers := make([]*caller, s.options.ClientCount)
+	for index := range callers {
+		callers[index] = newCaller(s, index)
+		load.Go(func() {
+			for limiter.Wait(loadCtx) == nil {
+				s.invocationCount.Add(1)
+				callers[index].invokeOnce(ctx)
+			}
+		})
+	}
+	record := &history.History{
+		Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
+		Faults: s.runUntilDone(ctx),
+	}
+	stopLoad()
+	load.Wait()
+	record.Duration = s.getElapsed()
+
+	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
+	for _, caller := range callers {
+		load.Go(func() { caller.readFinalStates(ctx) })
+		record.Invocations = append(record.Invocations, caller.invocations...)
+	}
+	load.Wait()
+	deploys.readOriginUse(ctx, deploys.deploys)
+	record.Deploys = deploys.deploys
+	return record, ctx.Err()
+}
+
+// runUntilDone injects the faults and then waits for the minimum duration and invocation count.
+func (s *session) runUntilDone(ctx context.Context) (faults []history.Fault) {
+	end := time.Now().Add(s.options.MinDuration)
+	if cluster := s.options.Cluster; cluster != nil {
+		faults = s.injectFaults(ctx, planFaults(s.options.Seed, s.options.FaultCount, s.options.FaultKinds, cluster.NodeNames))
+	}
+	if len(faults) > 0 && faults[len(faults)-1].Error != "" {
+		return faults
+	}
+	for probe.Sleep(ctx, faultInterval) && (time.Now().Before(end) || s.invocationCount.Load() < int64(s.options.MinInvocationCount)) {
+		fmt.Fprintf(s.options.Progress, "%6.1f s  %d invocations so far\n", s.getElapsed().Seconds(), s.invocationCount.Load())
+	}
+	return faults
+}
