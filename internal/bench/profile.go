@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/examples"
@@ -81,6 +82,12 @@ func ListProfiles() []Profile {
 	}
 }
 
+// GetProfile returns the profile whose name is one of the report.Profile constants.
+func GetProfile(name string) Profile {
+	profiles := ListProfiles()
+	return profiles[slices.IndexFunc(profiles, func(profile Profile) bool { return profile.Settings.Profile == name })]
+}
+
 // ValidateSettings rejects settings that no profile can run.
 func ValidateSettings(s report.Settings) error {
 	for _, name := range s.Functions {
@@ -89,8 +96,8 @@ func ValidateSettings(s report.Settings) error {
 		}
 	}
 	switch {
-	case len(s.Functions) == 0:
-		return errors.New("--functions needs at least one example")
+	case len(s.Functions) == 0 || len(s.Functions) >= stateSeedsPerRun:
+		return fmt.Errorf("--functions has %d entries and must have 1 to %d", len(s.Functions), stateSeedsPerRun-1)
 	case s.Seed >= maxSeed:
 		return fmt.Errorf("--seed %d must be below %d", s.Seed, maxSeed)
 	case s.StateMB < 1:

@@ -186,6 +186,11 @@ type Recording struct {
 	Evidence []string
 }
 
+// SetOutsideCrash notes a crash, at the given cluster time, that the benchmark did not cause.
+func (r *Recording) SetOutsideCrash(at time.Time) {
+	r.Observations.Crash = &Crash{Host: "outside fault", AtMs: ToMilliseconds(at.Sub(time.Unix(0, r.StartUnixNs)))}
+}
+
 // Write encodes the recording.
 func (r Recording) Write(w io.Writer) error {
 	r.FormatVersion = formatVersion

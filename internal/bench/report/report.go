@@ -2,6 +2,8 @@ package report
 
 import (
 	"cmp"
+	"encoding/json"
+	"io"
 	"slices"
 	"time"
 )
@@ -70,6 +72,14 @@ func Build(recordings ...Recording) (*Report, error) {
 	r.addCost()
 	r.Checks = append(r.checkPromises(), r.checkGoals()...)
 	return r, nil
+}
+
+// WriteJSON prints the report as one JSON document.
+func (r *Report) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(r)
 }
 
 func (r *Report) addAllTraffic(samples []*Sample) {

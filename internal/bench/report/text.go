@@ -39,7 +39,11 @@ func (r *Report) writeSetup(w io.Writer) {
 	fmt.Fprintf(w, "Cluster\t%s; %d slots; link cap %d Mbit/s\n", formatEntries(r.Usage.NodeCounts, func(count int) string { return fmt.Sprint(count) }), s.SlotCount, s.LinkMbit)
 	fmt.Fprintf(w, "Generator\t%d x %s\n", len(r.Generators), r.Generators[0].Hardware)
 	if r.Crash != nil {
-		fmt.Fprintf(w, "Crash\t%s at %.0f ms, after it served %s of chunks\n", r.Crash.Host, r.Crash.AtMs, formatBytes(r.Crash.ServedBytes))
+		fmt.Fprintf(w, "Crash\t%s at %.0f ms", r.Crash.Host, r.Crash.AtMs)
+		if r.Crash.ServedBytes > 0 {
+			fmt.Fprintf(w, ", after it served %s of chunks", formatBytes(r.Crash.ServedBytes))
+		}
+		fmt.Fprintln(w)
 	}
 	if r.Deploy != nil {
 		fmt.Fprintf(w, "Deploy\tbegan at %.0f ms, acknowledged at %.0f ms\n", r.Deploy.BeganMs, r.Deploy.AcknowledgedMs)

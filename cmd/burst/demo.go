@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/internal/bench"
+	"github.com/burst-runtime/burst/internal/bench/report"
+)
+
+// The demo's load leaves most of the machine free, so its latencies show the system and not a run queue.
+const (
+	demoDuration        = 5 * time.Second
+	demoStartsPerCore   = 100
+	demoMinHostCount    = 3
+	demoMaxHostCount    = 16
+	demoBytesPerHost    = 1 << 30
+	demoRunningFraction = 0.02
+)
+
+func newDemoCommand() *cobra.Command {
+	run := newBenchRun(bench.GetProfile(report.ProfileBurst))
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a local cluster, deploy two functions, run a burst with a host crash, and report",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			coreCount := min(runtime.GOMAXPROCS(0), 2*demoMaxHostCount)
+			hostCount := max(demoMinHostCount, min(coreCount/2, int(bench.GetAvailableMemory()/demoBytesPerHost)))
+			s := &run.settings
+			s.StartCount, s.Duration = demoStartsPerCore*min(coreCount, 2*hostCount), demoDuration
+			s.RunningCount = int(demoRunningFraction * float64(s.StartCount))
+			// The hosts that survive the crash have room for the whole burst.
+			run.target.options.Hosts, run.target.options.Slots = hostCount, bench.CountSlotsPerHost(*s, hostCount-1)
+			run.target.isAlwaysTemporary, run.output.ignoreTiming = true, true
+
+			fmt.Fprintf(os.Stderr, "A Python and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.\n",
+				s.StateMB, s.StartCount, s.Duration)
+			return run.execute(command.Context())
+		},
+	}
+	command.Flags().IntVar(&run.settings.StateMB, "state-mb", run.settings.StateMB, "state of each function, in MiB")
+	command.Flags().BoolVar(&run.output.isJSON, "json", false, "print the report as JSON")
+	return command
+}

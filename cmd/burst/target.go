@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+// loadTarget is the cluster that bench, verify or demo puts under load: the one in --dir, else the
+// one in BURST_ENDPOINT, else a temporary one.
+type loadTarget struct {
+	directory string
+	// options describes the temporary cluster.
+	options        localcluster.Options
+	keepsDirectory bool
+	// isAlwaysTemporary ignores BURST_ENDPOINT.
+	isAlwaysTemporary bool
+
+	// cluster is set by open, unless the cluster is remote.
+	cluster    *localcluster.Cluster
+	killedNode string
+}
+
+func (t *loadTarget) addFlags(flags *pflag.FlagSet) {
+	o := &t.options
+	flags.StringVar(&t.directory, "dir", "", "use the local cluster that runs in `DIR`")
+	flags.IntVar(&o.Hosts, "hosts", o.Hosts, "hosts of the temporary cluster")
+	flags.IntVar(&o.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the temporary cluster")
+	flags.IntVar(&o.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the temporary cluster")
+	flags.IntVar(&o.Stores, "stores", localcluster.DefaultStores, "stores of the temporary cluster")
+	flags.IntVar(&o.Slots, "slots", 0, "slots of each host of the temporary cluster (default: enough for the load)")
+	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "further burst node flag for the temporary cluster, as --node-flag=--NAME=VALUE")
+	flags.BoolVar(&t.keepsDirectory, "keep", false, "keep the temporary cluster's logs and data")
+}
+
+func (t *loadTarget) isTemporary() bool {
+	return t.isAlwaysTemporary || t.directory == "" && os.Getenv("BURST_ENDPOINT") == ""
+}
+
+// open starts or finds the cluster. After success the caller must call close.
+func (t *loadTarget) open(ctx context.Context) (config client.Config, err error) {
+	switch {
+	case t.isTemporary():
+		err = t.startTemporary(ctx)
+	case t.directory != "":
+		t.cluster, err = localcluster.Open(t.directory)
+	default:
+		return findCluster()
+	}
+	if err != nil {
+		return config, err
+	}
+	return t.cluster.ClientConfig(), nil
+}
+
+func (t *loadTarget) startTemporary(ctx context.Context) (err error) {
+	if t.options.Directory, err = os.MkdirTemp("", "burst-cluster-"); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Starting %d hosts with %d slots each in %s\n", t.options.Hosts, t.options.Slots, t.options.Directory)
+	if t.cluster, err = localcluster.Up(ctx, t.options); err != nil {
+		return errors.Join(err, t.removeTemporary())
+	}
+	return nil
+}
+
+func (t *loadTarget) removeTemporary() error {
+	if t.keepsDirectory {
+		return nil
+	}
+	return os.RemoveAll(t.options.Directory)
+}
+
+func (t *loadTarget) killNode(ctx context.Context, node api.Node) error {
+	t.killedNode = node.Name
+	return t.cluster.Kill(ctx, node.Name)
+}
+
+// close removes a temporary cluster. In any other it restarts the node that killNode killed.
+func (t *loadTarget) close(ctx context.Context) error {
+	switch {
+	case t.isTemporary():
+		return errors.Join(t.cluster.Down(), t.removeTemporary())
+	case t.killedNode != "":
+		return t.cluster.Restart(context.WithoutCancel(ctx), t.killedNode)
+	}
+	return nil
+}
