@@ -223,12 +223,11 @@ func newBenchMergeCommand() *cobra.Command {
 
 // reportOutput holds the flags that say where a benchmark report goes.
 type reportOutput struct {
-	isJSON, ignoreTiming bool
-	jsonPath, plotPath   string
+	ignoreTiming       bool
+	jsonPath, plotPath string
 }
 
 func (o *reportOutput) addFlags(flags *pflag.FlagSet) {
-	flags.BoolVar(&o.isJSON, "json", false, "print the report as JSON")
 	flags.StringVar(&o.jsonPath, "report", "", "also write the report as JSON to `FILE`")
 	flags.StringVar(&o.plotPath, "plot", "", "write a plot of latency over time to an SVG `FILE`")
 	flags.BoolVar(&o.ignoreTiming, "ignore-timing", false, "report the 50 ms and 300 ms promises without failing on them")
@@ -240,7 +239,7 @@ func (o *reportOutput) write(recordings ...report.Recording) error {
 	if err != nil {
 		return err
 	}
-	if o.isJSON {
+	if isJSONOutput {
 		err = merged.WriteJSON(os.Stdout)
 	} else {
 		err = merged.WriteText(os.Stdout)

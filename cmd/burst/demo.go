@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -38,12 +36,11 @@ func newDemoCommand() *cobra.Command {
 			run.target.options.Hosts, run.target.options.Slots = hostCount, bench.CountSlotsPerHost(*s, hostCount-1)
 			run.target.isAlwaysTemporary, run.output.ignoreTiming = true, true
 
-			fmt.Fprintf(os.Stderr, "A Python and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.\n",
+			printNotice("A Python and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.",
 				s.StateMB, s.StartCount, s.Duration)
 			return run.execute(command.Context())
 		},
 	}
 	command.Flags().IntVar(&run.settings.StateMB, "state-mb", run.settings.StateMB, "state of each function, in MiB")
-	command.Flags().BoolVar(&run.output.isJSON, "json", false, "print the report as JSON")
 	return command
 }

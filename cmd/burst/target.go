@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 
 	"github.com/spf13/pflag"
@@ -64,7 +63,7 @@ func (t *loadTarget) startTemporary(ctx context.Context) (err error) {
 	if t.options.Directory, err = os.MkdirTemp("", "burst-cluster-"); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Starting %d hosts with %d slots each in %s\n", t.options.Hosts, t.options.Slots, t.options.Directory)
+	printNotice("Starting %d hosts with %d slots each in %s", t.options.Hosts, t.options.Slots, t.options.Directory)
 	if t.cluster, err = localcluster.Up(ctx, t.options); err != nil {
 		return errors.Join(err, t.removeTemporary())
 	}

@@ -16,10 +16,10 @@ import (
 
 // verifyRun holds the flags of burst verify.
 type verifyRun struct {
-	options              verify.Options
-	target               loadTarget
-	historyPath          string
-	isJSON, ignoreTiming bool
+	options      verify.Options
+	target       loadTarget
+	historyPath  string
+	ignoreTiming bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -51,7 +51,6 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.StringVar(&o.WitnessAddress, "witness", "", "`IP:PORT` of this machine that the hosts can reach (default: loopback for a local cluster, else no witness)")
 	run.target.addFlags(flags)
 	flags.StringVar(&run.historyPath, "history", "", "write the history to `FILE` as JSON lines")
-	flags.BoolVar(&run.isJSON, "json", false, "print the summary as JSON")
 	flags.BoolVar(&run.ignoreTiming, "ignore-timing", false, "report the 50 ms promise without failing on it")
 	return command
 }
@@ -73,13 +72,13 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	if options.Cluster = r.target.cluster; options.Cluster != nil && options.WitnessAddress == "" {
 		options.WitnessAddress = "127.0.0.1:0"
 	}
-	fmt.Fprintln(os.Stderr, "Verifying with --seed", options.Seed)
+	printNotice("Verifying with --seed %d", options.Seed)
 	record, err := verify.Run(ctx, options)
 	if err != nil {
 		return err
 	}
 	summary := history.Check(record)
-	if r.isJSON {
+	if isJSONOutput {
 		err = printJSON(summary)
 	} else {
 		err = summary.WriteText(os.Stdout)
