@@ -62,7 +62,8 @@ def compute_checksum(key: int, scan_pages: int) -> int:
     checksum = 0
     for page_index in select_pages(key, scan_pages):
         offset = page_index * PAGE_BYTES
-        checksum = (checksum * 31 + zlib.crc32(SEAT_MAP[offset : offset + PAGE_BYTES])) & 0xFFFFFFFF
+        page_crc = zlib.crc32(SEAT_MAP[offset : offset + PAGE_BYTES])
+        checksum = (checksum * 31 + page_crc) & 0xFFFFFFFF
     return checksum
 
 

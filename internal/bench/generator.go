@@ -121,7 +121,7 @@ func (g *generator) invoke(ctx context.Context, index int) {
 	var response probe.Response
 	for tryIndex := 0; ctx.Err() == nil; tryIndex++ {
 		response = send(ctx, index+tryIndex, request)
-		sample.Decision = max(sample.Decision, response.AcceptLatency)
+		sample.Decision = max(sample.Decision, response.Decision)
 		if tryIndex == 0 {
 			sample.FirstStatus, sample.Lag = response.Status, cmp.Or(response.SentAt, scheduledAt).Sub(scheduledAt)
 		}
@@ -144,7 +144,7 @@ func (g *generator) invoke(ctx context.Context, index int) {
 				refusalCount++
 			}
 			// The overload profile's arrivals already stand for clients that retry at once.
-			if refusalCount == maxRefusalCount || g.settings.Profile == report.ProfileOverload {
+			if refusalCount == maxRefusalCount || g.settings.Profile == report.ProfileOverload && arrival.class == report.ClassMain {
 				return
 			}
 			probe.Sleep(ctx, response.RetryAfter)

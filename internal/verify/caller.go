@@ -135,7 +135,7 @@ func (c *caller) send(ctx context.Context, invocation *history.Invocation, opera
 	exchange := history.Exchange{
 		Operation: operation, Call: call, Return: c.getElapsed(), Status: response.Status, Version: response.Version,
 		FunctionError: response.FunctionError, Host: response.Host, Attempt: response.Attempt,
-		HasRetryAfter: response.HasRetryAfter, Decision: response.AcceptLatency,
+		HasRetryAfter: response.HasRetryAfter, Decision: response.Decision,
 	}
 	if response.Status != http.StatusAccepted {
 		exchange.Body = string(response.Body)

@@ -44,15 +44,17 @@ type Response struct {
 	Status int
 	Body   []byte
 	// SentAt is the time at which the request's headers were written, or zero.
-	SentAt          time.Time
-	Version         string
-	Host            string
-	FunctionError   string
-	Attempt         int
-	Reused          bool
-	HasRetryAfter   bool
-	RetryAfter      time.Duration
-	AcceptLatency   time.Duration
+	SentAt        time.Time
+	Version       string
+	Host          string
+	FunctionError string
+	Attempt       int
+	Reused        bool
+	HasRetryAfter bool
+	RetryAfter    time.Duration
+	// Decision is the gateway's Burst-Accept-Latency-Ms. For a refusal without that header, it is the
+	// time from the request's last byte to the response.
+	Decision        time.Duration
 	StartLatency    time.Duration
 	HostClockOffset time.Duration
 }
@@ -166,14 +168,20 @@ func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, r
 	if request.Wait > 0 {
 		url += "?wait=" + request.Wait.String()
 	}
-	var sentAt atomic.Pointer[time.Time]
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sentAt.Store(new(time.Now())) }})
+	var sentAt, lastByteAt atomic.Pointer[time.Time]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		WroteHeaders: func() { sentAt.Store(new(time.Now())) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { lastByteAt.Store(new(time.Now())) },
+	})
 	response, err := p.exchange(ctx, connection, method, url, request)
 	if err != nil {
 		response = Response{Body: []byte(err.Error())}
 	}
 	if at := sentAt.Load(); at != nil {
 		response.SentAt = *at
+	}
+	if at := lastByteAt.Load(); at != nil && method == http.MethodPost && response.IsRefused() && response.Decision == 0 {
+		response.Decision = time.Since(*at)
 	}
 	return response
 }
@@ -204,7 +212,7 @@ func (p *Pool) exchange(ctx context.Context, connection connection, method, url 
 		Reused:          header.Get("Burst-Start") == "reuse",
 		HasRetryAfter:   header.Get("Retry-After") != "" && header.Get("Retry-After-Ms") != "",
 		RetryAfter:      parseDuration(header.Get("Retry-After-Ms"), time.Millisecond),
-		AcceptLatency:   parseDuration(header.Get("Burst-Accept-Latency-Ms"), time.Millisecond),
+		Decision:        parseDuration(header.Get("Burst-Accept-Latency-Ms"), time.Millisecond),
 		StartLatency:    parseDuration(header.Get("Burst-Start-Latency-Ms"), time.Millisecond),
 		HostClockOffset: parseDuration(header.Get("Burst-Host-Clock-Offset-Ns"), time.Nanosecond),
 	}, err

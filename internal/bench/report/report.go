@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -103,9 +104,9 @@ func (r *Report) addAllTraffic(samples []*Sample) {
 	}
 }
 
-// hasReplicationAllowance reports whether the sample's acceptance may exceed the decision limit.
+// hasReplicationAllowance reports whether the sample's event was large and had to be replicated.
 func (r *Report) hasReplicationAllowance(sample *Sample) bool {
-	return sample.Class == ClassMain && r.Settings.EventBytes > smallEventBytes && sample.Outcome != OutcomeRefused
+	return sample.Class == ClassMain && r.Settings.EventBytes > smallEventBytes && sample.FirstStatus != http.StatusTooManyRequests
 }
 
 func (r *Report) addMainTraffic(samples []*Sample) {
