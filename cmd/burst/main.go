@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/examples"
 )
 
 // The main goroutine stays on the main thread, which alone carries the parent-death signal through
@@ -18,6 +20,7 @@ import (
 func init() { runtime.LockOSThread() }
 
 func main() {
+	examples.ServeIfBootstrap()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
@@ -45,6 +48,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	addGroup(root, "Functions", newDeployCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand())
 	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newCertCommand())
+	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	return root
 }
 
