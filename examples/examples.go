@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/burst-runtime/burst/examples/payment/authorize"
 )
@@ -45,6 +46,8 @@ func Find(name string) (Example, error) {
 // as a function's bootstrap. A program that calls WritePackage must call it at the start of main.
 func ServeIfBootstrap() {
 	if filepath.Base(os.Args[0]) == bootstrapName {
+		// A main goroutine that the program has locked would add a thread switch to every invocation.
+		runtime.UnlockOSThread()
 		authorize.Serve()
 	}
 }
