@@ -226,7 +226,9 @@ type Founding struct {
 	// Names of the first stores, sorted.
 	Founders []string `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
 	// Identifies the backup from which the groups start. Zero when they start empty.
-	BackupId      uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	BackupId uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Random when one store founded the cluster alone, so that a repeated founding is a new cluster.
+	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Founding) GetFounders() []string {
 func (x *Founding) GetBackupId() uint64 {
 	if x != nil {
 		return x.BackupId
+	}
+	return 0
+}
+
+func (x *Founding) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -1542,12 +1551,13 @@ const file_replication_proto_rawDesc = "" +
 	"placements\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\"z\n" +
 	"\bFounding\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1a\n" +
 	"\bfounders\x18\x02 \x03(\tR\bfounders\x12\x1b\n" +
-	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\"f\n" +
+	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"f\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -84,4 +84,6 @@ type Config struct {
 	TrustDisk bool
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS
+	// DropFrame injects message loss in tests: a frame from senderName is dropped if it returns true.
+	DropFrame func(senderName string) bool
 }

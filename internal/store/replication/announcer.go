@@ -1,0 +1,76 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// announcementDelay merges the changes of one failover into few messages for each watcher.
+const announcementDelay = 3 * time.Millisecond
+
+// announcer implements wire.StoreRoutingServer.
+type announcer struct {
+	wire.UnimplementedStoreRoutingServer
+	current atomic.Pointer[publication]
+	closed  chan struct{}
+}
+
+type publication struct {
+	// announcement is nil before the store runs.
+	announcement *wire.LeaderAnnouncement
+	replaced     chan struct{}
+}
+
+func newAnnouncer() *announcer {
+	a := &announcer{closed: make(chan struct{})}
+	a.current.Store(&publication{replaced: make(chan struct{})})
+	return a
+}
+
+func (a *announcer) publish(announcement *wire.LeaderAnnouncement) {
+	close(a.current.Swap(&publication{announcement: announcement, replaced: make(chan struct{})}).replaced)
+}
+
+func (a *announcer) close() { close(a.closed) }
+
+func (a *announcer) WatchLeaders(_ *wire.Empty, stream wire.StoreRouting_WatchLeadersServer) error {
+	for {
+		current := a.current.Load()
+		if current.announcement != nil {
+			if err := stream.Send(current.announcement); err != nil {
+				return err
+			}
+			time.Sleep(announcementDelay)
+		}
+		select {
+		case <-current.replaced:
+		case <-time.After(router.AnnouncementInterval):
+		case <-a.closed:
+			return errStopped
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+}
+
+func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
+	announcement := &wire.LeaderAnnouncement{
+		DirectoryVersion: e.directory.Version,
+		ShardCount:       e.directory.Founding.ShardCount,
+		Terms:            map[uint32]uint64{},
+	}
+	for _, entry := range e.directory.Entries {
+		if isMember(entry) {
+			announcement.Stores = append(announcement.Stores, &wire.Store{Name: entry.Name, Address: entry.Address})
+		}
+	}
+	for _, r := range e.orderedReplicas {
+		if r.leadership != nil {
+			announcement.Terms[r.groupID] = r.leadership.group.term
+		}
+	}
+	return announcement
+}

@@ -1,0 +1,156 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// applyJob is a run of committed entries. One without entries only wakes the applier.
+type applyJob struct {
+	entries []*raftpb.Entry
+	// batches holds, by log index, the batches that this store proposed.
+	batches   map[uint64]*commandBatch
+	responses []*raftpb.Message
+}
+
+// applier runs the state machine of one group. Raft's MaxCommittedSizePerReady bounds its queue.
+type applier struct {
+	db      *database
+	groupID uint32
+	machine StateMachine
+	queue   *mailbox[applyJob]
+	// complete reports applied jobs to the event loop.
+	complete func([]applyJob)
+
+	// state is replaced, never modified. Writers hold mutex.
+	state atomic.Pointer[wire.AppliedState]
+	mutex sync.Mutex
+	// needsLoad is set when the machine's memory does not match state. Guarded by mutex.
+	needsLoad bool
+}
+
+func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
+	a := &applier{db: db, groupID: groupID, machine: machine, queue: newMailbox[applyJob](), needsLoad: true}
+	state := &wire.AppliedState{}
+	readMessage(db, makeGroupKey(kindApplied, groupID), state)
+	a.state.Store(state)
+	// Other generations are snapshots whose transfer was interrupted.
+	db.write(pebble.NoSync, func(batch *pebble.Batch) {
+		all, current := makeGroupKey(kindRecord, groupID), makeRecordPrefix(groupID, state.Generation)
+		deleteRange(batch, all, current)
+		deleteRange(batch, makePrefixEnd(current), makePrefixEnd(all))
+	})
+	a.queue.put(applyJob{})
+	return a
+}
+
+func (a *applier) run(ctx context.Context) error {
+	for {
+		jobs := a.queue.take(ctx)
+		if jobs == nil {
+			return nil
+		}
+		err := a.applyJobs(jobs)
+		finishBatches(jobs, err)
+		if err != nil {
+			return err
+		}
+		a.complete(jobs)
+	}
+}
+
+func finishBatches(jobs []applyJob, err error) {
+	for _, job := range jobs {
+		for _, batch := range job.batches {
+			if err != nil || batch.results == nil {
+				batch.finish(ErrOutcomeUnknown)
+			} else {
+				batch.finish(nil)
+			}
+		}
+	}
+}
+
+func (a *applier) applyJobs(jobs []applyJob) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previous := a.state.Load()
+	prefix := makeRecordPrefix(a.groupID, previous.Generation)
+	if a.needsLoad {
+		if err := a.machine.Load(&recordReader{source: a.db, prefix: prefix}); err != nil {
+			return fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
+		}
+		a.needsLoad = false
+	}
+	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation}
+	batch := a.db.NewIndexedBatch()
+	defer batch.Close()
+	records := newRecordWriter(batch, prefix)
+	for _, job := range jobs {
+		for _, entry := range job.entries {
+			if entry.GetIndex() != state.Index+1 {
+				continue // The state was replaced after the entry was queued.
+			}
+			state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
+			if entry.GetType() == raftpb.EntryConfChange {
+				_, state.Replicas = decodeConfChange(entry)
+			} else {
+				a.applyCommands(records, entry.Data, job.batches[state.Index])
+			}
+		}
+	}
+	if state.Index != previous.Index {
+		writeMessage(batch, makeGroupKey(kindApplied, a.groupID), state)
+		mustSucceed(batch.Commit(pebble.NoSync))
+		a.state.Store(state)
+	}
+	return nil
+}
+
+// applyCommands applies the commands of one entry. proposed is nil if another store proposed it.
+func (a *applier) applyCommands(records ReadWriter, data []byte, proposed *commandBatch) {
+	if proposed != nil {
+		proposed.results = make([]any, 0, proposed.commandCount)
+	}
+	for len(data) > 0 {
+		command, size := protowire.ConsumeBytes(data)
+		mustSucceed(protowire.ParseError(size))
+		data = data[size:]
+		result := a.machine.Apply(records, command[:len(command):len(command)])
+		if proposed != nil {
+			proposed.results = append(proposed.results, result)
+		}
+	}
+}
+
+// install atomically switches to a state whose records are already stored, and empties the log.
+func (a *applier) install(state *wire.AppliedState, hardState *raftpb.HardState) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// Concurrent reads compare generations afterwards, so the switch precedes the deletion.
+	previous := a.state.Swap(state)
+	a.db.write(pebble.NoSync, func(batch *pebble.Batch) {
+		deletePrefix(batch, makeRecordPrefix(a.groupID, previous.Generation))
+		writeBaseState(batch, a.groupID, state, hardState)
+	})
+	a.needsLoad = true
+	a.queue.put(applyJob{})
+}
+
+// decodeConfChange returns an entry's change and the replica set that results from it.
+func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, *wire.ReplicaSet) {
+	change, replicas := &raftpb.ConfChange{}, &wire.ReplicaSet{}
+	mustSucceed(proto.Unmarshal(entry.Data, change))
+	mustSucceed(proto.Unmarshal(change.Context, replicas))
+	replicas.Index = entry.GetIndex()
+	return change, replicas
+}

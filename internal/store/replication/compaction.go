@@ -1,0 +1,48 @@
+package replication
+
+const (
+	// maxCachedLogBytes bounds the applied entries that a group keeps in memory for a lagging replica.
+	maxCachedLogBytes = 4 << 20
+	// minCompactedBytes keeps range deletions rare, as each one slows the reads of its memtable.
+	minCompactedBytes = 1 << 20
+	// catchUpLogFactor raises MaxLogBytes while a live replica is behind. Otherwise a long snapshot
+	// transfer would be followed by another one.
+	catchUpLogFactor = 16
+	// compactionIntervalTicks is the period of compaction.
+	compactionIntervalTicks = 25
+)
+
+// trimLog drops applied entries from the cache and from the disk: those that all replicas have, and
+// the oldest beyond the limits.
+func (r *replica) trimLog() {
+	if r.pendingInstallCount > 0 {
+		return
+	}
+	maxLogBytes := r.engine.config.MaxLogBytes
+	if r.isLeader() {
+		r.replicatedIndex = r.appliedIndex
+		laggardID := r.engine.storeID
+		for id, progress := range r.getProgress() {
+			if progress.Match < r.replicatedIndex {
+				r.replicatedIndex, laggardID = progress.Match, id
+			}
+		}
+		if r.engine.isHealthy(laggardID) {
+			maxLogBytes *= catchUpLogFactor
+		}
+	}
+	obsoleteIndex := min(r.replicatedIndex, r.appliedIndex)
+	r.evict(obsoleteIndex, 0)
+	r.evict(r.appliedIndex, maxCachedLogBytes)
+
+	if r.engine.tickCount%compactionIntervalTicks != 0 || r.byteCount < min(minCompactedBytes, maxLogBytes) {
+		return
+	}
+	if r.byteCount > maxLogBytes {
+		obsoleteIndex = max(obsoleteIndex, min(r.findCompactionIndex(maxLogBytes/2), r.appliedIndex))
+	}
+	if obsoleteIndex > r.baseIndex {
+		r.compact(obsoleteIndex)
+		r.queueWrite(&logWrite{replica: r, compactedIndex: obsoleteIndex})
+	}
+}

@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	databaseName = "raft"
+	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
+	corruptionMarkerName = "CORRUPT"
+	// verificationTimeout bounds the check of block checksums at start. Later reads check the rest.
+	verificationTimeout = time.Second
+)
+
+var (
+	errStopped        = status.Error(codes.Unavailable, "this store is not running")
+	errUnknownFormat  = errors.New("unsupported format")
+	errMarkedCorrupt  = fmt.Errorf("an earlier run found a checksum mismatch: %w", pebble.ErrCorruption)
+	expectedFormatTag = []byte{formatVersion}
+)
+
+// database is the Pebble instance of a store.
+type database struct {
+	*pebble.DB
+	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
+	closeMutex sync.RWMutex
+}
+
+// openOrReplaceDatabase opens the database. If it is damaged and other stores hold copies, it keeps
+// the files under another name for diagnosis and starts empty.
+func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error) {
+	db, err := openDatabase(ctx, config)
+	if err == nil || !isDamage(err) || len(config.Stores) < replicaCount {
+		return db, err
+	}
+	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
+	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", path+".corrupt")
+	if err := errors.Join(config.FileSystem.RemoveAll(path+".corrupt"), config.FileSystem.Rename(path, path+".corrupt")); err != nil {
+		return nil, fmt.Errorf("set aside damaged database %s: %w", path, err)
+	}
+	return openDatabase(ctx, config)
+}
+
+// isDamage reports whether an error from opening comes from the files' contents or their absence.
+// Pebble does not mark every parse error as corruption, so this excludes the other causes.
+func isDamage(err error) bool {
+	var errno syscall.Errno
+	isSystemError := errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
+	return !isSystemError && !errors.Is(err, errUnknownFormat)
+}
+
+func openDatabase(ctx context.Context, config Config) (*database, error) {
+	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
+	markerPath := config.FileSystem.PathJoin(path, corruptionMarkerName)
+	if _, err := config.FileSystem.Stat(markerPath); err == nil {
+		return nil, fmt.Errorf("open database %s: %w", path, errMarkedCorrupt)
+	}
+	var isServing atomic.Bool
+	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		marker, err := config.FileSystem.Create(markerPath, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = marker.Close()
+		}
+		if isServing.Load() {
+			panic(errors.Join(fmt.Errorf("store database is corrupt; restart this store to rebuild it: %s", info), err))
+		}
+	}}
+	instance, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, fmt.Errorf("open database %s: %w", path, err)
+	}
+	db := &database{DB: instance}
+	if err := db.verify(); err != nil {
+		return nil, errors.Join(fmt.Errorf("verify database %s: %w", path, err), db.Close())
+	}
+	isServing.Store(true)
+	return db, nil
+}
+
+func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 fileSystem,
+		Logger:             pebbleLogger{logger},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          512 << 20,
+		MemTableSize:       32 << 20,
+		// A write stall would hold up every commit, so a burst is absorbed and compacted afterwards.
+		MemTableStopWritesThreshold: 16,
+		L0StopWritesThreshold:       1000,
+		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		MaxOpenFiles:                4096,
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.Levels {
+		options.Levels[level].BlockSize = 16 << 10
+		// Almost every lookup is for an invocation ID that does not exist yet.
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(14)
+	}
+	return options
+}
+
+// verify reads records until verificationTimeout, and checks or sets the format version.
+func (d *database) verify() error {
+	iterator, err := d.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(verificationTimeout)
+	for isValid := iterator.First(); isValid && time.Now().Before(deadline); {
+		isValid = iterator.Next()
+	}
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	tag, closer, err := d.Get(formatKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return d.Set(formatKey, expectedFormatTag, pebble.Sync)
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if !bytes.Equal(tag, expectedFormatTag) {
+		return fmt.Errorf("%w: version %v, expected %v", errUnknownFormat, tag, expectedFormatTag)
+	}
+	return nil
+}
+
+// use runs function unless the database is closed. Unlike a plain read lock, it never waits.
+func (d *database) use(function func() error) error {
+	if !d.closeMutex.TryRLock() {
+		return errStopped
+	}
+	defer d.closeMutex.RUnlock()
+	return function()
+}
+
+func (d *database) close() error {
+	d.closeMutex.Lock()
+	return d.Close()
+}
+
+// write commits the batch that fill builds.
+func (d *database) write(options *pebble.WriteOptions, fill func(*pebble.Batch)) {
+	batch := d.NewBatch()
+	defer batch.Close()
+	fill(batch)
+	mustSucceed(batch.Commit(options))
+}
+
+// mustSucceed stops the process after a storage error; see the package comment.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(fmt.Errorf("store database failed: %w", err))
+	}
+}
+
+// readMessage decodes the value of key into message, and reports whether the key exists.
+func readMessage(reader pebble.Reader, key []byte, message proto.Message) bool {
+	value, exists := readValue(reader, key)
+	mustSucceed(proto.Unmarshal(value, message))
+	return exists
+}
+
+func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	mustSucceed(err)
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(start, end) >= 0 {
+		return
+	}
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	mustSucceed(err)
+	defer func() { mustSucceed(iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		mustSucceed(err)
+		if !visit(iterator.Key(), value) {
+			return
+		}
+	}
+}
+
+func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) {
+	mustSucceed(batch.Set(key, mustMarshal(message), nil))
+}
+
+func deleteRange(batch *pebble.Batch, start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		mustSucceed(batch.DeleteRange(start, end, nil))
+	}
+}
+
+func deletePrefix(batch *pebble.Batch, prefix []byte) {
+	deleteRange(batch, prefix, makePrefixEnd(prefix))
+}
+
+// mustMarshal encodes a message whose strings have already crossed gRPC or passed validation.
+func mustMarshal(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", message, err))
+	}
+	return encoded
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+func (l pebbleLogger) Fatalf(format string, args ...any) { mustSucceed(fmt.Errorf(format, args...)) }

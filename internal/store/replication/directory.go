@@ -1,0 +1,202 @@
+package replication
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// getStoreID returns a store's Raft ID. It depends on the name alone, so a wiped store keeps it. The
+// fixed top bits avoid the IDs that Raft reserves.
+func getStoreID(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])>>2 | 1<<62
+}
+
+func findEntry(directory *wire.StoreDirectory, storeID uint64) *wire.StoreEntry {
+	for _, entry := range directory.Entries {
+		if getStoreID(entry.Name) == storeID {
+			return entry
+		}
+	}
+	return nil
+}
+
+func isActive(entry *wire.StoreEntry) bool {
+	return entry.GetState() == wire.StoreState_STORE_STATE_ACTIVE
+}
+
+func isMember(entry *wire.StoreEntry) bool {
+	return isActive(entry) || entry.GetState() == wire.StoreState_STORE_STATE_DRAINING
+}
+
+func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
+	var ids []uint64
+	for _, entry := range directory.Entries {
+		if isActive(entry) {
+			ids = append(ids, getStoreID(entry.Name))
+		}
+	}
+	return ids
+}
+
+// makeNextDirectory returns the successor of directory in which entries are added or replaced.
+func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
+	next := &wire.StoreDirectory{Version: directory.Version + 1, Founding: directory.Founding, Entries: slices.Concat(entries, directory.Entries)}
+	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
+	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
+	next.Placements = planPlacements(directory.Placements, directory.Founding.ShardCount, listActiveIDs(next))
+	return next
+}
+
+// directoryMachine is the state machine of the directory group. A command is a whole directory, which
+// is accepted if its version is new. Stores outside the group receive it from their peers.
+type directoryMachine struct {
+	engine *engine
+	// version is that of the stored directory.
+	version uint64
+}
+
+func (m *directoryMachine) Load(state Reader) error {
+	m.version = 0
+	if encoded, exists := state.Get(directoryKey); exists {
+		m.accept(encoded)
+	}
+	return nil
+}
+
+func (m *directoryMachine) Apply(state ReadWriter, command []byte) any {
+	isAccepted := m.accept(command)
+	if isAccepted {
+		state.Set(directoryKey, command)
+	}
+	return isAccepted
+}
+
+func (m *directoryMachine) accept(encoded []byte) bool {
+	directory := &wire.StoreDirectory{}
+	mustSucceed(proto.Unmarshal(encoded, directory))
+	if directory.Version <= m.version {
+		return false
+	}
+	m.version = directory.Version
+	m.engine.post(func() { m.engine.adoptDirectory(directory) })
+	return true
+}
+
+func (*directoryMachine) Lead(context.Context, *Group, uint64) {}
+
+// adoptDirectory switches to a committed directory if it is newer.
+func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
+	previous := e.directory
+	if directory.Version <= previous.Version {
+		return
+	}
+	e.directory = directory
+	e.published.Store(directory)
+	for _, entry := range directory.Entries {
+		old := findEntry(previous, getStoreID(entry.Name))
+		if proto.Equal(old, entry) {
+			continue
+		}
+		e.config.Logger.Info("store changed", "store", entry.Name, "address", entry.Address, "state", entry.State)
+		if isMember(entry) && entry.Name != e.config.Endpoint.Name() {
+			e.connectPeer(entry.Name, entry.Address)
+		}
+	}
+	e.isJoining = e.isJoining && !isActive(findEntry(directory, e.storeID))
+	e.queueWrite(&logWrite{directory: directory})
+	e.needsAnnouncement = true
+}
+
+// reconcileDirectory lets the leader of the directory group propose the next change of membership.
+func (e *engine) reconcileDirectory() {
+	l := e.replicas[router.DirectoryGroup].leadership
+	if l == nil || len(l.proposed) > 0 || l.transferTarget != 0 {
+		return
+	}
+	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.isJoining, e.report)
+	for _, p := range e.peers {
+		if changed != nil {
+			break
+		}
+		if p.isLive() && p.report != nil {
+			changed = e.reviewStore(p.name, p.link.address, p.pulse.GetIsJoining(), p.report)
+		} else {
+			changed = e.reviewSilentStore(p)
+		}
+	}
+	if changed != nil {
+		l.group.Submit(mustMarshal(makeNextDirectory(e.directory, changed)))
+	}
+}
+
+// reviewStore returns the entry that a live store should have, or nil if it has it.
+func (e *engine) reviewStore(name, address string, isJoining bool, report *wire.StoreReport) *wire.StoreEntry {
+	entry := findEntry(e.directory, getStoreID(name))
+	next := &wire.StoreEntry{Name: name, Address: address, State: wire.StoreState_STORE_STATE_ACTIVE}
+	switch entry.GetState() {
+	case wire.StoreState_STORE_STATE_DRAINING:
+		next.State = wire.StoreState_STORE_STATE_DRAINING
+		if len(report.Replicas) == 0 {
+			next.State = wire.StoreState_STORE_STATE_REMOVED
+		}
+	case wire.StoreState_STORE_STATE_REMOVED:
+		if !isJoining {
+			return nil
+		}
+	}
+	if proto.Equal(entry, next) {
+		return nil
+	}
+	return next
+}
+
+// reviewSilentStore returns the entry that retires a silent store, or nil if that is not due.
+func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
+	entry := findEntry(e.directory, p.id)
+	if !isMember(entry) || p.isLive() {
+		return nil
+	}
+	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address}
+	liveIDs := slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
+	switch {
+	case !isActive(entry) && p.silentTicks >= stableTicks:
+		next.State = wire.StoreState_STORE_STATE_REMOVED
+	case p.silentTicks >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount:
+		next.State = wire.StoreState_STORE_STATE_DEAD
+	default:
+		return nil
+	}
+	return next
+}
+
+// submitRemoval proposes to drain a store.
+func (e *engine) submitRemoval(name string) (*Proposal, error) {
+	l := e.replicas[router.DirectoryGroup].leadership
+	if l == nil {
+		return nil, router.NotLeaderError(router.DirectoryGroup)
+	}
+	entry := findEntry(e.directory, getStoreID(name))
+	if entry == nil {
+		return nil, status.Errorf(codes.NotFound, "no store is named %q", name)
+	}
+	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING}
+	if !isMember(entry) {
+		next.State = wire.StoreState_STORE_STATE_REMOVED
+	}
+	if activeCount := len(listActiveIDs(e.directory)); isActive(entry) && activeCount <= replicaCount {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"removing store %q would leave %d active stores, fewer than %d; start another store first", name, activeCount-1, replicaCount)
+	}
+	return l.group.Submit(mustMarshal(makeNextDirectory(e.directory, next))), nil
+}

@@ -1,0 +1,26 @@
+// Package replication runs the store's Raft groups: the catalog, the ledger shards, and an internal
+// directory group that lists the stores and places the replicas.
+//
+// # Guarantees
+//
+// A command whose Propose succeeded is on the disks of a majority of its group's replicas. It survives
+// any one store being killed, paused or cut off, or returning with an empty, rolled-back or corrupted
+// disk, and it survives a power loss of all stores. A store never trusts its disk after a start: each
+// replica first polls its peers (recovery.go).
+//
+// An I/O error other than a full disk panics, because a state machine cannot be told that a read
+// failed without risking a wrong answer. A full disk blocks writes until there is space again, and the
+// store gives up its leaderships meanwhile.
+//
+// # Goroutines
+//
+// One event loop owns the Raft state of all groups and never waits for a write or for the network.
+// It hands work to:
+//
+//   - one logWriter, which syncs the appends of all groups together;
+//   - one applier per group, which runs the state machine and writes without a sync;
+//   - one peerLink per peer, which batches the messages of all groups into one stream.
+//
+// Logs and states share one Pebble database. Its single write-ahead log makes the disk after a crash
+// a prefix of the writes, so a state is never ahead of its log.
+package replication

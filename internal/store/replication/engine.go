@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// reportIntervalTicks is the period of reports to peers and of reconciliation.
+	reportIntervalTicks = 4
+	// eventQueueLength bounds the events that wait for the loop. A full queue blocks their senders.
+	eventQueueLength = 1024
+)
+
+// engine is the event loop of a running store. Other goroutines use only its immutable fields, post
+// and call.
+type engine struct {
+	ctx                 context.Context
+	tasks               *errgroup.Group
+	config              Config
+	db                  *database
+	metrics             *metrics
+	announcer           *announcer
+	published           *atomic.Pointer[wire.StoreDirectory]
+	storeID             uint64
+	hello               *wire.PeerHello
+	failureTimeoutTicks int
+	writer              *logWriter
+	replicas            map[uint32]*replica
+	orderedReplicas     []*replica
+	events              chan func()
+	wakeSignal          chan struct{}
+
+	directory *wire.StoreDirectory
+	peers     map[uint64]*peer
+	report    *wire.StoreReport
+	// isJoining is set from a start with an empty disk until the directory lists the store as active.
+	isJoining         bool
+	needsAnnouncement bool
+	tickCount         int
+	lastTransferTick  int
+	// newWrites go to the writer together at the end of an iteration.
+	newWrites         []*logWrite
+	pendingWriteCount int
+	// stalledTicks counts the ticks for which writes were pending and none completed.
+	stalledTicks int
+}
+
+func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engine {
+	endpoint, directory := n.config.Endpoint, n.directory.Load()
+	e := &engine{
+		config:              n.config,
+		db:                  db,
+		metrics:             n.metrics,
+		announcer:           n.announcer,
+		published:           &n.directory,
+		storeID:             getStoreID(endpoint.Name()),
+		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Founding: directory.Founding},
+		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
+		replicas:            map[uint32]*replica{},
+		events:              make(chan func(), eventQueueLength),
+		wakeSignal:          make(chan struct{}, 1),
+		directory:           directory,
+		peers:               map[uint64]*peer{},
+		report:              &wire.StoreReport{},
+		needsAnnouncement:   true,
+	}
+	e.tasks, e.ctx = errgroup.WithContext(ctx)
+	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
+	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics}
+	e.writer.complete = func(writes []*logWrite) { e.post(func() { e.finishWrites(writes) }) }
+	for _, groupID := range listGroupIDs(directory.Founding.ShardCount) {
+		var machine StateMachine = &directoryMachine{engine: e}
+		if groupID != router.DirectoryGroup {
+			machine = n.config.NewStateMachine(groupID)
+		}
+		e.replicas[groupID] = newReplica(e, groupID, machine)
+		e.orderedReplicas = append(e.orderedReplicas, e.replicas[groupID])
+	}
+	return e
+}
+
+func (e *engine) run() error {
+	e.spawn(func() { e.writer.run(e.ctx) })
+	for _, r := range e.orderedReplicas {
+		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
+	}
+	e.connectMembers()
+	e.runLoop()
+	for _, r := range e.orderedReplicas {
+		r.endLeadership()
+		finishBatches(r.applier.queue.drain(), errStopped)
+	}
+	return e.tasks.Wait()
+}
+
+func (e *engine) runLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for isTickDue := true; ; {
+		// Events come first, so that a message which has arrived is never counted as silence.
+		for range len(e.events) {
+			(<-e.events)()
+		}
+		if isTickDue {
+			e.tick()
+		}
+		e.flush()
+		isTickDue = false
+		select {
+		case event := <-e.events:
+			event()
+		case <-e.wakeSignal:
+		case <-ticker.C:
+			isTickDue = true
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+// flush hands the work of one iteration to the other goroutines.
+func (e *engine) flush() {
+	for _, r := range e.orderedReplicas {
+		if r.isDirty.Swap(false) {
+			r.process()
+		}
+	}
+	if len(e.newWrites) > 0 {
+		e.writer.queue.put(e.newWrites...)
+		e.newWrites = nil
+	}
+	if e.needsAnnouncement {
+		e.needsAnnouncement = false
+		e.announcer.publish(e.makeAnnouncement())
+	}
+}
+
+func (e *engine) tick() {
+	e.tickCount++
+	if e.pendingWriteCount > 0 {
+		e.stalledTicks++
+	}
+	for _, r := range e.orderedReplicas {
+		r.processReady()
+	}
+	var report *wire.StoreReport
+	if e.tickCount%reportIntervalTicks == 0 {
+		report = e.reconcileGroups()
+		e.report = report
+		e.reconcileDirectory()
+		e.metrics.observeReport(report, e.isDiskStalled())
+	}
+	for _, p := range e.peers {
+		p.tick(report)
+	}
+	for _, r := range e.orderedReplicas {
+		r.tick()
+	}
+}
+
+// reconcileGroups lets each leader work toward its placement, and describes the replicas.
+func (e *engine) reconcileGroups() *wire.StoreReport {
+	report := &wire.StoreReport{}
+	for _, r := range e.orderedReplicas {
+		if r.isHeld() {
+			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
+				Group:             r.groupID,
+				Term:              r.getTerm(),
+				IsLeader:          r.leadership != nil,
+				IsRecovered:       r.isRecovered(),
+				IsFullyReplicated: r.leadership != nil && r.reconcile(),
+			})
+		}
+	}
+	return report
+}
+
+func (e *engine) spawn(function func()) {
+	e.tasks.Go(func() error { function(); return nil })
+}
+
+// post queues event for the loop. It must not be called from the loop.
+func (e *engine) post(event func()) {
+	select {
+	case e.events <- event:
+	case <-e.ctx.Done():
+	}
+}
+
+// call runs function on the loop and returns its error. After errStopped, function may still be running.
+func (e *engine) call(function func() error) error {
+	result := make(chan error, 1)
+	e.post(func() { result <- function() })
+	select {
+	case err := <-result:
+		return err
+	case <-e.ctx.Done():
+		return errStopped
+	}
+}
+
+func (e *engine) queueWrite(write *logWrite) {
+	e.pendingWriteCount++
+	e.newWrites = append(e.newWrites, write)
+}
+
+func (e *engine) finishWrites(writes []*logWrite) {
+	e.pendingWriteCount -= len(writes)
+	e.stalledTicks = 0
+	for _, write := range writes {
+		if write.replica != nil {
+			write.replica.finishWrite(write)
+		}
+	}
+}
+
+func (e *engine) isDiskStalled() bool { return e.stalledTicks >= e.failureTimeoutTicks }
+
+// getQuorumCheckTicks returns the period after which a leader without a quorum steps down. Followers
+// replace it sooner; this only ends the calls that wait on it.
+func (e *engine) getQuorumCheckTicks() int { return max(maxLearnedGapTicks, 2*e.failureTimeoutTicks) }
+
+// isHealthy reports whether a store, possibly this one, is live and can write.
+func (e *engine) isHealthy(storeID uint64) bool {
+	if storeID == e.storeID {
+		return !e.isDiskStalled()
+	}
+	p := e.peers[storeID]
+	return p != nil && p.isHealthy()
+}

@@ -1,0 +1,107 @@
+package replication
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	discoveryTimeout     = time.Second
+	discoveryInterval    = 20 * time.Millisecond
+	discoveryLogInterval = 5 * time.Second
+)
+
+// discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of
+// any listed store that has one. It founds the cluster only if it is listed itself and every other
+// listed store answers that it has none, so a wiped store can be started with its original flags.
+func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory, error) {
+	others := slices.DeleteFunc(slices.Clone(config.Stores), func(store *wire.Store) bool { return store.Name == config.Endpoint.Name() })
+	isListed := len(others) < len(config.Stores)
+	logTime := time.Now()
+	for {
+		newest, silentNames := queryDirectories(ctx, config.Endpoint, others)
+		if newest != nil {
+			return newest, nil
+		}
+		if isListed && len(silentNames) == 0 {
+			return makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), nil
+		}
+		if time.Since(logTime) > discoveryLogInterval {
+			logTime = time.Now()
+			config.Logger.Warn("waiting for stores: joining needs one running store, founding needs all", "silent", silentNames)
+		}
+		if !sleep(ctx, discoveryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// queryDirectories returns a directory that one of the stores has, or else the stores that did not answer.
+func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store) (found *wire.StoreDirectory, silentNames []string) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	answers := make([]*wire.StoreDirectory, len(stores))
+	var queries sync.WaitGroup
+	for i, store := range stores {
+		queries.Go(func() {
+			conn := endpoint.Conn(store.Address, transport.ClassControl)
+			conn.ResetConnectBackoff()
+			if answers[i], _ = wire.NewStorePeerClient(conn).GetDirectory(ctx, &wire.Empty{}); answers[i].GetVersion() > 0 {
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	for i, answer := range answers {
+		if answer == nil {
+			silentNames = append(silentNames, stores[i].Name)
+		} else if answer.Version > found.GetVersion() {
+			found = answer
+		}
+	}
+	return found, silentNames
+}
+
+func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64) *wire.StoreDirectory {
+	founding := &wire.Founding{ShardCount: shardCount, BackupId: backupID}
+	var entries []*wire.StoreEntry
+	for _, store := range stores {
+		founding.Founders = append(founding.Founders, store.Name)
+		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, State: wire.StoreState_STORE_STATE_ACTIVE})
+	}
+	slices.Sort(founding.Founders)
+	if len(stores) == 1 {
+		founding.Nonce = rand.Uint64()
+	}
+	return makeNextDirectory(&wire.StoreDirectory{Founding: founding}, entries...)
+}
+
+// initializeDatabase saves the first directory of an empty store. A founder also gets the first state
+// of its groups. For a wiped founder that is a rollback to the beginning, which recovery handles.
+func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID uint64) {
+	db.write(pebble.Sync, func(batch *pebble.Batch) {
+		for groupID, placement := range directory.Placements {
+			startsEmpty := directory.Founding.BackupId == 0 || groupID == router.DirectoryGroup
+			if directory.Version == 1 && startsEmpty && slices.Contains(placement.StoreIds, storeID) {
+				writeFirstState(batch, groupID, placement, position{term: 1, index: 1})
+			}
+		}
+		writeMessage(batch, directoryKey, directory)
+	})
+}
+
+// writeFirstState starts a replica at base, with the records of generation zero.
+func writeFirstState(batch *pebble.Batch, groupID uint32, placement *wire.GroupPlacement, base position) {
+	state := &wire.AppliedState{Index: base.index, Term: base.term, Replicas: &wire.ReplicaSet{Index: base.index, Voters: placement.StoreIds}}
+	writeBaseState(batch, groupID, state, &raftpb.HardState{Term: &base.term, Commit: &base.index})
+}

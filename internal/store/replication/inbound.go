@@ -1,0 +1,116 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// peerService implements wire.StorePeerServer.
+type peerService struct {
+	wire.UnimplementedStorePeerServer
+	mismatchLog rate.Sometimes
+	node        *Node
+}
+
+// inboundStream is one Replicate call.
+type inboundStream struct {
+	isSuperseded atomic.Bool
+	fragments    [][]byte
+}
+
+// receivedFrame is a frame whose Raft messages are decoded, at the indexes of their group messages.
+type receivedFrame struct {
+	*wire.PeerFrame
+	raftMessages []*raftpb.Message
+}
+
+func (s *peerService) GetDirectory(context.Context, *wire.Empty) (*wire.StoreDirectory, error) {
+	if directory := s.node.directory.Load(); directory != nil {
+		return directory, nil
+	}
+	return nil, errStopped
+}
+
+// admit returns the engine if hello comes from a store of this cluster and is meant for this store.
+func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
+	e := s.node.engine.Load()
+	if e == nil {
+		return nil, errStopped
+	}
+	name := e.hello.Sender.Name
+	if hello.GetReceiverName() == name && hello.Sender.GetName() != name && proto.Equal(hello.Founding, e.hello.Founding) {
+		return e, nil
+	}
+	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
+		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetFounding(), name, e.hello.Founding)
+	s.mismatchLog.Do(func() { e.config.Logger.Error("rejected a store", "error", err) })
+	return nil, err
+}
+
+func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	e, err := s.admit(first.Hello)
+	if err != nil {
+		return err
+	}
+	inbound, identity := &inboundStream{}, first.Hello.Sender
+	var sender *peer // used on the event loop only
+	e.post(func() {
+		sender = e.connectPeer(identity.GetName(), identity.GetAddress())
+		sender.attach(inbound)
+	})
+	defer e.post(func() { sender.detach(inbound) })
+	for e.ctx.Err() == nil && !inbound.isSuperseded.Load() {
+		encoded, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		frame, err := inbound.decode(encoded)
+		if err != nil {
+			return status.Errorf(codes.InvalidArgument, "decode frame from store %q: %v", identity.GetName(), err)
+		}
+		if e.config.DropFrame != nil && e.config.DropFrame(identity.GetName()) {
+			continue
+		}
+		e.post(func() {
+			if sender.inbound == inbound {
+				sender.receive(frame)
+			}
+		})
+	}
+	return status.Error(codes.Aborted, "the stream was superseded or the store has stopped")
+}
+
+func (s *inboundStream) decode(frame *wire.PeerFrame) (*receivedFrame, error) {
+	if frame.Fragment != nil {
+		s.fragments = append(s.fragments, frame.Fragment)
+	}
+	if frame.IsLastFragment {
+		message := &wire.GroupMessage{}
+		if err := proto.Unmarshal(slices.Concat(s.fragments...), message); err != nil {
+			return nil, fmt.Errorf("message of %d fragments: %w", len(s.fragments), err)
+		}
+		frame.Messages, s.fragments = append(frame.Messages, message), nil
+	}
+	received := &receivedFrame{PeerFrame: frame, raftMessages: make([]*raftpb.Message, len(frame.Messages))}
+	for i, message := range frame.Messages {
+		received.raftMessages[i] = &raftpb.Message{}
+		if err := proto.Unmarshal(message.Raft, received.raftMessages[i]); err != nil {
+			return nil, fmt.Errorf("message for group %d: %w", message.Group, err)
+		}
+	}
+	return received, nil
+}

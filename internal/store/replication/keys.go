@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// formatVersion identifies the key layout and the encodings of values, entries and backups.
+const formatVersion = 1
+
+// The first byte of a key. Integers are big-endian.
+const (
+	kindApplied   = 'a' // group -> wire.AppliedState
+	kindDirectory = 'd' // -> wire.StoreDirectory
+	kindFormat    = 'f' // -> formatVersion
+	kindHardState = 'h' // group -> raftpb.HardState
+	kindLog       = 'l' // group, index -> term, entry type, data
+	kindRecord    = 's' // group, generation, state machine key -> value
+)
+
+var (
+	directoryKey = []byte{kindDirectory}
+	formatKey    = []byte{kindFormat}
+)
+
+func makeGroupKey(kind byte, groupID uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 13), kind), groupID)
+}
+
+func makeLogKey(groupID uint32, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupKey(kindLog, groupID), index)
+}
+
+func makeRecordPrefix(groupID uint32, generation uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupKey(kindRecord, groupID), generation)
+}
+
+// makePrefixEnd returns the lowest key above all keys that start with prefix.
+func makePrefixEnd(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
+	end := slices.Clone(prefix)
+	end[len(end)-1]++
+	return end
+}

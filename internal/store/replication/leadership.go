@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxPipelinedEntries bounds a group's uncommitted entries. Further commands join one batch, so the
+// cost per command falls as the load rises.
+const maxPipelinedEntries = 2
+
+// leadership is the event loop's half of a Group.
+type leadership struct {
+	group *Group
+	// proposed holds the batches that are in the log but not committed, in log order.
+	proposed []*commandBatch
+	// confirming waits for the one ReadIndex in flight.
+	confirming *future
+	// confirmed waits for apply, in index order.
+	confirmed []confirmedRead
+	// transferTarget is the store that is about to take over. Proposals are held meanwhile.
+	transferTarget   uint64
+	transferDeadline int
+	// checkedCommitIndex is the commit index at the previous report, which current replicas have passed.
+	checkedCommitIndex uint64
+}
+
+type confirmedRead struct {
+	index  uint64
+	future *future
+}
+
+// beginLeadership starts serving. The first entry of the term is applied.
+func (r *replica) beginLeadership() {
+	ctx, cancel := context.WithCancel(r.engine.ctx)
+	group := &Group{replica: r, term: r.getTerm(), generation: r.applier.state.Load().Generation, cancel: cancel}
+	r.leadership = &leadership{group: group}
+	previousDone, done := r.leadDone, make(chan struct{})
+	r.leadDone = done
+	r.engine.spawn(func() {
+		defer close(done)
+		if previousDone != nil {
+			<-previousDone
+		}
+		r.applier.machine.Lead(ctx, group, group.term)
+	})
+	r.logger.Info("leading group", "term", group.term)
+	r.engine.metrics.leaderships.Inc()
+	r.engine.needsAnnouncement = true
+}
+
+func (r *replica) endLeadership() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	r.leadership = nil
+	l.group.end()
+	for _, batch := range l.proposed {
+		batch.finish(ErrOutcomeUnknown)
+	}
+	if l.confirming != nil {
+		l.confirming.resolve(l.group.makeNotLeaderError())
+	}
+	for _, read := range l.confirmed {
+		read.future.resolve(l.group.makeNotLeaderError())
+	}
+	r.engine.needsAnnouncement = true
+}
+
+// forwardRequests passes queued commands and confirmations to Raft. All steps since the last Ready
+// must have been processed, so that the leadership is current.
+func (r *replica) forwardRequests() {
+	l := r.leadership
+	if l.confirming == nil {
+		if l.confirming = l.group.takeConfirmation(); l.confirming != nil {
+			r.raw.ReadIndex(nil)
+		}
+	}
+	if l.transferTarget != raft.None {
+		// Waiting for the proposed entries gives each of them a known outcome.
+		if len(l.proposed) == 0 || r.engine.isDiskStalled() {
+			r.raw.TransferLeader(l.transferTarget)
+		}
+		return
+	}
+	for len(l.proposed) < maxPipelinedEntries {
+		batch := l.group.takeBatch()
+		if batch == nil {
+			return
+		}
+		if err := r.raw.Propose(batch.data); err != nil {
+			batch.finish(l.group.makeNotLeaderError())
+			continue
+		}
+		l.proposed = append(l.proposed, batch)
+	}
+}
+
+// takeProposed returns the batches of committed entries by index. The entries of this term that
+// carry commands are exactly the proposed batches, in order.
+func (l *leadership) takeProposed(entries []*raftpb.Entry) map[uint64]*commandBatch {
+	batches := map[uint64]*commandBatch{}
+	for _, entry := range entries {
+		if entry.GetTerm() == l.group.term && entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			batches[entry.GetIndex()] = l.proposed[0]
+			l.proposed = slices.Delete(l.proposed, 0, 1)
+		}
+	}
+	return batches
+}
+
+// releaseReads answers the confirmations that readStates and appliedIndex satisfy.
+func (l *leadership) releaseReads(readStates []raft.ReadState, appliedIndex uint64) {
+	if len(readStates) > 0 && l.confirming != nil {
+		l.confirmed = append(l.confirmed, confirmedRead{readStates[0].Index, l.confirming})
+		l.confirming = nil
+	}
+	for len(l.confirmed) > 0 && l.confirmed[0].index <= appliedIndex {
+		l.confirmed[0].future.resolve(nil)
+		l.confirmed = l.confirmed[1:]
+	}
+}

@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"context"
+	"sync"
+)
+
+// mailbox is a queue with one consumer, which takes all items at once. It never blocks a producer;
+// each use states what bounds it.
+type mailbox[T any] struct {
+	signal chan struct{}
+
+	mutex sync.Mutex
+	items []T
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan struct{}, 1)} }
+
+func (m *mailbox[T]) put(items ...T) {
+	m.mutex.Lock()
+	m.items = append(m.items, items...)
+	m.mutex.Unlock()
+	notify(m.signal)
+}
+
+func (m *mailbox[T]) length() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.items)
+}
+
+func (m *mailbox[T]) drain() []T {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	items := m.items
+	m.items = nil
+	return items
+}
+
+// take waits for items. It returns nil when ctx ends.
+func (m *mailbox[T]) take(ctx context.Context) []T {
+	for {
+		select {
+		case <-m.signal:
+		case <-ctx.Done():
+			return nil
+		}
+		if items := m.drain(); items != nil {
+			return items
+		}
+	}
+}
+
+// notify leaves a token in a channel of capacity one.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,50 @@
+package replication
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+type metrics struct {
+	commands, overloads, leaderships, droppedMessages, snapshotBytes prometheus.Counter
+	commitDuration, syncDuration                                     prometheus.Histogram
+	ledGroups, recoveringReplicas, diskStalled                       prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "burst_raft_" + name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: "burst_raft_" + name, Help: help})
+	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: "burst_raft_" + name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 15)})
+	}
+	return &metrics{
+		commands:           newCounter("commands_total", "Commands that this store proposed and applied."),
+		overloads:          newCounter("overloads_total", "Commands rejected at the limit of uncommitted bytes."),
+		leaderships:        newCounter("leaderships_total", "Terms in which this store began to lead a group."),
+		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because the queue to a peer was full."),
+		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other stores."),
+		commitDuration:     newHistogram("commit_duration_seconds", "Time from the first command of an entry until it is applied."),
+		syncDuration:       newHistogram("sync_duration_seconds", "Time of one synced log write."),
+		ledGroups:          newGauge("led_groups", "Groups that this store leads."),
+		recoveringReplicas: newGauge("recovering_replicas", "Replicas that wait for their peers or are catching up."),
+		diskStalled:        newGauge("disk_stalled", "1 while log writes make no progress."),
+	}
+}
+
+func (m *metrics) observeReport(report *wire.StoreReport, isDiskStalled bool) {
+	summary := summarizeReport(report)
+	m.ledGroups.Set(float64(summary.LeaderCount))
+	m.recoveringReplicas.Set(float64(summary.RecoveringCount))
+	if isDiskStalled {
+		m.diskStalled.Set(1)
+	} else {
+		m.diskStalled.Set(0)
+	}
+}

@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const maxShardCount = 1024
+
+// Node is one store.
+type Node struct {
+	config    Config
+	metrics   *metrics
+	announcer *announcer
+	// directory is nil until the disk is read, and has version zero until the cluster is founded.
+	directory atomic.Pointer[wire.StoreDirectory]
+	// engine is set while the groups run.
+	engine atomic.Pointer[engine]
+}
+
+// New checks the configuration and registers the store's services on the endpoint.
+func New(config Config) (*Node, error) {
+	config, err := completeConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, metrics: newMetrics(config.Metrics), announcer: newAnnouncer()}
+	wire.RegisterStoreRoutingServer(config.Endpoint, n.announcer)
+	wire.RegisterStorePeerServer(config.Endpoint, &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}})
+	wire.RegisterStoreAdminServer(config.Endpoint, &adminService{node: n})
+	return n, nil
+}
+
+// completeConfig fills in the defaults and validates the result.
+func completeConfig(config Config) (Config, error) {
+	config.ShardCount = cmp.Or(config.ShardCount, 12)
+	config.FailureTimeout = cmp.Or(config.FailureTimeout, 140*time.Millisecond)
+	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
+	switch {
+	case config.DataDirectory == "":
+		return config, errors.New("configure store: DataDirectory is empty")
+	case len(config.Stores) == 0:
+		return config, errors.New("configure store: Stores is empty")
+	case config.ShardCount < 1 || config.ShardCount > maxShardCount:
+		return config, fmt.Errorf("configure store: ShardCount is %d, expected 1 to %d", config.ShardCount, maxShardCount)
+	case config.FailureTimeout < 3*tickInterval:
+		return config, fmt.Errorf("configure store: FailureTimeout is %v, expected at least %v", config.FailureTimeout, 3*tickInterval)
+	}
+	names := map[string]bool{}
+	for _, store := range config.Stores {
+		if store.Name == "" || store.Address == "" || names[store.Name] || !utf8.ValidString(store.Name+store.Address) {
+			return config, fmt.Errorf("configure store: each of Stores needs a unique name and an address, got %q at %q", store.Name, store.Address)
+		}
+		names[store.Name] = true
+	}
+	return config, nil
+}
+
+// Run opens the database, founds or joins the cluster if the disk is empty, and runs the groups until
+// ctx ends or a state machine fails to load.
+func (n *Node) Run(ctx context.Context) (err error) {
+	defer n.announcer.close()
+	db, err := openOrReplaceDatabase(ctx, n.config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.close()) }()
+
+	directory := &wire.StoreDirectory{}
+	isEmpty := !readMessage(db, directoryKey, directory)
+	n.directory.Store(directory)
+	if isEmpty {
+		if directory, err = discoverDirectory(ctx, n.config); err != nil {
+			return nil // ctx has ended.
+		}
+		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()))
+		n.directory.Store(directory)
+	}
+	e := newEngine(ctx, n, db, isEmpty)
+	n.engine.Store(e)
+	defer n.engine.Store(nil)
+	return e.run()
+}
+
+// callEngine runs function on the event loop and returns its error.
+func (n *Node) callEngine(function func(*engine) error) error {
+	e := n.engine.Load()
+	if e == nil {
+		return errStopped
+	}
+	return e.call(func() error { return function(e) })
+}

@@ -1,0 +1,196 @@
+package replication
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxLearnedGapTicks separates a slow peer from an outage: longer gaps do not raise the timeout.
+	maxLearnedGapTicks = 50
+	// gapDecayTicks is the period at which the learned gap shrinks by one tick.
+	gapDecayTicks = 25
+	// forgetPeerTicks is the silence after which a store outside the directory is disconnected.
+	forgetPeerTicks = 500
+)
+
+// peer is the event loop's view of another store, and its failure detector. Every store sends a pulse
+// on every tick. The timeout grows after gaps that ended by themselves, so that starved machines do
+// not keep replacing each other's leaders.
+type peer struct {
+	engine *engine
+	id     uint64
+	name   string
+	link   *peerLink
+	// inbound is the stream whose frames count. Frames of an earlier process must not follow a poll.
+	inbound *inboundStream
+
+	// pulse and report are the last ones of the inbound stream, or nil.
+	pulse           *wire.PeerPulse
+	report          *wire.StoreReport
+	silentTicks     int
+	healthyTicks    int
+	learnedGapTicks int
+}
+
+// connectMembers connects to the stores of the directory. An address in Config.Stores takes
+// precedence, because all stores may have moved since the directory was saved.
+func (e *engine) connectMembers() {
+	addresses := map[string]string{}
+	for _, entry := range e.directory.Entries {
+		if isMember(entry) {
+			addresses[entry.Name] = entry.Address
+		}
+	}
+	for _, store := range e.config.Stores {
+		addresses[store.Name] = store.Address
+	}
+	delete(addresses, e.config.Endpoint.Name())
+	for name, address := range addresses {
+		e.connectPeer(name, address)
+	}
+}
+
+// connectPeer returns the peer of a name, linked to address.
+func (e *engine) connectPeer(name, address string) *peer {
+	id := getStoreID(name)
+	p := e.peers[id]
+	if p == nil {
+		p = &peer{engine: e, id: id, name: name}
+		e.peers[id] = p
+	} else if p.link.address == address {
+		return p
+	} else {
+		p.link.cancel()
+	}
+	link := newPeerLink(e, name, address)
+	p.link = link
+	e.spawn(link.run)
+	return p
+}
+
+func (p *peer) getTimeoutTicks() int {
+	return max(p.engine.failureTimeoutTicks, p.learnedGapTicks*3/2)
+}
+
+func (p *peer) isLive() bool { return p.pulse != nil && p.silentTicks < p.getTimeoutTicks() }
+
+func (p *peer) cannotHearUs() bool { return p.pulse.GetIsReceiverSilent() }
+
+func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.pulse.IsDiskStalled }
+
+func (p *peer) hasRecovered(groupID uint32) bool {
+	return findReplicaReport(p.report, groupID).GetIsRecovered()
+}
+
+func findReplicaReport(report *wire.StoreReport, groupID uint32) *wire.ReplicaReport {
+	for _, replica := range report.GetReplicas() {
+		if replica.Group == groupID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// tick advances the failure detector and sends a pulse, with report if that is not nil.
+func (p *peer) tick(report *wire.StoreReport) {
+	e := p.engine
+	p.silentTicks++
+	if p.healthyTicks++; !p.isHealthy() {
+		p.healthyTicks = 0
+	}
+	if e.tickCount%gapDecayTicks == 0 && p.learnedGapTicks > 0 {
+		p.learnedGapTicks--
+	}
+	if p.silentTicks > forgetPeerTicks && p.inbound == nil && !isMember(findEntry(e.directory, p.id)) {
+		p.link.cancel()
+		delete(e.peers, p.id)
+		return
+	}
+	frame := &wire.PeerFrame{Pulse: &wire.PeerPulse{
+		DirectoryVersion: e.directory.Version,
+		IsReceiverSilent: p.silentTicks > p.getTimeoutTicks()+1,
+		IsDiskStalled:    e.isDiskStalled(),
+		IsJoining:        e.isJoining,
+		Report:           report,
+	}}
+	if p.isLive() && p.pulse.DirectoryVersion < e.directory.Version {
+		frame.Directory = e.directory
+	}
+	p.link.sendPulse(frame)
+}
+
+// attach makes stream the peer's inbound stream.
+func (p *peer) attach(stream *inboundStream) {
+	if p.inbound != nil {
+		p.inbound.isSuperseded.Store(true)
+	}
+	p.inbound, p.pulse, p.report, p.healthyTicks = stream, nil, nil, 0
+	p.link.reconnectNow()
+}
+
+// detach handles the end of an inbound stream. If the peer's process is gone, its groups elect new
+// leaders without waiting for the timeout.
+func (p *peer) detach(stream *inboundStream) {
+	if p.inbound != stream {
+		return
+	}
+	p.inbound = nil
+	e, address := p.engine, p.link.address
+	e.spawn(func() {
+		// A dying process may close its connections before its listener, so one probe is not enough.
+		ctx, cancel := context.WithTimeout(e.ctx, e.config.FailureTimeout)
+		defer cancel()
+		for !e.config.Endpoint.IsProcessGone(ctx, address) {
+			if !sleep(ctx, tickInterval/4) {
+				return
+			}
+		}
+		e.post(p.observeExit)
+	})
+}
+
+func (p *peer) observeExit() {
+	if p.inbound != nil {
+		return
+	}
+	p.pulse, p.report = nil, nil
+	for _, r := range p.engine.orderedReplicas {
+		if r.processReady(); r.softState == (raft.SoftState{Lead: p.id}) {
+			r.forgetLeader(0)
+		}
+	}
+}
+
+func (p *peer) receive(frame *receivedFrame) {
+	if p.pulse != nil && p.silentTicks <= maxLearnedGapTicks {
+		p.learnedGapTicks = max(p.learnedGapTicks, p.silentTicks)
+	}
+	p.silentTicks = 0
+	if frame.Directory != nil {
+		p.engine.adoptDirectory(frame.Directory)
+	}
+	if frame.Pulse != nil {
+		p.pulse = frame.Pulse
+		if frame.Pulse.Report != nil {
+			p.report = frame.Pulse.Report
+		}
+	}
+	for i, message := range frame.Messages {
+		switch r := p.engine.replicas[message.Group]; {
+		case r == nil:
+		case message.Poll != nil:
+			r.answerPoll(p, message.Poll)
+		case message.PollAnswer != nil:
+			r.receiveAnswer(p, message.PollAnswer)
+		default:
+			if message.ReplicatedIndex != 0 {
+				r.replicatedIndex = message.ReplicatedIndex
+			}
+			r.receive(p, frame.raftMessages[i])
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// replicaCount is the number of replicas of a group in a cluster with at least that many stores.
+const replicaCount = 3
+
+// listGroupIDs returns the shards, then the catalog and the directory group.
+func listGroupIDs(shardCount uint32) []uint32 {
+	var ids []uint32
+	for shard := range shardCount {
+		ids = append(ids, shard+1)
+	}
+	return append(ids, router.CatalogGroup, router.DirectoryGroup)
+}
+
+// planPlacements spreads replicas and leaders evenly over storeIDs, and moves few of those in previous.
+// It is deterministic.
+func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64) map[uint32]*wire.GroupPlacement {
+	groupIDs := listGroupIDs(shardCount)
+	groups := make([][]uint64, len(groupIDs))
+	for i, groupID := range groupIDs {
+		old := previous[groupID].GetStoreIds()
+		groups[i] = subtract(old, subtract(old, storeIDs))
+	}
+	balanceReplicas(groups, storeIDs)
+	// Shards carry the load, so the other two groups must not distort their balance.
+	balanceLeaders(groups[:shardCount])
+	balanceLeaders(groups[shardCount:])
+	balanceSuccessors(groups)
+	placements := map[uint32]*wire.GroupPlacement{}
+	for i, groupID := range groupIDs {
+		placements[groupID] = &wire.GroupPlacement{StoreIds: groups[i]}
+	}
+	return placements
+}
+
+func compareBy(counts map[uint64]int) func(a, b uint64) int {
+	return func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) }
+}
+
+// balanceReplicas fills every group, then moves replicas until the stores' counts differ by at most one.
+func balanceReplicas(groups [][]uint64, storeIDs []uint64) {
+	counts := map[uint64]int{}
+	for _, id := range slices.Concat(groups...) {
+		counts[id]++
+	}
+	for i := range groups {
+		for len(groups[i]) < min(replicaCount, len(storeIDs)) {
+			id := slices.MinFunc(subtract(storeIDs, groups[i]), compareBy(counts))
+			groups[i] = append(groups[i], id)
+			counts[id]++
+		}
+	}
+	for i := 0; ; i++ {
+		source, target := slices.MaxFunc(storeIDs, compareBy(counts)), slices.MinFunc(storeIDs, compareBy(counts))
+		if counts[source]-counts[target] <= 1 {
+			return
+		}
+		group := groups[i%len(groups)]
+		if index := slices.Index(group, source); index >= 0 && !slices.Contains(group, target) {
+			group[index] = target
+			counts[source]--
+			counts[target]++
+		}
+	}
+}
+
+// balanceLeaders changes the first store of groups until no single change improves the balance.
+func balanceLeaders(groups [][]uint64) {
+	counts := map[uint64]int{}
+	for _, group := range groups {
+		counts[group[0]]++
+	}
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for _, group := range groups {
+			if id := slices.MinFunc(group, compareBy(counts)); counts[id]+1 < counts[group[0]] {
+				counts[group[0]]--
+				counts[id]++
+				group[slices.Index(group, id)], group[0] = group[0], id
+				isChanged = true
+			}
+		}
+	}
+}
+
+// balanceSuccessors orders the followers so that the groups of a failed leader go to different stores.
+func balanceSuccessors(groups [][]uint64) {
+	countsByLeader := map[uint64]map[uint64]int{}
+	for _, group := range groups {
+		if len(group) < replicaCount {
+			continue
+		}
+		if countsByLeader[group[0]] == nil {
+			countsByLeader[group[0]] = map[uint64]int{}
+		}
+		counts := countsByLeader[group[0]]
+		slices.SortStableFunc(group[1:], compareBy(counts))
+		counts[group[1]]++
+	}
+}

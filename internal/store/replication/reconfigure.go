@@ -1,0 +1,120 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// stableTicks is how long a store must have been healthy before it is given a leadership for balance.
+const stableTicks = 50
+
+func listReplicaIDs(replicas *wire.ReplicaSet) []uint64 {
+	return slices.Concat(replicas.GetVoters(), replicas.GetLearners())
+}
+
+func (r *replica) getPlacement() []uint64 {
+	return r.engine.directory.Placements[r.groupID].GetStoreIds()
+}
+
+// listCurrentReplicas returns the replicas that are healthy, recovered and keeping up with the leader.
+func (r *replica) listCurrentReplicas() []uint64 {
+	var ids []uint64
+	for id, progress := range r.getProgress() {
+		isKeepingUp := progress.State == tracker.StateReplicate && progress.Match >= r.leadership.checkedCommitIndex
+		if isKeepingUp && r.engine.isHealthy(id) && (id == r.engine.storeID || r.engine.peers[id].hasRecovered(r.groupID)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// reconcile takes the leader's next step toward the placement: add a learner, promote it, hand over
+// leadership, remove a replica. The number of voters never falls below the placement's. It reports
+// whether the group is fully replicated.
+func (r *replica) reconcile() bool {
+	placement, current := r.getPlacement(), r.listCurrentReplicas()
+	r.leadership.checkedCommitIndex = r.hardState.GetCommit()
+	voters, all := r.replicas.Voters, listReplicaIDs(r.replicas)
+	missing, surplus := subtract(placement, voters), subtract(all, placement)
+	if r.considerTransfer(subtract(current, r.replicas.Learners), len(missing) == 0) {
+		return false
+	}
+	switch added, promoted := subtract(missing, all), subtract(missing, subtract(missing, current)); {
+	case len(added) > 0:
+		r.proposeChange(raftpb.ConfChangeAddLearnerNode, added[0])
+	case len(promoted) > 0:
+		r.proposeChange(raftpb.ConfChangeAddNode, promoted[0])
+	default:
+		for _, id := range subtract(surplus, []uint64{r.engine.storeID}) {
+			// The voters that stay must be able to commit without it.
+			remaining := subtract(voters, []uint64{id})
+			if len(remaining) >= min(len(placement), len(voters)) && 2*len(subtract(remaining, current)) < len(remaining) {
+				r.proposeChange(raftpb.ConfChangeRemoveNode, id)
+				break
+			}
+		}
+	}
+	return len(placement) >= replicaCount && len(missing)+len(surplus) == 0 && len(current) == len(placement)
+}
+
+// considerTransfer starts a leadership transfer if one is due, and reports whether one is running.
+// currentVoters are the possible successors.
+func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
+	l, e := r.leadership, r.engine
+	if l.transferTarget != raft.None {
+		return true
+	}
+	placement := r.getPlacement()
+	mustLeave := e.isDiskStalled() || isPlaced && !slices.Contains(placement, e.storeID)
+	for rank, id := range placement {
+		if id == e.storeID || !slices.Contains(currentVoters, id) {
+			continue
+		}
+		// For balance, one group moves at a time, so that few requests are disturbed at once.
+		if mustLeave || rank == 0 && e.peers[id].healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount {
+			l.transferTarget, l.transferDeadline = id, e.tickCount+e.failureTimeoutTicks
+			e.lastTransferTick = e.tickCount
+			r.isDirty.Store(true)
+			return true
+		}
+	}
+	return false
+}
+
+// tickTransfer abandons a transfer that has taken too long.
+func (r *replica) tickTransfer() {
+	l := r.leadership
+	if l == nil || l.transferTarget == raft.None || r.engine.tickCount < l.transferDeadline {
+		return
+	}
+	if target := r.engine.peers[l.transferTarget]; target != nil {
+		target.healthyTicks = 0
+	}
+	l.transferTarget = raft.None
+	r.raw.TransferLeader(r.engine.storeID) // A transfer to itself cancels the running one.
+}
+
+// proposeChange proposes one change with the resulting replica set as its context. Raft replaces it
+// with an empty entry while an earlier change is not applied, so the set is never stale.
+func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
+	next := &wire.ReplicaSet{Voters: subtract(r.replicas.Voters, []uint64{id}), Learners: subtract(r.replicas.Learners, []uint64{id})}
+	switch changeType {
+	case raftpb.ConfChangeAddNode:
+		next.Voters = append(next.Voters, id)
+	case raftpb.ConfChangeAddLearnerNode:
+		next.Learners = append(next.Learners, id)
+	}
+	err := r.raw.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: mustMarshal(next)})
+	r.logger.Info("proposed a replica change", "type", changeType, "store", findEntry(r.engine.directory, id).GetName(), "error", err)
+	r.isDirty.Store(true)
+}
+
+// subtract returns the elements of ids that are not in excluded.
+func subtract(ids, excluded []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(excluded, id) })
+}

@@ -1,0 +1,55 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// recordReader implements Reader for the keys under prefix.
+type recordReader struct {
+	source pebble.Reader
+	prefix []byte
+}
+
+func (r *recordReader) Get(key []byte) ([]byte, bool) {
+	return readValue(r.source, slices.Concat(r.prefix, key))
+}
+
+func (r *recordReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	lower, upper := r.makeBounds(start, end)
+	scanRange(r.source, lower, upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
+}
+
+func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
+	if end == nil {
+		return slices.Concat(r.prefix, start), makePrefixEnd(r.prefix)
+	}
+	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
+}
+
+// recordWriter implements ReadWriter. Reading requires an indexed batch.
+type recordWriter struct {
+	recordReader
+	batch *pebble.Batch
+}
+
+func newRecordWriter(batch *pebble.Batch, prefix []byte) *recordWriter {
+	return &recordWriter{recordReader: recordReader{source: batch, prefix: prefix}, batch: batch}
+}
+
+func (w *recordWriter) Set(key, value []byte) {
+	operation := w.batch.SetDeferred(len(w.prefix)+len(key), len(value))
+	copy(operation.Key[copy(operation.Key, w.prefix):], key)
+	copy(operation.Value, value)
+	mustSucceed(operation.Finish())
+}
+
+func (w *recordWriter) Delete(key []byte) {
+	mustSucceed(w.batch.Delete(slices.Concat(w.prefix, key), nil))
+}
+
+func (w *recordWriter) DeleteRange(start, end []byte) {
+	lower, upper := w.makeBounds(start, end)
+	deleteRange(w.batch, lower, upper)
+}

@@ -1,0 +1,200 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// repollIntervalTicks is the period of polls while a replica has no leader.
+	repollIntervalTicks = 25
+	// trustDiskTicks is how long a store with TrustDisk waits for answers.
+	trustDiskTicks = 100
+)
+
+// recovery makes a replica safe although its disk may have lost votes and acknowledged entries. A
+// rolled-back disk looks like a good one, so every start runs it, and an empty disk is only the
+// extreme case.
+//
+// The replica ignores Raft messages until every other voter has answered a poll. Anything that it
+// promised earlier was promised to one of them, so the answers bound what it may have forgotten:
+//
+//   - It adopts the highest term and counts as having voted in it. It therefore neither votes twice in
+//     a term nor follows a leader that it helped to depose.
+//   - The most up-to-date log is its floor. Until its own log reaches the floor it does not campaign,
+//     and grants votes only to candidates that have reached it.
+//
+// Granting those votes is what lets several stores recover at once: the one with the best log is at
+// its floor already, and the others elect it.
+type recovery struct {
+	nonce   uint64
+	answers map[uint64]*wire.RecoveryPoll
+	// newestReplicas is the newest configuration seen here or in an answer.
+	newestReplicas *wire.ReplicaSet
+	floor          position
+}
+
+func newRecovery(replicas *wire.ReplicaSet) recovery {
+	return recovery{nonce: rand.Uint64(), answers: map[uint64]*wire.RecoveryPoll{}, newestReplicas: replicas}
+}
+
+func (c *recovery) isCaughtUp(last position) bool { return !last.isBefore(c.floor) }
+
+func (c *recovery) observeReplicas(replicas *wire.ReplicaSet) {
+	if replicas.GetIndex() > c.newestReplicas.GetIndex() {
+		c.newestReplicas = replicas
+	}
+}
+
+func (r *replica) isRecovered() bool { return r.raw != nil && r.recovery.isCaughtUp(r.getLast()) }
+
+// isHeld reports whether this store has or should have a replica of the group.
+func (r *replica) isHeld() bool {
+	return r.last.index > 0 || slices.Contains(r.getPlacement(), r.engine.storeID)
+}
+
+func (r *replica) tickRecovery() {
+	if !r.isHeld() {
+		return
+	}
+	r.recovery.observeReplicas(r.replicas)
+	if r.isRemoved() {
+		r.discard()
+		return
+	}
+	// A replica without a leader polls again: it may have been removed, or its floor may come from
+	// entries that their only holder has lost before syncing them.
+	leaderlessTicks := r.election.leaderlessTicks
+	isRepollDue := leaderlessTicks > 0 && leaderlessTicks%repollIntervalTicks == 0
+	if r.raw != nil && !isRepollDue {
+		return
+	}
+	for _, id := range r.listPollTargets() {
+		if isRepollDue || r.recovery.answers[id] == nil {
+			r.engine.peers[id].link.send(&wire.GroupMessage{Group: r.groupID, Poll: r.describe(r.recovery.nonce)})
+		}
+	}
+	r.evaluateAnswers()
+}
+
+// listPollTargets returns the other stores that vote in the group or are about to. Stores that have
+// left the directory count as lost.
+func (r *replica) listPollTargets() []uint64 {
+	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement())
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		return id == r.engine.storeID || !isMember(findEntry(r.engine.directory, id))
+	})
+}
+
+func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
+	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas}
+}
+
+func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
+	r.processReady()
+	r.recovery.observeReplicas(r.replicas)
+	if r.isLeader() {
+		matchIndex := r.getProgress()[sender.id].Match
+		if matchTerm, _ := r.Term(matchIndex); poll.LastIndex < matchIndex || poll.LastTerm < matchTerm {
+			r.restartTerm(sender.id)
+		}
+	}
+	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: r.describe(poll.Nonce)})
+}
+
+// restartTerm makes the leader campaign again, because a follower has lost entries that it had
+// acknowledged. Raft lowers a follower's match index only when a term begins.
+func (r *replica) restartTerm(followerID uint64) {
+	r.logger.Warn("a follower has lost acknowledged entries; starting a new term", "follower", r.engine.peers[followerID].name)
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &followerID, Term: new(r.getTerm() + 1)})
+	r.processReady()
+	r.campaign()
+}
+
+func (r *replica) receiveAnswer(sender *peer, answer *wire.RecoveryPoll) {
+	if answer.Nonce == r.recovery.nonce {
+		r.recovery.answers[sender.id] = answer
+		r.recovery.observeReplicas(answer.Replicas)
+		r.evaluateAnswers()
+	}
+}
+
+// evaluateAnswers sets the floor and starts Raft once all answers are present.
+func (r *replica) evaluateAnswers() {
+	if r.isRecovered() || r.pendingInstallCount > 0 || len(r.recovery.newestReplicas.GetVoters()) == 0 {
+		return
+	}
+	isTrusted := r.engine.config.TrustDisk && r.engine.tickCount >= trustDiskTicks
+	term, floor := r.getTerm(), position{}
+	for _, id := range r.listPollTargets() {
+		answer := r.recovery.answers[id]
+		if answer == nil && !isTrusted {
+			return
+		}
+		term = max(term, answer.GetTerm())
+		if last := (position{answer.GetLastTerm(), answer.GetLastIndex()}); floor.isBefore(last) {
+			floor = last
+		}
+	}
+	r.recovery.floor = floor
+	if r.raw != nil {
+		return
+	}
+	// A vote for itself, without a campaign, is a vote that nobody can use.
+	r.hardState = &raftpb.HardState{Term: &term, Vote: new(r.engine.storeID), Commit: new(max(r.hardState.GetCommit(), r.appliedIndex))}
+	r.startRaft()
+	r.election = election{waitTicks: r.engine.failureTimeoutTicks * r.getRank(raft.None)}
+	r.isDirty.Store(true)
+}
+
+// filterForRecovery reports whether to step a peer's message, and removes claims from it that rest
+// on entries which this replica or the sender may have lost.
+func (r *replica) filterForRecovery(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return r.recovery.isCaughtUp(position{message.GetLogTerm(), message.GetIndex()})
+	case raftpb.MsgTimeoutNow:
+		return r.isRecovered()
+	case raftpb.MsgHeartbeat:
+		// Only a log that ends in the leader's term is known to be a prefix of the leader's log.
+		if r.last.term == message.GetTerm() {
+			message.Commit = new(min(message.GetCommit(), r.last.index))
+		} else {
+			message.Commit = nil
+		}
+	case raftpb.MsgAppResp:
+		if message.GetReject() {
+			r.processReady()
+			if r.isLeader() && message.GetTerm() == r.getTerm() && message.GetRejectHint() < r.getProgress()[message.GetFrom()].Match {
+				r.restartTerm(message.GetFrom())
+			}
+		}
+	}
+	return true
+}
+
+// isRemoved reports whether the replica has data although the group has moved to other stores.
+func (r *replica) isRemoved() bool {
+	isIdle := r.pendingWriteCount == 0 && r.pendingApplyCount == 0
+	return isIdle && !slices.Contains(r.getPlacement(), r.engine.storeID) &&
+		!slices.Contains(listReplicaIDs(r.recovery.newestReplicas), r.engine.storeID)
+}
+
+// discard deletes the log and the state. The term and the newest configuration stay, so that polls
+// from outdated replicas are still answered correctly.
+func (r *replica) discard() {
+	r.logger.Info("deleting a replica that has moved to another store")
+	r.endLeadership()
+	state := &wire.AppliedState{Replicas: r.recovery.newestReplicas, Generation: rand.Uint64()}
+	r.raw, r.recovery, r.election = nil, newRecovery(state.Replicas), election{}
+	r.softState, r.replicatedIndex = raft.SoftState{}, 0
+	r.hardState = &raftpb.HardState{Term: r.hardState.Term}
+	r.adoptState(state)
+	r.queueWrite(&logWrite{replica: r, installed: state, hardState: r.hardState})
+}

@@ -1,0 +1,182 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/store/router"
+)
+
+const (
+	testTimeout = time.Minute
+	// A request is a group, an operation, a key, a request ID and a value.
+	requestHeaderSize = 4 + 1 + 1 + 8
+	operationRead     = 'r'
+	operationWrite    = 'w'
+)
+
+// registerStore serves registers, the state machine of these tests. Writes are idempotent by request
+// ID, as a router may repeat them.
+type registerStore struct {
+	groups sync.Map // group ID -> *replication.Group
+}
+
+type registerMachine struct {
+	store   *registerStore
+	groupID uint32
+}
+
+func (registerMachine) Load(replication.Reader) error { return nil }
+
+func (registerMachine) Apply(state replication.ReadWriter, command []byte) any {
+	requestKey := command[6:requestHeaderSize]
+	if _, isRepeat := state.Get(requestKey); !isRepeat {
+		state.Set(requestKey, nil)
+		state.Set(command[5:6], command[requestHeaderSize:])
+	}
+	return nil
+}
+
+func (m registerMachine) Lead(_ context.Context, group *replication.Group, _ uint64) {
+	m.store.groups.Store(m.groupID, group)
+}
+
+func (s *registerStore) getGroup(groupID uint32) *replication.Group {
+	value, _ := s.groups.Load(groupID)
+	group, _ := value.(*replication.Group)
+	return group
+}
+
+func (s *registerStore) execute(ctx context.Context, request []byte) (value []byte, err error) {
+	groupID := binary.BigEndian.Uint32(request)
+	group := s.getGroup(groupID)
+	if group == nil {
+		return nil, router.NotLeaderError(groupID)
+	}
+	if request[4] == operationWrite {
+		_, err := group.Propose(ctx, request)
+		return nil, err
+	}
+	if err := group.ConfirmLeader(ctx); err != nil {
+		return nil, err
+	}
+	err = group.Read(func(state replication.Reader) { value, _ = state.Get(request[5:6]) })
+	return value, err
+}
+
+// attachRegisters adds the register service to a store.
+func attachRegisters(store *replicationtest.Store) (*registerStore, func(uint32) replication.StateMachine) {
+	registers := &registerStore{}
+	store.Endpoint.RegisterService(&grpc.ServiceDesc{ServiceName: "test.Registers", Methods: []grpc.MethodDesc{{
+		MethodName: "Execute",
+		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			request := &wrapperspb.BytesValue{}
+			if err := decode(request); err != nil {
+				return nil, err
+			}
+			value, err := registers.execute(ctx, request.Value)
+			return wrapperspb.Bytes(value), err
+		},
+	}}}, nil)
+	return registers, func(groupID uint32) replication.StateMachine { return registerMachine{registers, groupID} }
+}
+
+func makeRequest(groupID uint32, operation, key byte, value []byte) []byte {
+	request := append(binary.BigEndian.AppendUint32(make([]byte, 0, requestHeaderSize+len(value)), groupID), operation, key)
+	return append(binary.BigEndian.AppendUint64(request, rand.Uint64()), value...)
+}
+
+// testCluster is a cluster of register stores with one client.
+type testCluster struct {
+	*replicationtest.Cluster
+	t      testing.TB
+	routes *router.Router
+	// registers holds the latest run of each store, by index.
+	registers map[int]*registerStore
+	network   *lossyNetwork
+}
+
+// startCluster starts register stores. configure, if not nil, adjusts each start of a store.
+func startCluster(t testing.TB, config replicationtest.Config, configure func(*replicationtest.Store)) *testCluster {
+	c := &testCluster{t: t, registers: map[int]*registerStore{}, network: newLossyNetwork()}
+	config.NewStore = func(store *replicationtest.Store) (newStateMachine func(uint32) replication.StateMachine) {
+		store.Config.DropFrame = func(senderName string) bool { return c.network.isDropped(senderName, store.Name) }
+		if configure != nil {
+			configure(store)
+		}
+		c.registers[store.Index], newStateMachine = attachRegisters(store)
+		return newStateMachine
+	}
+	c.Cluster = replicationtest.StartCluster(t, config)
+	_, c.routes = c.NewClient("client")
+	return c
+}
+
+func (c *testCluster) execute(timeout time.Duration, groupID uint32, operation, key byte, value []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request, response := wrapperspb.Bytes(makeRequest(groupID, operation, key, value)), &wrapperspb.BytesValue{}
+	err := c.routes.Call(ctx, groupID, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		return conn.Invoke(ctx, "/test.Registers/Execute", request, response)
+	})
+	return response.Value, err
+}
+
+// writeAll sets a key in the catalog and in every shard.
+func (c *testCluster) writeAll(key byte, value []byte) {
+	c.t.Helper()
+	for groupID := range uint32(c.routes.ShardCount() + 1) {
+		_, err := c.execute(testTimeout, groupID, operationWrite, key, value)
+		require.NoError(c.t, err)
+	}
+}
+
+// requireAll checks a key in the catalog and in every shard.
+func (c *testCluster) requireAll(key byte, expected []byte) {
+	c.t.Helper()
+	for groupID := range uint32(c.routes.ShardCount() + 1) {
+		actual, err := c.execute(testTimeout, groupID, operationRead, key, nil)
+		require.NoError(c.t, err)
+		require.True(c.t, bytes.Equal(expected, actual), "group %d, key %d: expected %.40q, actual %.40q", groupID, key, expected, actual)
+	}
+}
+
+// lossyNetwork drops a share of the frames on each directed link between stores.
+type lossyNetwork struct {
+	mutex      sync.Mutex
+	lossShares map[[2]string]float64
+}
+
+func newLossyNetwork() *lossyNetwork { return &lossyNetwork{lossShares: map[[2]string]float64{}} }
+
+func getStoreName(index int) string { return fmt.Sprintf("store-%d", index) }
+
+func (n *lossyNetwork) setLoss(sender, receiver int, share float64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.lossShares[[2]string{getStoreName(sender), getStoreName(receiver)}] = share
+}
+
+func (n *lossyNetwork) heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.lossShares)
+}
+
+func (n *lossyNetwork) isDropped(senderName, receiverName string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return rand.Float64() < n.lossShares[[2]string{senderName, receiverName}]
+}

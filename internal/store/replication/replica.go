@@ -1,0 +1,326 @@
+package replication
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	maxMessageBytes  = 256 << 10
+	maxInflightBytes = 2 << 20
+	maxApplyingBytes = 4 << 20
+	// maxPendingWriteCount bounds the writes that a group queues behind a stalled disk.
+	maxPendingWriteCount = 1024
+)
+
+// replica is one group on this store. Every store has one for every group; it is empty while the
+// group is placed elsewhere. Apart from wake and the immutable fields, it belongs to the event loop.
+type replica struct {
+	*stableLog
+	engine  *engine
+	applier *applier
+	logger  *slog.Logger
+	// isDirty is set when the replica may have work for the event loop.
+	isDirty atomic.Bool
+
+	// raw is nil until the recovery poll is complete.
+	raw       *raft.RawNode
+	hardState *raftpb.HardState
+	softState raft.SoftState
+	replicas  *wire.ReplicaSet
+	// last includes the entries that are not synced yet.
+	last         position
+	appliedIndex uint64
+	// replicatedIndex is the index up to which every replica has the log, as far as known.
+	replicatedIndex   uint64
+	pendingWriteCount int
+	pendingApplyCount int
+	// pendingInstallCount is the number of pending writes that replace the state.
+	pendingInstallCount int
+	// receivedSnapshot is set while its MsgSnap is being stepped, and cleared if Raft accepts it.
+	receivedSnapshot *wire.AppliedState
+	// emptyAppends holds, by receiver, a MsgApp without entries until the next tick. Most only announce
+	// a commit index, which the next MsgApp carries too.
+	emptyAppends map[uint64]*raftpb.Message
+
+	recovery   recovery
+	election   election
+	leadership *leadership
+	// leadDone is closed when the last call of Lead has returned.
+	leadDone chan struct{}
+}
+
+func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
+	r := &replica{
+		stableLog:    loadStableLog(e.db, groupID),
+		engine:       e,
+		applier:      newApplier(e.db, groupID, machine),
+		logger:       e.config.Logger.With("group", groupID),
+		hardState:    &raftpb.HardState{},
+		emptyAppends: map[uint64]*raftpb.Message{},
+	}
+	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)
+	state := r.applier.state.Load()
+	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, r.getLast()
+	r.recovery = newRecovery(state.Replicas)
+	r.applier.complete = func(jobs []applyJob) { e.post(func() { r.finishApply(jobs) }) }
+	return r
+}
+
+// startRaft creates the Raft state machine from hardState and the log.
+func (r *replica) startRaft() {
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID:      r.engine.storeID,
+		Storage: r,
+		Applied: r.appliedIndex,
+		// Only leaders are ticked, so this is the period of CheckQuorum. See election.go.
+		ElectionTick:              r.engine.getQuorumCheckTicks(),
+		HeartbeatTick:             1,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug)},
+	})
+	mustSucceed(err)
+	r.raw = raw
+}
+
+// InitialState implements raft.Storage.
+func (r *replica) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	if r.appliedIndex == 0 {
+		return r.hardState, makeConfState(nil), nil // The configuration arrives with the first snapshot.
+	}
+	return r.hardState, makeConfState(r.replicas), nil
+}
+
+// Snapshot implements raft.Storage. It only starts a transfer, which sends the state of its own time.
+func (r *replica) Snapshot() (*raftpb.Snapshot, error) {
+	return makeRaftSnapshot(r.applier.state.Load()), nil
+}
+
+func makeRaftSnapshot(state *wire.AppliedState) *raftpb.Snapshot {
+	metadata := &raftpb.SnapshotMetadata{Index: new(state.Index), Term: new(state.Term), ConfState: makeConfState(state.Replicas)}
+	return &raftpb.Snapshot{Metadata: metadata}
+}
+
+func makeConfState(replicas *wire.ReplicaSet) *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: slices.Clone(replicas.GetVoters()), Learners: slices.Clone(replicas.GetLearners()), AutoLeave: new(false)}
+}
+
+func (r *replica) getTerm() uint64 { return r.hardState.GetTerm() }
+
+func (r *replica) isLeader() bool { return r.softState.RaftState == raft.StateLeader }
+
+// wake makes the event loop process the replica. Any goroutine may call it.
+func (r *replica) wake() {
+	r.isDirty.Store(true)
+	notify(r.engine.wakeSignal)
+}
+
+// step passes a message to Raft, which rejects only responses from stores outside the group.
+func (r *replica) step(message *raftpb.Message) {
+	if r.raw == nil {
+		return
+	}
+	if err := r.raw.Step(message); err != nil {
+		r.logger.Debug("Raft ignored a message", "type", message.GetType(), "error", err)
+	}
+	r.isDirty.Store(true)
+}
+
+// receive handles a Raft message from a peer.
+func (r *replica) receive(sender *peer, message *raftpb.Message) {
+	if r.raw != nil && r.filterForRecovery(message) && r.filterForElection(sender, message) {
+		r.step(message)
+	}
+}
+
+// process hands out all the work that Raft has.
+func (r *replica) process() {
+	r.processReady()
+	for r.leadership != nil {
+		if r.forwardRequests(); !r.processReady() {
+			return
+		}
+	}
+}
+
+// processReady reports whether Raft had work.
+func (r *replica) processReady() bool {
+	if r.raw == nil || !r.raw.HasReady() {
+		return false
+	}
+	ready := r.raw.Ready()
+	previousTerm, previousState := r.getTerm(), r.softState
+	if !raft.IsEmptyHardState(ready.HardState) {
+		r.hardState = ready.HardState
+	}
+	if ready.SoftState != nil {
+		r.softState = *ready.SoftState
+	}
+	for _, message := range ready.Messages {
+		r.dispatch(message, ready.MustSync)
+	}
+	if r.getTerm() != previousTerm || r.softState != previousState {
+		r.observeRoleChange(previousTerm)
+		r.endLeadership()
+	}
+	if r.leadership != nil {
+		r.leadership.releaseReads(ready.ReadStates, r.appliedIndex)
+	}
+	return true
+}
+
+func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		r.queueAppend(message, mustSync)
+	case raftpb.MsgStorageApply:
+		job := applyJob{entries: message.Entries, responses: message.Responses}
+		if r.leadership != nil {
+			job.batches = r.leadership.takeProposed(message.Entries)
+		}
+		r.pendingApplyCount++
+		r.applier.queue.put(job)
+	case raftpb.MsgSnap:
+		r.startSnapshotTransfer(message.GetTo())
+	case raftpb.MsgApp:
+		if len(message.Entries) == 0 {
+			r.emptyAppends[message.GetTo()] = message
+			return
+		}
+		delete(r.emptyAppends, message.GetTo())
+		r.send(message, 0)
+	case raftpb.MsgHeartbeat:
+		r.send(message, r.replicatedIndex)
+	default:
+		r.send(message, 0)
+	}
+}
+
+func (r *replica) send(message *raftpb.Message, replicatedIndex uint64) {
+	if receiver := r.engine.peers[message.GetTo()]; receiver != nil {
+		receiver.link.sendRaft(r.groupID, message, replicatedIndex)
+	}
+}
+
+// queueAppend passes a MsgStorageAppend to the log writer. A change of the commit index alone is not
+// written: it is saved with the next entries, and the applied index covers it after a restart.
+func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
+	write := &logWrite{replica: r, entries: message.Entries}
+	if !raft.IsEmptySnap(message.Snapshot) {
+		write.installed, r.receivedSnapshot = r.receivedSnapshot, nil
+		r.adoptState(write.installed)
+	}
+	if count := len(message.Entries); count > 0 {
+		last := position{message.Entries[count-1].GetTerm(), message.Entries[count-1].GetIndex()}
+		write.truncatesSuffix, r.last = last.index < r.last.index, last
+	}
+	if mustSync || write.installed != nil {
+		write.hardState = proto.CloneOf(r.hardState)
+	}
+	for _, response := range message.Responses {
+		if response.GetTo() == r.engine.storeID {
+			write.localResponses = append(write.localResponses, response)
+		} else if receiver := r.engine.peers[response.GetTo()]; receiver != nil {
+			write.remoteResponses = append(write.remoteResponses, addressedMessage{receiver.link, response})
+		}
+	}
+	if write.hardState != nil || len(message.Responses) > 0 {
+		r.queueWrite(write)
+	}
+}
+
+// adoptState records that a write which installs state is about to be queued.
+func (r *replica) adoptState(state *wire.AppliedState) {
+	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, position{state.Term, state.Index}
+	r.pendingInstallCount++
+}
+
+func (r *replica) queueWrite(write *logWrite) {
+	r.pendingWriteCount++
+	r.engine.queueWrite(write)
+}
+
+func (r *replica) finishWrite(write *logWrite) {
+	r.pendingWriteCount--
+	if write.installed != nil {
+		r.pendingInstallCount--
+		r.reset(position{write.installed.Term, write.installed.Index})
+	}
+	r.append(write.entries)
+	for _, response := range write.localResponses {
+		r.step(response)
+	}
+}
+
+func (r *replica) finishApply(jobs []applyJob) {
+	r.processReady()
+	for _, job := range jobs {
+		if len(job.entries) > 0 {
+			r.pendingApplyCount--
+		}
+		for _, entry := range job.entries {
+			if entry.GetIndex() != r.appliedIndex+1 {
+				continue // The state was replaced after the entry was queued.
+			}
+			r.appliedIndex++
+			if entry.GetType() == raftpb.EntryConfChange {
+				var change *raftpb.ConfChange
+				change, r.replicas = decodeConfChange(entry)
+				r.raw.ApplyConfChange(change)
+				r.recovery.observeReplicas(r.replicas)
+			}
+			if r.leadership == nil && r.isLeader() && entry.GetTerm() == r.getTerm() {
+				r.beginLeadership()
+			}
+		}
+		for _, response := range job.responses {
+			r.step(response)
+		}
+	}
+	if r.leadership != nil {
+		r.leadership.releaseReads(nil, r.appliedIndex)
+	}
+}
+
+func (r *replica) tick() {
+	r.processReady()
+	for _, message := range r.emptyAppends {
+		r.send(message, 0)
+	}
+	clear(r.emptyAppends)
+	r.tickRecovery()
+	if r.raw == nil {
+		return
+	}
+	if r.isLeader() {
+		r.raw.Tick()
+		r.tickTransfer()
+	} else {
+		r.tickElection()
+	}
+	r.trimLog()
+	r.isDirty.Store(true)
+}
+
+// getProgress returns the leader's view of each replica, its own included.
+func (r *replica) getProgress() map[uint64]tracker.Progress {
+	progress := make(map[uint64]tracker.Progress, replicaCount)
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, value tracker.Progress) { progress[id] = value })
+	return progress
+}

@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	snapshotPartBytes = 256 << 10
+	// snapshotPartTimeout ends a transfer that makes no progress.
+	snapshotPartTimeout = 10 * time.Second
+	snapshotRetryDelay  = 100 * time.Millisecond
+)
+
+// exportState passes a consistent copy of a group's state to send, as header and further parts.
+func exportState(db *database, header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
+	view := db.NewSnapshot()
+	defer view.Close()
+	header.State = &wire.AppliedState{}
+	if readMessage(view, makeGroupKey(kindApplied, header.Group), header.State); header.State.Index == 0 {
+		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
+	}
+	if err := send(&wire.SnapshotPart{Header: header}); err != nil {
+		return err
+	}
+	var records []byte
+	var err error
+	reader := recordReader{source: view, prefix: makeRecordPrefix(header.Group, header.State.Generation)}
+	reader.Scan(nil, nil, func(key, value []byte) bool {
+		if records = protowire.AppendBytes(protowire.AppendBytes(records, key), value); len(records) >= snapshotPartBytes {
+			err, records = send(&wire.SnapshotPart{Records: records}), nil
+		}
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	return send(&wire.SnapshotPart{Records: records, IsLast: true})
+}
+
+// importRecords stores the parts that follow a header under prefix. The records become durable with
+// the next synced write.
+func importRecords(db *database, prefix []byte, receive func() (*wire.SnapshotPart, error)) error {
+	for {
+		part, err := receive()
+		if err != nil {
+			return err
+		}
+		if err := db.use(func() error { return importPart(db, prefix, part.Records) }); err != nil || part.IsLast {
+			return err
+		}
+	}
+}
+
+func importPart(db *database, prefix, records []byte) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	writer := newRecordWriter(batch, prefix)
+	for len(records) > 0 {
+		key, keySize := protowire.ConsumeBytes(records)
+		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
+		if keySize < 0 || valueSize < 0 {
+			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
+		}
+		writer.Set(key, value)
+		records = records[keySize+valueSize:]
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// startSnapshotTransfer sends the state to a follower in the background, and tells Raft the outcome.
+func (r *replica) startSnapshotTransfer(followerID uint64) {
+	e, term, follower := r.engine, r.getTerm(), r.engine.peers[followerID]
+	if follower == nil {
+		r.raw.ReportSnapshot(followerID, raft.SnapshotFailure)
+		return
+	}
+	link := follower.link
+	e.spawn(func() {
+		outcome := raft.SnapshotFinish
+		if err := link.sendSnapshot(r.groupID, term); err != nil {
+			r.logger.Warn("snapshot transfer failed", "store", link.hello.ReceiverName, "error", err)
+			outcome = raft.SnapshotFailure
+			sleep(e.ctx, snapshotRetryDelay)
+		}
+		e.post(func() {
+			if r.raw != nil && r.getTerm() == term {
+				r.raw.ReportSnapshot(followerID, outcome)
+			}
+		})
+	})
+}
+
+func (l *peerLink) sendSnapshot(groupID uint32, term uint64) error {
+	if err := l.snapshotSlots.Acquire(l.ctx, 1); err != nil {
+		return err
+	}
+	defer l.snapshotSlots.Release(1)
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
+	defer timeout.Stop()
+	conn := l.getConn(transport.ClassBulk)
+	conn.ResetConnectBackoff()
+	stream, err := wire.NewStorePeerClient(conn).InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	err = exportState(l.engine.db, &wire.SnapshotHeader{Group: groupID, Hello: l.hello, LeaderTerm: term}, func(part *wire.SnapshotPart) error {
+		timeout.Reset(snapshotPartTimeout)
+		if err := l.engine.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
+			return err
+		}
+		l.engine.metrics.snapshotBytes.Add(float64(len(part.Records)))
+		return stream.Send(part)
+	})
+	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the receiver's error.
+		_, err = stream.CloseAndRecv()
+	}
+	return err
+}
+
+// InstallSnapshot stores the records under a new generation, beside the current state, and then offers
+// them to Raft. Only the final switch is atomic, so a snapshot of any size needs little memory.
+func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := first.Header
+	e, err := s.admit(header.GetHello())
+	if err != nil {
+		return err
+	}
+	r := e.replicas[header.Group]
+	if r == nil || header.State == nil {
+		return status.Errorf(codes.InvalidArgument, "snapshot header for group %d names no group or no state", header.Group)
+	}
+	header.State.Generation = rand.Uint64()
+	prefix := makeRecordPrefix(header.Group, header.State.Generation)
+	if err = importRecords(e.db, prefix, stream.Recv); err == nil {
+		err = e.call(func() error { return r.offerSnapshot(header) })
+	}
+	if err == nil {
+		return stream.SendAndClose(&wire.Empty{})
+	}
+	// A stopping store may have installed the snapshot; its next start deletes what is unused.
+	if !errors.Is(err, errStopped) {
+		_ = e.db.use(func() error {
+			e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deletePrefix(batch, prefix) })
+			return nil
+		})
+	}
+	return err
+}
+
+func (r *replica) offerSnapshot(header *wire.SnapshotHeader) error {
+	r.processReady()
+	r.receivedSnapshot = header.State
+	r.step(&raftpb.Message{
+		Type:     raftpb.MsgSnap.Enum(),
+		From:     new(getStoreID(header.Hello.Sender.GetName())),
+		To:       new(r.engine.storeID),
+		Term:     new(header.LeaderTerm),
+		Snapshot: makeRaftSnapshot(header.State),
+	})
+	if r.processReady(); r.receivedSnapshot != nil {
+		r.receivedSnapshot = nil
+		return status.Errorf(codes.FailedPrecondition, "group %d has no use for a snapshot at index %d from term %d", r.groupID, header.State.Index, header.LeaderTerm)
+	}
+	r.logger.Info("installing a snapshot", "index", header.State.Index)
+	return nil
+}

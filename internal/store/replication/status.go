@@ -1,0 +1,75 @@
+package replication
+
+import "github.com/burst-runtime/burst/internal/wire"
+
+// hasHeardPeersSince reports whether every live peer has sent a frame in or after tick.
+func (e *engine) hasHeardPeersSince(tick int) bool {
+	for _, p := range e.peers {
+		if p.isLive() && e.tickCount-p.silentTicks < tick {
+			return false
+		}
+	}
+	return true
+}
+
+func summarizeReport(report *wire.StoreReport) *wire.StoreStatus {
+	summary := &wire.StoreStatus{ReplicaCount: uint32(len(report.GetReplicas()))}
+	for _, replica := range report.GetReplicas() {
+		if replica.IsLeader {
+			summary.LeaderCount++
+		}
+		if !replica.IsRecovered {
+			summary.RecoveringCount++
+		}
+	}
+	return summary
+}
+
+// getReport returns the last report of a live store, or nil.
+func (e *engine) getReport(storeID uint64) *wire.StoreReport {
+	if storeID == e.storeID {
+		return e.report
+	}
+	if p := e.peers[storeID]; p != nil && p.isLive() {
+		return p.report
+	}
+	return nil
+}
+
+func (e *engine) makeStatus() *wire.StoreClusterStatus {
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true}
+	for _, entry := range e.directory.Entries {
+		id := getStoreID(entry.Name)
+		report := e.getReport(id)
+		store := summarizeReport(report)
+		store.Entry, store.IsLive = entry, report != nil
+		if id == e.storeID {
+			store.IsDiskStalled = e.isDiskStalled()
+		} else if store.IsLive {
+			store.IsDiskStalled = e.peers[id].pulse.IsDiskStalled
+		}
+		cluster.Stores = append(cluster.Stores, store)
+	}
+	for _, r := range e.orderedReplicas {
+		group := e.makeGroupStatus(r)
+		cluster.Groups = append(cluster.Groups, group)
+		cluster.FullyReplicated = cluster.FullyReplicated && group.FullyReplicated
+	}
+	return cluster
+}
+
+func (e *engine) makeGroupStatus(r *replica) *wire.GroupStatus {
+	group := &wire.GroupStatus{Group: r.groupID}
+	for _, entry := range e.directory.Entries {
+		if report := findReplicaReport(e.getReport(getStoreID(entry.Name)), r.groupID); report.GetIsLeader() && report.Term > group.Term {
+			group.Leader, group.Term, group.FullyReplicated = entry.Name, report.Term, report.IsFullyReplicated
+		}
+	}
+	// The leader's report may be older than a failure, a restart or a new placement.
+	for _, id := range r.getPlacement() {
+		if !e.isHealthy(id) || !findReplicaReport(e.getReport(id), r.groupID).GetIsRecovered() {
+			group.FullyReplicated = false
+		}
+	}
+	return group
+}

@@ -1,0 +1,116 @@
+package replication
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// logWrite is one group's change to its durable Raft state, with the messages that depend on it.
+type logWrite struct {
+	replica *replica
+	// installed replaces the state and the log before entries are appended.
+	installed *wire.AppliedState
+	// hardState is nil when nothing has to be synced.
+	hardState *raftpb.HardState
+	entries   []*raftpb.Entry
+	// truncatesSuffix is set when stored entries follow the last of entries.
+	truncatesSuffix bool
+	// compactedIndex, when not zero, is the log's new base.
+	compactedIndex uint64
+	// directory is saved as the store's copy. Such a write has no replica.
+	directory *wire.StoreDirectory
+
+	remoteResponses []addressedMessage
+	localResponses  []*raftpb.Message
+}
+
+type addressedMessage struct {
+	link    *peerLink
+	message *raftpb.Message
+}
+
+// logWriter makes the writes of all groups durable in order, with one sync for all that are queued.
+// Raft's flow control bounds its queue.
+type logWriter struct {
+	db      *database
+	queue   *mailbox[*logWrite]
+	metrics *metrics
+	// complete reports durable writes to the event loop.
+	complete func([]*logWrite)
+}
+
+func (w *logWriter) run(ctx context.Context) {
+	for {
+		writes := w.queue.take(ctx)
+		if writes == nil {
+			return
+		}
+		w.persist(writes)
+		for _, write := range writes {
+			for _, response := range write.remoteResponses {
+				response.link.sendRaft(write.replica.groupID, response.message, 0)
+			}
+		}
+		w.complete(writes)
+	}
+}
+
+func (w *logWriter) persist(writes []*logWrite) {
+	startTime := time.Now()
+	batch := w.db.NewBatch()
+	defer batch.Close()
+	options := pebble.NoSync
+	for _, write := range writes {
+		if write.installed != nil {
+			// The switch of states is a batch of its own, which must follow the writes before it.
+			mustSucceed(batch.Commit(pebble.NoSync))
+			batch.Reset()
+			write.replica.applier.install(write.installed, write.hardState)
+		}
+		if write.hardState != nil || write.directory != nil {
+			options = pebble.Sync
+		}
+		write.addTo(batch)
+	}
+	if batch.Empty() {
+		return
+	}
+	mustSucceed(batch.Commit(options))
+	if options.Sync {
+		w.metrics.syncDuration.Observe(time.Since(startTime).Seconds())
+	}
+}
+
+func (w *logWrite) addTo(batch *pebble.Batch) {
+	if w.directory != nil {
+		writeMessage(batch, directoryKey, w.directory)
+		return
+	}
+	groupID := w.replica.groupID
+	if w.hardState != nil {
+		writeMessage(batch, makeGroupKey(kindHardState, groupID), w.hardState)
+	}
+	if w.truncatesSuffix {
+		deleteRange(batch, makeLogKey(groupID, w.entries[0].GetIndex()), makeLogKey(groupID, math.MaxUint64))
+	}
+	for _, entry := range w.entries {
+		writeEntry(batch, groupID, entry)
+	}
+	if w.compactedIndex != 0 {
+		deleteRange(batch, makeLogKey(groupID, 0), makeLogKey(groupID, w.compactedIndex))
+	}
+}
+
+// writeBaseState makes state the group's applied state and the only entry of its log.
+func writeBaseState(batch *pebble.Batch, groupID uint32, state *wire.AppliedState, hardState *raftpb.HardState) {
+	deletePrefix(batch, makeGroupKey(kindLog, groupID))
+	writeEntry(batch, groupID, &raftpb.Entry{Index: &state.Index, Term: &state.Term})
+	writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
+	writeMessage(batch, makeGroupKey(kindHardState, groupID), hardState)
+}
