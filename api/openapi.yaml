@@ -1,0 +1,289 @@
+openapi: 3.1.0
+info:
+  title: burst
+  version: "1"
+  description: The native HTTP API of a gateway. docs/api.md explains the semantics.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://localhost:7480
+security:
+  - token: []
+paths:
+  /v1/functions/{function}/invocations:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    post:
+      operationId: submitInvocation
+      summary: Submit an event
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The invocation ID. Without it the gateway makes one.
+          schema: {$ref: "#/components/schemas/InvocationID"}
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        description: The event, at most 6 MiB.
+        content:
+          application/json: {schema: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/invocations/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ID"
+    get:
+      operationId: getInvocation
+      summary: Read an invocation's state or result
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        "202": {$ref: "#/components/responses/Accepted"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/invocations/{id}/logs:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ID"
+    get:
+      operationId: getLogs
+      summary: Read the end of a finished invocation's output
+      responses:
+        "200":
+          description: Standard output and standard error.
+          content:
+            text/plain: {schema: {type: string}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions:
+    get:
+      operationId: listFunctions
+      summary: List the current version of every function
+      responses:
+        "200": {$ref: "#/components/responses/Versions"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    delete:
+      operationId: deleteFunction
+      summary: Delete a function
+      responses:
+        "204": {description: No new invocation is accepted.}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/versions:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    get:
+      operationId: listVersions
+      summary: List retained versions, the current one first
+      responses:
+        "200": {$ref: "#/components/responses/Versions"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: deploy
+      summary: Snapshot a bundle and make it the current version
+      requestBody:
+        required: true
+        content:
+          multipart/form-data:
+            schema:
+              type: object
+              description: The parts must come in this order.
+              required: [spec, bundle]
+              properties:
+                spec: {$ref: "#/components/schemas/DeploySpec"}
+                bundle:
+                  description: The function's root file system as a zstd-compressed tar archive.
+                  contentMediaType: application/zstd
+      responses:
+        "201": {$ref: "#/components/responses/Version"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/versions/{version}:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/VersionID"}}
+    get:
+      operationId: getVersion
+      summary: Read a version with its origin reads
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/rollback:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    post:
+      operationId: rollBack
+      summary: Make a retained version current, by default the previous one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                version: {$ref: "#/components/schemas/VersionID"}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the cluster
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/draining:
+    put:
+      operationId: setDraining
+      summary: Start or stop moving work away from a node
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [draining]
+              properties:
+                draining: {type: boolean}
+      responses:
+        "204": {description: The change is committed.}
+        "4XX": {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: An invoke token may only submit and read invocations.
+  parameters:
+    Function: {name: function, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
+    ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/InvocationID"}}
+    Wait:
+      name: wait
+      in: query
+      description: How long to wait for the result, such as 30s. Values above 15m count as 15m.
+      schema: {type: string}
+  headers:
+    InvocationID: {schema: {$ref: "#/components/schemas/InvocationID"}}
+    Version: {schema: {$ref: "#/components/schemas/VersionID"}}
+    AcceptLatency: {description: Milliseconds from the last byte of a submit to the decision., schema: {type: number}}
+  responses:
+    Result:
+      description: The saved result.
+      headers:
+        Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
+        Burst-Version: {$ref: "#/components/headers/Version"}
+        Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
+        Burst-Function-Error: {description: "The error type, if the handler raised, crashed or timed out.", schema: {type: string}}
+        Burst-Host: {schema: {type: string}}
+        Burst-Attempt: {schema: {type: integer, minimum: 1}}
+        Burst-Start: {schema: {enum: [restore, reuse]}}
+        Burst-Start-Latency-Ms: {description: From arrival at the gateway to the first delivery to a handler., schema: {type: number}}
+        Burst-Host-Clock-Offset-Ns: {description: Cluster time minus the wall clock that the handler saw., schema: {type: integer}}
+      content:
+        application/json: {schema: {}}
+    Accepted:
+      description: Accepted and durable, not finished.
+      headers:
+        Location: {schema: {type: string}}
+        Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
+        Burst-Version: {$ref: "#/components/headers/Version"}
+        Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              id: {$ref: "#/components/schemas/InvocationID"}
+              version: {$ref: "#/components/schemas/VersionID"}
+    Refused:
+      description: After a 429 the request never runs. After a 503 the outcome is unknown; retry with the same ID.
+      headers:
+        Retry-After: {schema: {type: integer}}
+        Retry-After-Ms: {schema: {type: integer}}
+        Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Problem:
+      description: The request is at fault.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Version:
+      description: A version.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Version"}}
+    Versions:
+      description: Versions.
+      content:
+        application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Version"}}}
+  schemas:
+    InvocationID: {type: string, pattern: '^[!"$&->@-~]{1,255}$'}
+    VersionID: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Problem:
+      type: object
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    FunctionConfig:
+      type: object
+      required: [runtime]
+      properties:
+        runtime: {enum: [python, nodejs, provided]}
+        handler: {type: string}
+        memory_mb: {type: integer, default: 1024}
+        timeout_ms: {type: integer, default: 30000}
+        max_concurrency: {type: integer}
+        allow_egress: {type: array, items: {type: string}}
+        no_reuse: {type: boolean}
+        no_preseed: {type: boolean}
+    DeploySpec:
+      allOf:
+        - $ref: "#/components/schemas/FunctionConfig"
+        - type: object
+          properties:
+            env: {type: object, additionalProperties: {type: string}}
+            warmup_events: {type: array, items: {type: string, contentEncoding: base64}}
+    Version:
+      type: object
+      properties:
+        function: {type: string}
+        version: {$ref: "#/components/schemas/VersionID"}
+        snapshot_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        working_set_bytes: {type: integer}
+        new_bytes: {type: integer, description: Only in the response to a deploy.}
+        origin_read_bytes: {type: integer, description: Only in the response of getVersion.}
+        created_at: {type: string, format: date-time}
+        config: {$ref: "#/components/schemas/FunctionConfig"}
+    Status:
+      type: object
+      properties:
+        fully_replicated: {type: boolean}
+        problems: {type: array, items: {type: string}}
+        shard_count: {type: integer}
+        unfinished_count: {type: integer}
+        oldest_unfinished_ms: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              roles: {type: array, items: {enum: [gateway, scheduler, store, host]}}
+              address: {type: string}
+              url: {type: string}
+              draining: {type: boolean}
+              cell: {type: string}
+              slots: {type: integer}
+              busy_count: {type: integer}
+              idle_count: {type: integer}
