@@ -71,7 +71,7 @@ func buildReseedAddon() []byte {
 		{Tag: int64(elf.DT_SYMENT), Val: elf.Sym64Size},
 		{Tag: int64(elf.DT_STRTAB), Val: addonStringOffset},
 		{Tag: int64(elf.DT_STRSZ), Val: uint64(len(addonStrings))},
-		{Tag: int64(elf.DT_RELA), Val: addonRelocationOffset},
+		{Tag: int64(elf.DT_RELA), Val: addonRelocationOffset}, //nolint:misspell // an ELF tag
 		{Tag: int64(elf.DT_RELASZ), Val: uint64(binary.Size(relocations))},
 		{Tag: int64(elf.DT_RELAENT), Val: uint64(binary.Size(relocations[0]))},
 	})

@@ -111,7 +111,9 @@ def load_handler(name: str) -> Handler:
     except ImportError as error:
         raise PlatformError("Runtime.ImportModuleError", f"Unable to import module '{module_name}': {error}") from error
     except SyntaxError as error:
-        raise PlatformError("Runtime.UserCodeSyntaxError", f"Syntax error in module '{module_name}': {error}") from error
+        raise PlatformError(
+            "Runtime.UserCodeSyntaxError", f"Syntax error in module '{module_name}': {error}"
+        ) from error
     handler: Handler | None = getattr(module, function_name, None)
     if not callable(handler):
         raise PlatformError("Runtime.HandlerNotFound", f"Handler '{function_name}' missing on module '{module_name}'")

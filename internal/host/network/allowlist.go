@@ -22,7 +22,7 @@ var (
 	localhost     = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	// hostNamePattern needs a letter in the last label, so that a malformed IP
 	// address is not taken for a name.
-	hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.){0,16}[0-9_-]*[a-z][a-z0-9_-]{0,62}$`)
+	hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[0-9_-]*[a-z][a-z0-9_-]{0,62}$`)
 )
 
 // Allowlist is the set of TCP destinations that a function may reach. The zero

@@ -117,8 +117,8 @@ func readBody(request *http.Request) ([]byte, error) {
 
 // route returns the reply, or nil if the request is now a pending poll.
 func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isTooLarge bool) []byte {
-	// Clients put the request ID in the path without escaping it.
-	path, ok := strings.CutPrefix(request.RequestURI, pathPrefix)
+	// Clients put the request ID, which may contain slashes, in the path.
+	path, ok := strings.CutPrefix(request.URL.Path, pathPrefix)
 	if !ok {
 		return replyNotFound
 	}

@@ -51,6 +51,9 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	deliveredAt := time.Now()
 	reply := net.Buffers{formatEventHeader(invocation, deliveredAt), invocation.Event}
 	_, _ = reply.WriteTo(conn) // a process that closed conn will exit or time out
+	if invocation.OnDelivered != nil {
+		invocation.OnDelivered(deliveredAt)
+	}
 	cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
 
 	result, err := s.finishRun(current, cause, invocation.Timeout)

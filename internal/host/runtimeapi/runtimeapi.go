@@ -51,6 +51,10 @@ type Invocation struct {
 	// platform has kept the sandbox from running. Its growth during the
 	// invocation is added to Timeout.
 	StallTime func() time.Duration
+
+	// OnDelivered, if set, is called with Result.DeliveredAt once the event has
+	// been sent. It must not block.
+	OnDelivered func(time.Time)
 }
 
 // Result is the outcome of an invocation that the function is responsible for.
