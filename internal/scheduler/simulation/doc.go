@@ -1,0 +1,10 @@
+// Package simulation runs package policy against modelled hosts, from a seed. It consists of tests:
+//
+//	go test ./internal/scheduler/simulation -run '^$' -bench . -benchtime 1x
+//
+// prints the comparison of placement strategies that docs/scheduling.md quotes.
+//
+// A modelled host restores one sandbox at a time and receives one working set at a time, at its link
+// rate. Senders, page faults and the ledger's commit are not modelled, so the figures compare
+// strategies and do not predict a real cluster's latency.
+package simulation
