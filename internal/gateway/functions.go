@@ -30,6 +30,12 @@ func callCatalog[Request, Response any](
 	return response, err
 }
 
+// checkFunction returns a NotFound error if function is not deployed.
+func (g *Gateway) checkFunction(ctx context.Context, function string) error {
+	_, err := callCatalog(ctx, g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: function})
+	return err
+}
+
 func (g *Gateway) listVersions(w http.ResponseWriter, r *http.Request) error {
 	list, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.ListVersions, &wire.VersionKey{Function: r.PathValue("function")})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -65,6 +66,7 @@ func Mount(mux *http.ServeMux, config Config) {
 	for _, route := range routes {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
 	}
+	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
 }
 
 func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {

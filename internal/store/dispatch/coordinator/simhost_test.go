@@ -17,9 +17,11 @@ type assignmentID struct {
 
 // simHost is one epoch of a host. It follows the contract in host.proto.
 type simHost struct {
-	world        *world
-	epoch        uint64
-	isDead       bool
+	world  *world
+	epoch  uint64
+	isDead bool
+	// isSuspended marks a dead host that has only lost its lease, and still reports finished runs.
+	isSuspended  bool
 	runningCount int
 	reservations map[uint64]bool
 	answers      map[assignmentID]*wire.ReleaseResponse
@@ -44,7 +46,7 @@ func (w *world) crashHost(index int, detectionTime, downTime time.Duration) {
 	if host.isDead {
 		return
 	}
-	host.isDead = true
+	host.isDead, host.isSuspended = true, w.drawChance(0.5)
 	w.schedule(downTime, func() { w.hosts[index] = w.newHost() })
 	w.schedule(detectionTime, func() {
 		w.epochEndTimes[host.epoch] = w.now
@@ -105,6 +107,9 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 	}}
 	h.runningCount++
 	h.world.schedule(h.world.drawRunTime(), func() {
+		if h.isDead {
+			return
+		}
 		h.runningCount--
 		if h.world.drawChance(h.world.faults.platformError) {
 			run.hasFailed = true
@@ -115,7 +120,7 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 }
 
 func (h *simHost) sendReport(report *wire.CompleteRequest) {
-	if h.isDead {
+	if h.isDead && !h.isSuspended {
 		return
 	}
 	callRemote(h.world, simCallTimeout, func(reply func(*wire.Empty)) {

@@ -1,0 +1,180 @@
+// Package lambdaapi serves AWS Lambda's Invoke operation, so that the AWS CLI and SDKs can call
+// burst functions unmodified.
+//
+// An SDK sends the same amz-sdk-invocation-id with every retry of a call. That header, or the
+// caller's own X-Amz-Durable-Execution-Name, is the invocation ID, so a retry joins the first run.
+package lambdaapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	headerRequestID = "X-Amzn-Requestid"
+	maxLogTailBytes = 4 << 10
+
+	maxDiscardedBytes = 4 * api.MaxEventBytes
+	discardTimeout    = 5 * time.Second
+
+	// budgetAccount is charged for every event of this API. A signature covers the body, so the body
+	// is read before the sender is known, and an unknown sender must not be free to choose accounts.
+	budgetAccount = "(Lambda API)"
+)
+
+// Config configures the API.
+type Config struct {
+	Invoker *invoker.Invoker
+	// Tokens are the secret access keys. The access key ID is ignored.
+	Tokens auth.Tokens
+	// CheckFunction returns an error with the gRPC code NotFound if a function is not deployed.
+	CheckFunction func(ctx context.Context, function string) error
+}
+
+type handler struct{ Config }
+
+// Mount adds the API's routes to mux.
+func Mount(mux *http.ServeMux, config Config) {
+	h := &handler{config}
+	mux.HandleFunc("POST /2015-03-31/functions/{name}/invocations", func(w http.ResponseWriter, r *http.Request) {
+		if err := h.serveInvoke(w, r); err != nil {
+			discardBody(w, r)
+			writeError(w, err)
+		}
+	})
+	mux.HandleFunc("/2015-03-31/", func(w http.ResponseWriter, _ *http.Request) {
+		writeError(w, newError(kindUnknownOperation, "burst implements only Lambda's Invoke operation; manage functions with the burst command"))
+	})
+}
+
+// discardBody reads the rest of a refused request, within limits. SDKs send the whole body before
+// they read the response, so they would otherwise see a connection reset in place of the error.
+func discardBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength <= maxDiscardedBytes && http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardedBytes) // the response is the same either way
+	}
+}
+
+func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
+	signature, err := parseSignature(r, time.Now())
+	if err != nil {
+		return err
+	}
+	request, err := parseRequest(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(headerRequestID, request.id)
+	event, err := h.Invoker.ReadEvent(w, r, budgetAccount)
+	if err != nil {
+		return err
+	}
+	defer event.Release()
+	request.payloadHash = sha256.Sum256(event.Bytes())
+	if err := h.authorizeRequest(signature, r, request); err != nil {
+		return err
+	}
+	if len(event.Bytes()) > 0 && !json.Valid(event.Bytes()) {
+		return newError(kindInvalidContent, "Could not parse request body into json: the payload of %d bytes is not valid JSON", len(event.Bytes()))
+	}
+	if request.invocationType == typeDryRun {
+		if err := h.CheckFunction(r.Context(), request.function); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	state, err := h.submitEvent(w, r, request, event)
+	if err != nil {
+		return err
+	}
+	return h.writeOutcome(r.Context(), w, request, state)
+}
+
+func (h *handler) authorizeRequest(signature *signature, r *http.Request, request *invokeRequest) error {
+	switch permission := signature.findPermission(r, request.payloadHash, h.Tokens); {
+	case permission == auth.None:
+		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be a token of this cluster")
+	case request.includeLogTail && permission < auth.Administer:
+		return newError(kindAccessDenied, "this token may only invoke functions; LogType=Tail needs the administrator's token")
+	default:
+		return nil
+	}
+}
+
+// submitEvent returns the state of an accepted invocation. It does not wait for the result, so that
+// the payload is garbage once the decision is known.
+func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *invokeRequest, event *invoker.Event) (*wire.InvocationState, error) {
+	payload := event.Bytes()
+	var err error
+	if len(payload) == 0 {
+		payload = []byte("{}")
+		if event, err = h.copyEvent(w, r, payload); err != nil {
+			return nil, err
+		}
+	}
+	outcome, err := h.Invoker.Submit(r.Context(), request.buildSubmission(event))
+	if outcome.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH && !request.isNamed {
+		// Callers restored from one snapshot can draw the same SDK ID for different calls. Every retry
+		// of this call derives the same second ID.
+		request.id = fmt.Sprintf("%.200s-%x", request.id, request.payloadHash[:16])
+		w.Header().Set(headerRequestID, request.id)
+		if event, err = h.copyEvent(w, r, payload); err != nil {
+			return nil, err
+		}
+		outcome, err = h.Invoker.Submit(r.Context(), request.buildSubmission(event))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcome.InvocationState, checkAccepted(request, outcome.InvocationState)
+}
+
+func (h *handler) copyEvent(w http.ResponseWriter, r *http.Request, payload []byte) (*invoker.Event, error) {
+	replay := r.WithContext(r.Context())
+	replay.Body, replay.ContentLength = io.NopCloser(bytes.NewReader(payload)), int64(len(payload))
+	return h.Invoker.ReadEvent(w, replay, budgetAccount)
+}
+
+func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) (err error) {
+	header := w.Header()
+	header.Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
+	if request.invocationType == typeEvent {
+		w.WriteHeader(http.StatusAccepted)
+		return nil
+	}
+	if state.Result == nil {
+		if state, err = h.Invoker.Get(ctx, request.function, request.id, api.MaxWait); err != nil {
+			return err
+		}
+	}
+	result := state.Result
+	if result == nil {
+		return newError(kindService, "invocation %q has not finished after %v; a retry with the same ID waits for it again", request.id, api.MaxWait)
+	}
+	header.Set("X-Amz-Executed-Version", latestQualifier)
+	if result.FunctionError != "" {
+		header.Set("X-Amz-Function-Error", "Unhandled")
+	}
+	if request.includeLogTail {
+		header.Set("X-Amz-Log-Result", base64.StdEncoding.EncodeToString(result.LogTail[max(0, len(result.LogTail)-maxLogTailBytes):]))
+	}
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(len(result.Body)))
+	_, _ = w.Write(result.Body) // fails only when the client has gone
+	return nil
+}
