@@ -14,21 +14,28 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
-// prefetchSource is a chunk.Source that answers the first Get of a subscribed chunk from its
-// subscription. Every other Get goes to the fault source, with retries until the timeout.
+// prefetchSource is a chunk.Source that answers from a subscription, once for each time that the
+// subscription lists a chunk. Every other Get goes to the fault source, with retries until the timeout.
 type prefetchSource struct {
 	faultSource chunk.Source
 	subscribe   SubscribeFunc
 	timeout     time.Duration
 
-	mutex sync.Mutex
-	// deliveries holds one channel for each subscribed chunk that no Get has asked for. The channel
-	// yields the chunk, or is closed if the subscription ended without it.
-	deliveries map[chunk.Hash]chan []byte
+	mutex      sync.Mutex
+	deliveries map[chunk.Hash]*delivery
+}
+
+// delivery is one subscribed chunk.
+type delivery struct {
+	// done is closed once stored is set, or the subscription has ended without it.
+	done   chan struct{}
+	stored []byte
+	// expectedGetCount is guarded by prefetchSource.mutex.
+	expectedGetCount int
 }
 
 func newPrefetchSource(faultSource chunk.Source, subscribe SubscribeFunc, timeout time.Duration) *prefetchSource {
-	return &prefetchSource{faultSource: faultSource, subscribe: subscribe, timeout: timeout, deliveries: map[chunk.Hash]chan []byte{}}
+	return &prefetchSource{faultSource: faultSource, subscribe: subscribe, timeout: timeout, deliveries: map[chunk.Hash]*delivery{}}
 }
 
 func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash) {
@@ -36,44 +43,53 @@ func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash)
 		return
 	}
 	var distinct []chunk.Hash
-	var deliveries []chan []byte
+	var pending []*delivery
 	s.mutex.Lock()
 	for _, hash := range hashes {
 		if s.deliveries[hash] == nil {
-			s.deliveries[hash] = make(chan []byte, 1)
-			distinct, deliveries = append(distinct, hash), append(deliveries, s.deliveries[hash])
+			s.deliveries[hash] = &delivery{done: make(chan struct{})}
+			distinct, pending = append(distinct, hash), append(pending, s.deliveries[hash])
 		}
+		s.deliveries[hash].expectedGetCount++
 	}
 	s.mutex.Unlock()
 	go func() {
 		// An error needs no handling: the fault source serves what is missing.
-		_ = s.subscribe(ctx, distinct, func(index int, stored []byte) { deliveries[index] <- stored })
-		for _, delivery := range deliveries {
-			close(delivery)
+		_ = s.subscribe(ctx, distinct, func(index int, stored []byte) {
+			pending[index].stored = stored
+			close(pending[index].done)
+			pending[index] = nil
+		})
+		for _, missing := range pending {
+			if missing != nil {
+				close(missing.done)
+			}
 		}
 	}()
 }
 
 // takeDelivery returns nil if hash is not subscribed.
-func (s *prefetchSource) takeDelivery(hash chunk.Hash) <-chan []byte {
+func (s *prefetchSource) takeDelivery(hash chunk.Hash) *delivery {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delivery := s.deliveries[hash]
-	delete(s.deliveries, hash)
-	return delivery
+	subscribed := s.deliveries[hash]
+	if subscribed != nil {
+		if subscribed.expectedGetCount--; subscribed.expectedGetCount == 0 {
+			delete(s.deliveries, hash)
+		}
+	}
+	return subscribed
 }
 
 func (s *prefetchSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	if delivery := s.takeDelivery(hash); delivery != nil {
-		select {
-		case stored, isDelivered := <-delivery:
-			if isDelivered {
-				return stored, nil
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	if subscribed := s.takeDelivery(hash); subscribed != nil {
+		if err := waitClosed(ctx, subscribed.done); err != nil {
+			return nil, err
+		}
+		if subscribed.stored != nil {
+			return subscribed.stored, nil
 		}
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {

@@ -12,7 +12,8 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-// SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives, in any order.
+// SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives: once, in any
+// order, and one call at a time.
 type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 
 // VolumeConfig names a version and says where its chunks come from.

@@ -1,0 +1,283 @@
+package imagefs_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+)
+
+const waitTimeout = 30 * time.Second
+
+type sourceFunc func(context.Context, chunk.Hash) ([]byte, error)
+
+func (f sourceFunc) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) { return f(ctx, hash) }
+
+// fixture is a mount and a snapshot. Tests read the mount only from child processes.
+type fixture struct {
+	*testing.T
+	*manifesttest.Snapshot
+	fileSystem *imagefs.FileSystem
+	registry   *prometheus.Registry
+	directory  string
+	memory     []byte
+	fetchCount atomic.Int64
+}
+
+func newFixture(t *testing.T, fetchTimeout time.Duration) *fixture {
+	f := &fixture{T: t, registry: prometheus.NewRegistry(), memory: manifesttest.GenerateBytes(1, 2000*manifest.PageSize+123)}
+	clear(f.memory[100*manifest.PageSize : 200*manifest.PageSize])
+	files := map[string][]byte{"memory": f.memory, "root/empty": nil, "root/bin/tool": []byte("#!/bin/sh\necho ran\n")}
+	for index := range 300 {
+		files[fmt.Sprintf("root/lib/module-%d", index)] = manifesttest.GenerateBytes(byte(index), index)
+	}
+	f.directory = manifesttest.WriteFiles(t, files)
+	runShell(t, f.directory, "chmod 755 root/bin/tool && ln -s bin/tool root/link")
+	f.Snapshot = manifesttest.Build(t, f.directory)
+	var err error
+	f.fileSystem, err = imagefs.Mount(imagefs.Config{Directory: t.TempDir(), FetchTimeout: fetchTimeout, Metrics: f.registry})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.fileSystem.Close()) })
+	return f
+}
+
+func (f *fixture) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+	f.fetchCount.Add(1)
+	return f.Store.Get(ctx, hash)
+}
+
+func (f *fixture) openVolume(config imagefs.VolumeConfig) *imagefs.Volume {
+	config.Manifest = f.Hash
+	if config.Source == nil {
+		config.Source = f
+	}
+	if config.OnReadError == nil {
+		config.OnReadError = func(error) {}
+	}
+	volume, err := f.fileSystem.OpenVolume(f.Context(), config)
+	require.NoError(f, err)
+	f.Cleanup(volume.Close)
+	return volume
+}
+
+func (f *fixture) buildWorkingSet(pages []manifest.Page) []chunk.Hash {
+	hash, _, err := f.BuildWorkingSet(f.Context(), pages, f.Store)
+	require.NoError(f, err)
+	return []chunk.Hash{hash}
+}
+
+// getCount returns the value of a counter or the sample count of a histogram.
+func (f *fixture) getCount(name string) (count int) {
+	families, err := f.registry.Gather()
+	require.NoError(f, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == name {
+				count += int(metric.GetCounter().GetValue()) + int(metric.GetHistogram().GetSampleCount())
+			}
+		}
+	}
+	return count
+}
+
+func (f *fixture) getFaultCount() int { return f.getCount("burst_image_fault_seconds") }
+
+func (f *fixture) requireMemoryIntact(volume *imagefs.Volume) {
+	require.Equal(f, fmt.Sprintf("%x  -\n", sha256.Sum256(f.memory)), runShell(f.T, volume.Directory(), "sha256sum <memory"))
+}
+
+func (f *fixture) readPages(volume *imagefs.Volume, indexes ...int) {
+	for _, index := range indexes {
+		actual := runShell(f.T, volume.Directory(), fmt.Sprintf("dd if=memory bs=4096 skip=%d count=1 status=none", index))
+		require.True(f, bytes.Equal(f.memory[index*manifest.PageSize:][:manifest.PageSize], []byte(actual)), "page %d", index)
+	}
+}
+
+// newShell changes directory after exec, because until then the child has the server's descriptors.
+func newShell(directory, script string) *exec.Cmd {
+	return exec.Command("sh", "-c", `cd "$0" && `+script, directory)
+}
+
+func runShell(t *testing.T, directory, script string) string {
+	output, err := newShell(directory, script).CombinedOutput()
+	require.NoError(t, err, "%.500s", output)
+	return string(output)
+}
+
+func TestVolumeMatchesDirectory(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{})
+	const describe = `(find . -printf '%p %y %m %U %T@ %l\n'; find . -type f | xargs sha256sum; root/link) | sort`
+	require.Equal(t, runShell(t, f.directory, describe), runShell(t, volume.Directory(), describe))
+	require.Error(t, newShell(volume.Directory(), "echo x >memory").Run())
+
+	actual, err := fs.ReadFile(volume, "memory")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(f.memory, actual))
+	_, err = volume.Open("root/absent")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestWarmAccessSendsNoRequest(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{})
+	const script = "cksum memory root/link && root/link && ls root/lib && test ! -e root/absent"
+	runShell(t, volume.Directory(), script)
+	expected := f.getCount("burst_image_requests_total")
+	runShell(t, volume.Directory(), script)
+	require.Equal(t, expected, f.getCount("burst_image_requests_total"))
+}
+
+func TestVolumesAreNotListedAndCloseRemovesThem(t *testing.T) {
+	f := newFixture(t, 0)
+	volume, err := f.fileSystem.OpenVolume(t.Context(), imagefs.VolumeConfig{Manifest: f.Hash, Source: f})
+	require.NoError(t, err)
+	require.Error(t, newShell(volume.Directory(), "ls ..").Run())
+	runShell(t, volume.Directory(), "cksum memory")
+	volume.Close()
+	runShell(t, "/", "test ! -e "+filepath.Join(volume.Directory(), "memory"))
+}
+
+func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
+	f := newFixture(t, 0)
+	var subscriptionCount atomic.Int64
+	volume := f.openVolume(imagefs.VolumeConfig{
+		WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory")),
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			subscriptionCount.Add(1)
+			for index := len(hashes) - 1; index >= 0; index-- {
+				stored, _ := f.Store.Get(ctx, hashes[index])
+				deliver(index, stored)
+			}
+			return nil
+		},
+	})
+	require.NoError(t, volume.WaitInstalled(t.Context()))
+	f.requireMemoryIntact(volume)
+	require.Zero(t, f.getFaultCount())
+	require.EqualValues(t, 2, f.fetchCount.Load(), "only the two roots precede the subscription")
+	require.EqualValues(t, 1, subscriptionCount.Load())
+}
+
+func TestReadersRaceWithWorkingSet(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{
+		WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory")),
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			for index, hash := range hashes[:len(hashes)/2] {
+				time.Sleep(time.Millisecond)
+				stored, _ := f.Store.Get(ctx, hash)
+				deliver(index, stored)
+			}
+			return errors.New("parent died")
+		},
+	})
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() { f.requireMemoryIntact(volume) })
+	}
+	readers.Wait()
+}
+
+func TestBadWorkingSetsAreSkipped(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{WorkingSets: []chunk.Hash{{1}, f.TreeChunks[0]}})
+	require.NoError(t, volume.WaitStartable(t.Context()))
+	f.requireMemoryIntact(volume)
+	require.Equal(t, 2, f.getCount("burst_image_skipped_working_sets_total"))
+}
+
+func TestLaterWorkingSetIsInstalled(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{})
+	volume.AddWorkingSets(f.buildWorkingSet(f.ListPages(t, "memory", 5, 150, 900)))
+	require.Eventually(t, func() bool { return f.getCount("burst_image_installed_pages_total") == 3 }, waitTimeout, time.Millisecond)
+	f.readPages(volume, 5, 150, 900)
+	require.Zero(t, f.getFaultCount())
+}
+
+func TestOnlyRepeatedFaultsInstallMorePages(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{})
+	f.readPages(volume, 3, 500, 1000)
+	require.Zero(t, f.getCount("burst_image_installed_pages_total"))
+	f.readPages(volume, 1001)
+	require.Eventually(t, func() bool { return f.getCount("burst_image_installed_pages_total") > 0 }, waitTimeout, time.Millisecond)
+	f.readPages(volume, 1002, 1003)
+	require.Equal(t, 4, f.getFaultCount())
+}
+
+func TestTraceIsExactAndSeesEvictedPagesAgain(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{DisableReadahead: true, WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 9))})
+	require.NoError(t, volume.WaitStartable(t.Context()))
+	volume.StartTrace()
+	f.readPages(volume, 700, 9, 3, 150, 4, 700)
+	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), volume.StopTrace())
+
+	volume.EvictPages(f.ListPages(t, "memory", 3, 4, 9))
+	volume.StartTrace()
+	f.readPages(volume, 700, 9, 4)
+	require.Equal(t, f.ListPages(t, "memory", 4), volume.StopTrace())
+}
+
+func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
+	f := newFixture(t, 50*time.Millisecond)
+	var isDown atomic.Bool
+	reported, proceed := make(chan error, 100), make(chan struct{})
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(_ context.Context, hash chunk.Hash) ([]byte, error) {
+			if isDown.Load() {
+				return nil, errors.New("no peer answers")
+			}
+			return f.Store.Get(t.Context(), hash)
+		}),
+		OnReadError: func(err error) { reported <- err; <-proceed },
+	})
+	isDown.Store(true)
+	exited := make(chan error, 1)
+	go func() { exited <- newShell(volume.Directory(), "cat memory").Run() }()
+	require.ErrorContains(t, <-reported, "no peer answers")
+	require.Never(t, func() bool { return len(exited) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
+	close(proceed)
+	require.Error(t, <-exited)
+	require.GreaterOrEqual(t, volume.StallTime(), 100*time.Millisecond)
+}
+
+func TestTransientFetchErrorsAreInvisible(t *testing.T) {
+	f := newFixture(t, 0)
+	var failed sync.Map
+	f.requireMemoryIntact(f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if _, hasFailed := failed.LoadOrStore(hash, nil); !hasFailed {
+				return nil, errors.New("connection reset")
+			}
+			return f.Store.Get(ctx, hash)
+		}),
+	}))
+}
+
+func TestMain(m *testing.M) {
+	if err := imagefs.EnterMountNamespace(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}

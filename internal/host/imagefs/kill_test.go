@@ -1,0 +1,92 @@
+package imagefs_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+)
+
+const victimVariable = "IMAGEFS_TEST_VICTIM"
+
+// runVictim is a server with one thread that waits uninterruptibly for a locked page. It prints the
+// address of a listener and never returns.
+func runVictim(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	f := newFixture(t, time.Hour)
+	dataChunks, err := f.ListDataChunks(t.Context())
+	require.NoError(t, err)
+	faulted := make(chan struct{})
+	signalFault := sync.OnceFunc(func() { close(faulted) })
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if hash == dataChunks[0] {
+				signalFault()
+				<-ctx.Done()
+			}
+			return f.Store.Get(ctx, hash)
+		}),
+	})
+	// Like a sandbox, the reader dies with the server.
+	reader := newShell(volume.Directory(), "exec cat memory")
+	reader.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, reader.Start())
+	<-faulted
+	volume.AddWorkingSets(f.buildWorkingSet(f.ListPages(t, "memory", 0)))
+	fmt.Println(listener.Addr())
+	time.Sleep(time.Hour)
+}
+
+// hasThreadInNotification reports whether a thread is blocked uninterruptibly in writev.
+func hasThreadInNotification(pid int) bool {
+	tasks, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
+	for _, task := range tasks {
+		status, _ := os.ReadFile(task + "/status")
+		call, _ := os.ReadFile(task + "/syscall")
+		if strings.Contains(string(status), "State:\tD") && strings.HasPrefix(string(call), fmt.Sprint(syscall.SYS_WRITEV, " ")) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestKillDuringBlockedNotificationEndsProcess(t *testing.T) {
+	if os.Getenv(victimVariable) != "" {
+		runVictim(t)
+	}
+	directory := t.TempDir()
+	victim := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	victim.Env, victim.Stderr = append(os.Environ(), victimVariable+"=1", "TMPDIR="+directory), os.Stderr
+	output, err := victim.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, victim.Start())
+	t.Cleanup(func() { _ = victim.Process.Kill() })
+	address, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return hasThreadInNotification(victim.Process.Pid) }, waitTimeout, time.Millisecond)
+	mounts, err := os.ReadFile("/proc/self/mounts")
+	require.NoError(t, err)
+	require.NotContains(t, string(mounts), directory, "the victim's mount must stay in its own namespace")
+
+	require.NoError(t, victim.Process.Kill())
+	exited := make(chan error, 1)
+	go func() { exited <- victim.Wait() }()
+	require.Eventually(t, func() bool { return len(exited) > 0 }, waitTimeout, time.Millisecond)
+	_, err = net.Dial("tcp", strings.TrimSpace(address))
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+}

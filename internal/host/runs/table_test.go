@@ -1,0 +1,238 @@
+package runs_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/runs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	epoch       = 7
+	handlerTime = time.Minute
+
+	running    = wire.ReleaseStatus_RELEASE_STATUS_RUNNING
+	rejected   = wire.ReleaseStatus_RELEASE_STATUS_REJECTED
+	wrongEpoch = wire.ReleaseStatus_RELEASE_STATUS_WRONG_EPOCH
+	staleTerm  = wire.ReleaseStatus_RELEASE_STATUS_STALE_TERM
+)
+
+// fakeSandbox answers with its manifest hash after handlerTime.
+type fakeSandbox struct {
+	fixture *fixture
+	version *wire.Version
+	exited  context.Context
+	exit    context.CancelFunc
+}
+
+func (s *fakeSandbox) Kill()                    { s.exit() }
+func (s *fakeSandbox) WaitExit()                { <-s.exited.Done() }
+func (s *fakeSandbox) StallTime() time.Duration { return 0 }
+
+func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+	s.fixture.update(func() { s.fixture.invocations = append(s.fixture.invocations, invocation) })
+	deliveredAt := time.Now()
+	invocation.OnDelivered(deliveredAt)
+	select {
+	case <-time.After(handlerTime):
+		return runtimeapi.Result{Body: s.version.Manifest, DeliveredAt: deliveredAt, Reusable: true}, nil
+	case <-s.exited.Done():
+		return runtimeapi.Result{}, errors.New("sandbox was killed")
+	}
+}
+
+type fixture struct {
+	*runs.Table[*fakeSandbox]
+	pool *slots.Pool[*fakeSandbox]
+
+	mutex        sync.Mutex
+	lease        membership.State
+	isLedgerDown bool
+	invocations  []runtimeapi.Invocation
+	outcomes     []*wire.CompleteRequest
+}
+
+func (f *fixture) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+}
+
+func (f *fixture) setLease(state membership.State) {
+	f.update(func() { f.lease = state })
+	f.SetLease(state)
+}
+
+func (f *fixture) release(request *wire.ReleaseRequest) wire.ReleaseStatus {
+	return f.Release(context.Background(), request).Status
+}
+
+func (f *fixture) complete(_ context.Context, outcome *wire.CompleteRequest) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isLedgerDown {
+		return errors.New("no leader")
+	}
+	f.outcomes = append(f.outcomes, outcome)
+	return nil
+}
+
+func finishRuns() {
+	time.Sleep(handlerTime + time.Second)
+	synctest.Wait()
+}
+
+func newRequest(invocationID string) *wire.ReleaseRequest {
+	return &wire.ReleaseRequest{
+		Run:  &wire.RunID{Shard: 1, Function: "f", InvocationId: invocationID, Assignment: 1},
+		Term: 5, HostEpoch: epoch, ReservationId: uint64(invocationID[0]), Attempt: 1,
+		Version: &wire.Version{Manifest: make([]byte, chunk.HashSize), Config: &wire.FunctionConfig{}},
+	}
+}
+
+// runWithTable runs test against a host with one slot.
+func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{}
+		f.pool = slots.New(slots.Config[*fakeSandbox]{
+			Capacity: 1, CanRestore: func() bool { return true }, OnChange: func(chunk.Hash) {},
+			Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
+				exited, exit := context.WithCancel(context.Background())
+				return &fakeSandbox{f, version, exited, exit}, nil
+			},
+		})
+		f.Table = runs.New(runs.Config[*fakeSandbox]{
+			Name: "host-1", Slots: f.pool, Complete: f.complete, Logger: slog.New(slog.DiscardHandler),
+			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
+			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
+			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+		})
+		f.setLease(membership.State{Epoch: epoch, Valid: true})
+		defer f.pool.Close()
+		defer f.Close()
+		test(t, f)
+	})
+}
+
+func TestRepeatedReleaseRunsOnce(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		request := newRequest("a")
+		first := f.Release(t.Context(), request)
+		require.Equal(t, time.Now().UnixNano(), first.StartedUnixNs)
+		adoption := newRequest("a")
+		adoption.Term++
+		require.Equal(t, running, f.release(adoption))
+		require.Equal(t, staleTerm, f.release(request))
+		finishRuns()
+		f.Tick()
+		require.Equal(t, first.String(), f.Release(t.Context(), adoption).String())
+		require.Len(t, f.invocations, 1)
+		require.Len(t, f.outcomes, 1)
+	})
+}
+
+func TestRejectedReleaseNeverRuns(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		require.Equal(t, running, f.release(newRequest("a")))
+		late := newRequest("b")
+		require.Equal(t, rejected, f.release(late))
+		finishRuns()
+		require.Equal(t, rejected, f.release(late))
+		late.Run.Assignment++
+		require.Equal(t, running, f.release(late))
+		finishRuns()
+		require.False(t, f.outcomes[0].Result.Reused)
+		require.True(t, f.outcomes[1].Result.Reused)
+	})
+}
+
+func TestUnsuitableReleasesDoNotRun(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		otherEpoch, otherCPU := newRequest("a"), newRequest("b")
+		otherEpoch.HostEpoch, otherCPU.Version.RequiredCpuFeatures = epoch-1, 1
+		require.Equal(t, wrongEpoch, f.release(otherEpoch))
+		require.Equal(t, rejected, f.release(otherCPU))
+		f.setLease(membership.State{Epoch: epoch})
+		require.Equal(t, rejected, f.release(newRequest("c")))
+		require.Empty(t, f.invocations)
+	})
+}
+
+func TestReleaseRunsItsOwnVersionNotTheReservedOne(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		request := newRequest("a")
+		require.True(t, f.pool.Reserve(request.ReservationId, newRequest("a").Version))
+		request.Version.Manifest[0], request.Version.Config.NoReuse = 2, true
+		require.Equal(t, running, f.release(request))
+		finishRuns()
+		require.Equal(t, request.Version.Manifest, f.outcomes[0].Result.Body)
+		require.Zero(t, f.pool.GetCounts())
+	})
+}
+
+func TestOutcomeIsResentAndHoldsNoSlot(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.isLedgerDown = true
+		f.release(newRequest("a"))
+		finishRuns()
+		require.Zero(t, f.pool.GetCounts().Busy())
+		f.update(func() { f.isLedgerDown = false })
+		finishRuns()
+		require.Len(t, f.outcomes, 1)
+	})
+}
+
+func TestKilledSandboxIsAPlatformError(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.release(newRequest("a"))
+		f.pool.Reset()
+		synctest.Wait()
+		require.Nil(t, f.outcomes[0].Result)
+		require.Contains(t, f.outcomes[0].PlatformError, "killed")
+	})
+}
+
+func TestEndOfEpochAbandonsRuns(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.release(newRequest("a"))
+		f.setLease(membership.State{Epoch: epoch + 1, Valid: true})
+		finishRuns()
+		require.Zero(t, f.pool.GetCounts())
+		require.Empty(t, f.outcomes)
+		require.Equal(t, wrongEpoch, f.release(newRequest("a")))
+	})
+}
+
+func TestLapseAndPauseDoNotCountAgainstTimeout(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.release(newRequest("a"))
+		getStallTime := f.invocations[0].StallTime
+		tickFor := func(duration time.Duration) {
+			for range duration / (100 * time.Millisecond) {
+				time.Sleep(100 * time.Millisecond)
+				f.Tick()
+			}
+		}
+		tickFor(time.Second)
+		require.Zero(t, getStallTime())
+		f.setLease(membership.State{Epoch: epoch})
+		tickFor(2 * time.Second)
+		f.setLease(membership.State{Epoch: epoch, Valid: true})
+		require.Equal(t, 2*time.Second, getStallTime())
+		time.Sleep(3 * time.Second)
+		require.Equal(t, 5*time.Second, getStallTime())
+	})
+}

@@ -1,0 +1,181 @@
+package slots_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/slots"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+type fakeSandbox struct {
+	version *wire.Version
+	exited  context.Context
+	exit    context.CancelFunc
+}
+
+func (s *fakeSandbox) Kill()     { s.exit() }
+func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
+
+type fixture struct {
+	*slots.Pool[*fakeSandbox]
+	isExhausted bool
+	restoreErr  error
+	mutex       sync.Mutex
+	sandboxes   []*fakeSandbox
+}
+
+func newVersion(id byte) *wire.Version { return &wire.Version{Manifest: append(make([]byte, 31), id)} }
+
+var versionA, versionB = newVersion(1), newVersion(2)
+
+func newFixture(capacity int) *fixture {
+	f := &fixture{}
+	f.Pool = slots.New(slots.Config[*fakeSandbox]{
+		Capacity: capacity, CanRestore: func() bool { return !f.isExhausted }, OnChange: func(chunk.Hash) {},
+		Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
+			if f.restoreErr != nil {
+				return nil, f.restoreErr
+			}
+			sandbox := &fakeSandbox{version: version}
+			sandbox.exited, sandbox.exit = context.WithCancel(context.Background())
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.sandboxes = append(f.sandboxes, sandbox)
+			return sandbox, nil
+		},
+	})
+	return f
+}
+
+func (f *fixture) countAlive() (aliveCount int) {
+	synctest.Wait()
+	for _, sandbox := range f.sandboxes {
+		if sandbox.exited.Err() == nil {
+			aliveCount++
+		}
+	}
+	return aliveCount
+}
+
+func runWithPool(t *testing.T, capacity int, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(capacity)
+		defer f.Close()
+		test(t, f)
+	})
+}
+
+func TestReservationRestoresAtOnceAndExpires(t *testing.T) {
+	runWithPool(t, 1, func(t *testing.T, f *fixture) {
+		require.True(t, f.Reserve(1, versionA))
+		require.True(t, f.Reserve(1, versionA))
+		require.False(t, f.Reserve(2, versionA))
+		require.Equal(t, 1, f.countAlive())
+
+		time.Sleep(slots.ReservationTimeout + 1)
+		f.Expire(time.Now())
+		require.Equal(t, slots.Counts{Idle: 1}, f.GetCounts())
+		time.Sleep(slots.UnusedTimeout + 1)
+		f.Expire(time.Now())
+		require.Zero(t, f.countAlive())
+	})
+}
+
+func TestReserveAfterItsClaimTakesNoSlot(t *testing.T) {
+	runWithPool(t, 2, func(t *testing.T, f *fixture) {
+		require.NotNil(t, f.Claim(1, versionA))
+		require.True(t, f.Reserve(1, versionA))
+		require.Equal(t, 1, f.GetCounts().Busy())
+	})
+}
+
+func TestIdleSandboxIsReusedOrEvicted(t *testing.T) {
+	runWithPool(t, 1, func(t *testing.T, f *fixture) {
+		f.Free(f.Claim(1, versionA), true)
+		f.isExhausted = true
+		require.False(t, f.Reserve(2, versionB))
+		reused := f.Claim(3, versionA)
+		require.True(t, reused.IsUsed())
+		f.Free(reused, true)
+
+		f.isExhausted = false
+		require.False(t, f.Claim(4, versionB).IsUsed())
+		require.Equal(t, 1, f.countAlive())
+		require.Equal(t, []chunk.Hash{chunk.Hash(versionB.Manifest)}, f.ListVersions())
+	})
+}
+
+func TestFailedRestoreFreesItsReservation(t *testing.T) {
+	runWithPool(t, 1, func(t *testing.T, f *fixture) {
+		f.restoreErr = errors.New("no manifest")
+		require.True(t, f.Reserve(1, versionA))
+		synctest.Wait()
+		require.Zero(t, f.GetCounts())
+		_, err := f.Claim(1, versionA).WaitRestored(t.Context())
+		require.ErrorIs(t, err, f.restoreErr)
+	})
+}
+
+func TestPrewarmedSandboxesAreHeld(t *testing.T) {
+	runWithPool(t, 3, func(t *testing.T, f *fixture) {
+		require.Len(t, f.Prewarm(versionA, 2, time.Hour), 2)
+		require.Len(t, f.Prewarm(versionA, 5, time.Hour), 3)
+		f.Expire(time.Now().Add(time.Hour - 1))
+		require.False(t, f.Claim(1, versionA).IsUsed())
+		require.Equal(t, 3, f.countAlive())
+		require.Len(t, f.sandboxes, 3)
+	})
+}
+
+func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
+	const capacity = 3
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			f := newFixture(capacity)
+			defer f.Close()
+			var running []*slots.Slot[*fakeSandbox]
+			for range 60 {
+				id, version := rapid.Uint64Range(0, 20).Draw(t, "id"), newVersion(rapid.ByteRange(0, 2).Draw(t, "version"))
+				switch operation := rapid.IntRange(0, 7).Draw(t, "operation"); {
+				case operation == 0:
+					f.Reserve(id, version)
+				case operation == 1:
+					f.Cancel(id)
+				case operation == 2:
+					if slot := f.Claim(id, version); slot != nil {
+						require.False(t, slices.Contains(running, slot))
+						sandbox, _ := slot.WaitRestored(context.Background())
+						require.Equal(t, version.Manifest, sandbox.version.Manifest)
+						require.NoError(t, sandbox.exited.Err())
+						running = append(running, slot)
+					}
+				case operation == 3 && len(running) > 0:
+					f.Free(running[0], id%2 == 0)
+					running = running[1:]
+				case operation == 4:
+					f.Expire(time.Now().Add(time.Duration(id) * time.Second))
+				case operation == 5 && len(f.sandboxes) > 0:
+					f.sandboxes[int(id)%len(f.sandboxes)].exit()
+				case operation == 6:
+					f.Prewarm(version, int(id%3), time.Second)
+				case operation == 7 && id == 0:
+					f.Reset()
+				}
+				aliveCount := f.countAlive()
+				counts := f.GetCounts()
+				require.LessOrEqual(t, aliveCount, counts.Busy()+counts.Idle)
+				require.LessOrEqual(t, counts.Busy()+counts.Idle, capacity)
+			}
+		})
+	})
+}
