@@ -85,6 +85,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		StallTime: func() time.Duration {
 			return min(sandbox.StallTime()-initialStall, maxPageStall) + t.suspension.advance()
 		},
+		OnDelivered: func(deliveredAt time.Time) {
+			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
+			r.closeDelivered()
+			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
+		},
 	})
 }
 
