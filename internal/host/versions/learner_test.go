@@ -1,7 +1,7 @@
 package versions
 
 import (
-	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,16 +13,35 @@ import (
 
 // fakePageCache traces the pages that are touched while they are not resident.
 type fakePageCache struct {
+	mutex    sync.Mutex
 	resident map[manifest.Page]bool
 	trace    []manifest.Page
 }
 
-func (c *fakePageCache) StartTrace()                { c.trace = nil }
-func (c *fakePageCache) StopTrace() []manifest.Page { return c.trace }
+func (c *fakePageCache) StartTrace() { c.StopTrace() }
+
+func (c *fakePageCache) StopTrace() (pages []manifest.Page) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pages, c.trace = c.trace, nil
+	return pages
+}
 
 func (c *fakePageCache) EvictPages(pages []manifest.Page) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, page := range pages {
 		delete(c.resident, page)
+	}
+}
+
+func (c *fakePageCache) touchPages(pages []manifest.Page) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, page := range pages {
+		if !c.resident[page] {
+			c.resident[page], c.trace = true, append(c.trace, page)
+		}
 	}
 }
 
@@ -58,11 +77,8 @@ func TestLearner(t *testing.T) {
 				for key := range test.restoreCount {
 					time.Sleep(time.Second)
 					end := l.observeInvocation(true)
-					for _, page := range slices.Concat(listPages(0, test.commonCount), listPages((key+1)*10_000, test.keyedCount)) {
-						if !cache.resident[page] {
-							cache.resident[page], cache.trace = true, append(cache.trace, page)
-						}
-					}
+					cache.touchPages(listPages(0, test.commonCount))
+					cache.touchPages(listPages((key+1)*10_000, test.keyedCount))
 					end()
 				}
 				require.Equal(t, test.expected, <-learned)
