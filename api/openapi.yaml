@@ -130,6 +130,35 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Version"}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/prewarm:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+    post:
+      operationId: prewarm
+      summary: Restore idle sandboxes ahead of a known burst
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [concurrency]
+              properties:
+                concurrency: {type: integer, minimum: 0, description: Number of sandboxes. Zero cancels the scheduled request.}
+                at: {type: string, format: date-time, description: When they must be ready. The default is now.}
+                hold_ms: {type: integer, default: 900000, maximum: 86400000, description: How long after that time unused sandboxes are kept.}
+      responses:
+        "200":
+          description: The sandboxes that are ready, or that the request was stored for later.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  scheduled: {type: boolean}
+                  sandboxes: {type: integer}
+                  hosts: {type: integer}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus

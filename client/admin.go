@@ -57,3 +57,9 @@ func (c *Client) DeleteFunction(ctx context.Context, function string) error {
 func (c *Client) SetDraining(ctx context.Context, node string, draining bool) error {
 	return c.callJSON(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(node)+"/draining", api.DrainRequest{Draining: draining}, nil)
 }
+
+// Prewarm readies idle sandboxes of a function, now or at a later time.
+func (c *Client) Prewarm(ctx context.Context, function string, request api.PrewarmRequest) (result api.PrewarmResult, err error) {
+	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/prewarm", request, &result)
+	return result, err
+}

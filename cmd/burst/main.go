@@ -46,7 +46,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	root.PersistentFlags().BoolVar(&isJSONOutput, "json", false, "print JSON")
 
 	addGroup(root, "Functions", newDeployCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
-		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand())
+		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
 	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newCertCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	return root

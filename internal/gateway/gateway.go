@@ -57,6 +57,7 @@ func Mount(mux *http.ServeMux, config Config) {
 		{"GET /v1/functions", auth.Administer, g.listVersions},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.deleteFunction},
 		{"POST /v1/functions/{function}/rollback", auth.Administer, g.rollBack},
+		{"POST /v1/functions/{function}/prewarm", auth.Administer, g.prewarm},
 		{"POST /v1/functions/{function}/versions", auth.Administer, g.deploy},
 		{"GET /v1/functions/{function}/versions", auth.Administer, g.listVersions},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Administer, g.getVersion},

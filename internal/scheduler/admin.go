@@ -14,7 +14,8 @@ import (
 const (
 	// preseedTimeout bounds the delay that preseeding adds to a deploy. Deliveries continue after it.
 	preseedTimeout = 10 * time.Second
-	prewarmTimeout = time.Minute
+	// prewarmTimeout is below the gateway's timeout for the whole request. Restores continue after it.
+	prewarmTimeout = 20 * time.Second
 )
 
 // Preseed implements wire.SchedulerServer. Preseeding is an optimization, so a delivery that fails or

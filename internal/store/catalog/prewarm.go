@@ -20,7 +20,7 @@ const (
 	// prewarmLeadTime is how long before the requested time a scheduled request runs.
 	prewarmLeadTime      = time.Minute
 	prewarmCheckInterval = time.Second
-	prewarmCellTimeout   = 70 * time.Second
+	prewarmCellTimeout   = 25 * time.Second
 	maxPrewarmHold       = 24 * time.Hour
 )
 

@@ -1,0 +1,157 @@
+package catalog
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const functionName = "seat-hold"
+
+func newManifest(number byte) []byte { return new(chunk.Hash{number})[:] }
+
+func (f *fixture) beginDeploy(number byte) *wire.CommitDeployRequest {
+	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: functionName})
+	return &wire.CommitDeployRequest{IntentId: intent.Id, Version: &wire.Version{Function: functionName, Manifest: newManifest(number)}}
+}
+
+func (f *fixture) deploy(number byte) *wire.Version {
+	return mustCall(f, wire.CatalogClient.CommitDeploy, f.beginDeploy(number))
+}
+
+func (f *fixture) requireOnEveryShard(number byte) {
+	f.t.Helper()
+	for shard := uint32(1); shard <= shardCount; shard++ {
+		require.Equal(f.t, newManifest(number), f.ledger.getLatest(shard).GetVersion().GetManifest())
+	}
+}
+
+func listNumbers(versions []*wire.Version) (numbers []byte) {
+	for _, version := range versions {
+		numbers = append(numbers, version.Manifest[0])
+	}
+	return numbers
+}
+
+func TestRepeatedCommitDoesNotUndoALaterDeploy(t *testing.T) {
+	f := startFixture(t, longLease)
+	request := f.beginDeploy(1)
+	first := mustCall(f, wire.CatalogClient.CommitDeploy, request)
+	f.requireOnEveryShard(1)
+	require.Greater(t, f.deploy(2).Generation, first.Generation)
+	require.Equal(t, first.Generation, mustCall(f, wire.CatalogClient.CommitDeploy, request).Generation)
+	f.requireOnEveryShard(2)
+}
+
+func TestInterruptedDeployIsFinishedByTheNextLeader(t *testing.T) {
+	f := startFixture(t, longLease)
+	f.ledger.update(func() { f.ledger.failingShard = 2 })
+	request, index := f.beginDeploy(1), f.Leader(router.CatalogGroup)
+	ctx, cancel := context.WithCancel(t.Context())
+	commitErr := make(chan error)
+	go func() {
+		_, err := wire.NewCatalogClient(f.endpoint.Conn(f.Addresses()[index], transport.ClassControl)).CommitDeploy(ctx, request)
+		commitErr <- err
+	}()
+	f.waitUntil(func() bool { return f.ledger.getLatest(1) != nil })
+	cancel()
+	require.Error(t, <-commitErr, "the deploy was acknowledged although a shard lacks it")
+
+	f.Kill(index)
+	f.ledger.update(func() { f.ledger.failingShard = 0 })
+	f.waitUntil(func() bool { return f.ledger.getLatest(2) != nil })
+	f.requireOnEveryShard(1)
+}
+
+func TestRollbackAndDelete(t *testing.T) {
+	f := startFixture(t, longLease)
+	current := &wire.VersionKey{Function: functionName}
+	f.deploy(1)
+	_, err := call(f, wire.CatalogClient.Rollback, current)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	f.deploy(2)
+	f.deploy(3)
+
+	mustCall(f, wire.CatalogClient.Rollback, current)
+	f.requireOnEveryShard(2)
+	for range 2 {
+		mustCall(f, wire.CatalogClient.Rollback, &wire.VersionKey{Function: functionName, Manifest: newManifest(1)})
+		f.requireOnEveryShard(1)
+	}
+	require.Equal(t, []byte{1, 2, 3}, listNumbers(mustCall(f, wire.CatalogClient.ListVersions, current).Versions))
+
+	mustCall(f, wire.CatalogClient.DeleteFunction, current)
+	require.True(t, f.ledger.getLatest(1).Deleted)
+	require.Empty(t, mustCall(f, wire.CatalogClient.ListVersions, &wire.VersionKey{}).Versions)
+	_, err = call(f, wire.CatalogClient.GetVersion, current)
+	require.Equal(t, codes.NotFound, status.Code(err))
+
+	require.Empty(t, mustCall(f, wire.CatalogClient.ListRoots, &wire.Empty{}).Versions)
+	f.deploy(4)
+	f.requireOnEveryShard(4)
+}
+
+func TestRootsCoverRetainedVersionsInvocationsAndIntents(t *testing.T) {
+	f := startFixture(t, longLease)
+	for number := range byte(retainedVersionCount + 2) {
+		f.deploy(number)
+	}
+	f.ledger.update(func() { f.ledger.manifestsInUse = [][]byte{newManifest(0)} })
+	roots := mustCall(f, wire.CatalogClient.ListRoots, &wire.Empty{})
+	require.ElementsMatch(t, []byte{0, 2, 3, 4, 5, 6}, listNumbers(roots.Versions))
+
+	f.ledger.update(func() { f.ledger.manifestsInUse = nil })
+	request := f.beginDeploy(9)
+	roots = mustCall(f, wire.CatalogClient.ListRoots, &wire.Empty{})
+	require.Len(t, roots.Versions, retainedVersionCount)
+	require.Positive(t, roots.OldestIntentAgeMs)
+
+	mustCall(f, wire.CatalogClient.AbortDeploy, &wire.DeployIntent{Id: request.IntentId})
+	_, err := call(f, wire.CatalogClient.CommitDeploy, request)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+}
+
+func TestWorkingSetReachesTheShardsOnce(t *testing.T) {
+	f := startFixture(t, longLease)
+	deployed := f.deploy(1)
+	key := &wire.VersionKey{Function: functionName, Manifest: deployed.Manifest}
+	for number := range byte(2) {
+		mustCall(f, wire.CatalogClient.AddWorkingSet, &wire.AddWorkingSetRequest{Key: key, WorkingSet: newManifest(number), StoredBytes: 100})
+	}
+	f.waitUntil(func() bool { return f.ledger.getLatest(2).Version.WorkingSetBytes == 100 })
+	actual := mustCall(f, wire.CatalogClient.GetVersion, key)
+	require.Equal(t, [][]byte{newManifest(0)}, actual.WorkingSets)
+	require.Equal(t, deployed.Generation, actual.Generation)
+}
+
+func TestDeployThatNoHostCanRunNamesTheMissingFeature(t *testing.T) {
+	f := startFixture(t, longLease)
+	f.startMember("old-host", &wire.Member{Role: wire.Role_ROLE_HOST, CpuFeatures: 0b01})
+	f.deploy(1)
+	request := f.beginDeploy(2)
+	request.Version.RequiredCpuFeatures = 0b11
+	_, err := call(f, wire.CatalogClient.CommitDeploy, request)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	require.ErrorContains(t, err, "CPU features "+cpufeature.Set(0b10).String())
+	f.requireOnEveryShard(1)
+}
+
+func TestPrewarmIsStoredOnlyForALaterTime(t *testing.T) {
+	f := startFixture(t, longLease)
+	later := &wire.PrewarmRequest{Function: functionName, Concurrency: 10, AtUnixMs: time.Now().Add(time.Hour).UnixMilli()}
+	_, err := call(f, wire.CatalogClient.Prewarm, later)
+	require.Equal(t, codes.NotFound, status.Code(err))
+	f.deploy(1)
+	require.True(t, mustCall(f, wire.CatalogClient.Prewarm, later).Scheduled)
+	require.False(t, mustCall(f, wire.CatalogClient.Prewarm, &wire.PrewarmRequest{Function: functionName, Concurrency: 10}).Scheduled)
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestCellsFillInOrderAndAreStableByName(t *testing.T) {
+	f := startFixture(t, longLease)
+	first := f.startHost("a")
+	f.startHost("b")
+	require.Equal(t, "cell-1", f.startHost("c").lease.State().Cell)
+	require.Equal(t, "rack-7", f.startMember("d", &wire.Member{Role: wire.Role_ROLE_HOST, Cell: "rack-7"}).lease.State().Cell)
+
+	second := f.startHost("a")
+	require.Equal(t, "cell-0", second.lease.State().Cell)
+	require.True(t, f.members.View().IsEpochEnded(first.epoch), "a new registration ends the previous epoch of its name")
+	require.Len(t, f.members.View().Hosts(), 4)
+}
+
+func TestCrashEndsTheEpochWithoutWaitingForTheLease(t *testing.T) {
+	f := startFixture(t, longLease)
+	crashed, healthy := f.startHost("a"), f.startHost("b")
+	crashed.stop()
+	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(crashed.epoch) })
+	require.False(t, f.members.View().IsEpochEnded(healthy.epoch))
+}
+
+func TestIsolatedHostLosesItsLeaseBeforeItsEpochEnds(t *testing.T) {
+	f := startFixture(t, time.Second)
+	f.startMember("scheduler", &wire.Member{Role: wire.Role_ROLE_SCHEDULER})
+	host := f.startHost("a")
+	host.endpoint.SetIsolated(true)
+	f.waitUntil(func() bool { return len(f.members.View().Hosts()) == 0 })
+	require.False(t, host.lease.State().Valid)
+
+	host.endpoint.SetIsolated(false)
+	f.waitUntil(func() bool {
+		state := host.lease.State()
+		return state.Valid && state.Epoch > host.epoch
+	})
+}
+
+func TestIsolatedLeaderNeitherRenewsNorEndsLeases(t *testing.T) {
+	f := startFixture(t, longLease)
+	host := f.startHost("a")
+	index := f.Leader(router.CatalogGroup)
+	for other := range f.Addresses() {
+		f.SetIsolated(other, other != index)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	leader := wire.NewMembershipClient(f.endpoint.Conn(f.Addresses()[index], transport.ClassControl))
+	_, err := leader.Renew(ctx, &wire.RenewRequest{Epochs: []uint64{host.epoch}})
+	require.Error(t, err)
+
+	for other := range f.Addresses() {
+		f.SetIsolated(other, other == index)
+	}
+	f.startHost("b")
+	require.NotNil(t, f.members.View().MemberByEpoch(host.epoch))
+}
+
+func TestDrainingOutlastsRestartsOfNodeAndStores(t *testing.T) {
+	f := startFixture(t, longLease)
+	host := f.startHost("a")
+	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "a", Draining: true})
+	f.waitUntil(func() bool { return f.members.View().Member("a").Draining })
+	host.stop()
+	for index := range f.Addresses() {
+		f.Kill(index)
+	}
+	for index := range f.Addresses() {
+		f.Restart(index)
+	}
+	require.Greater(t, f.startHost("a").epoch, host.epoch)
+	require.True(t, f.members.View().Member("a").Draining)
+
+	_, err := call(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "unknown", Draining: true})
+	require.Equal(t, codes.NotFound, status.Code(err))
+}
