@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,10 +20,6 @@ const (
 	bulkWindowBytes    = 1536 << 10
 	minPeerWindowBytes = 64 << 10
 	maxPeerWindowBytes = 256 << 10
-
-	// maxTimeoutFactor is how far slow replies can raise the probe timeout above its minimum.
-	maxTimeoutFactor  = 15
-	roundTripHalfLife = time.Second
 )
 
 // ClientStream is the reader's end of an exchange.
@@ -46,6 +41,8 @@ type ClientConfig struct {
 	Listener Listener
 	// MinProbeTimeout is the shortest wait for the answer to a probe.
 	MinProbeTimeout time.Duration
+	// Congestion is shared by all clients of a node.
+	Congestion *Congestion
 	// HashFailures counts replies that did not match their hash.
 	HashFailures prometheus.Counter
 }
@@ -58,11 +55,6 @@ type Client struct {
 	peersMu  sync.Mutex
 	peers    map[string]*Peer
 	isClosed bool
-
-	roundTripMu sync.Mutex
-	// roundTrip follows the recent peak of probe round trips, as of roundTripTime.
-	roundTrip     time.Duration
-	roundTripTime time.Time
 }
 
 // NewClient returns a client with no peers.
@@ -122,26 +114,4 @@ func (c *Client) Close() {
 
 func (c *Client) getPeerWindow() int64 {
 	return min(max(bulkWindowBytes/max(c.bulkPeerCount.Load(), 1), minPeerWindowBytes), maxPeerWindowBytes)
-}
-
-// getProbeTimeout returns twice the recent peak round trip. One estimate covers all peers, because
-// what delays the probes of live peers, a busy processor or a full link, affects them all.
-func (c *Client) getProbeTimeout(now time.Time) time.Duration {
-	c.roundTripMu.Lock()
-	defer c.roundTripMu.Unlock()
-	return max(2*c.getRoundTripLocked(now), c.config.MinProbeTimeout)
-}
-
-func (c *Client) getRoundTripLocked(now time.Time) time.Duration {
-	halfLives := max(now.Sub(c.roundTripTime).Seconds(), 0) / roundTripHalfLife.Seconds()
-	return time.Duration(float64(c.roundTrip) * math.Exp2(-halfLives))
-}
-
-func (c *Client) observeRoundTrip(now time.Time, sample time.Duration) {
-	c.roundTripMu.Lock()
-	defer c.roundTripMu.Unlock()
-	sample = min(sample, maxTimeoutFactor*c.config.MinProbeTimeout/2)
-	if estimate := c.getRoundTripLocked(now); sample > estimate {
-		c.roundTrip, c.roundTripTime = (estimate+sample)/2, now
-	}
 }

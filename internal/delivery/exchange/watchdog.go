@@ -31,7 +31,7 @@ type watchdog struct {
 }
 
 func (p *Peer) getTimeoutLocked(now time.Time) time.Duration {
-	timeout := p.client.getProbeTimeout(now)
+	timeout := p.client.config.Congestion.getTimeout(now, p.client.config.MinProbeTimeout)
 	if !p.watchdog.hasAnswered || p.bulkCount == len(p.queries) {
 		return max(timeout, slowPathFactor*p.client.config.MinProbeTimeout)
 	}
@@ -66,7 +66,7 @@ func (p *Peer) observeReplyLocked(isProbeReply bool) {
 	w, now := &p.watchdog, time.Now()
 	if isProbeReply && !w.probeTime.IsZero() {
 		if w.hasAnswered {
-			p.client.observeRoundTrip(now, now.Sub(w.probeTime))
+			p.client.config.Congestion.observeRoundTrip(now, now.Sub(w.probeTime))
 		}
 		w.probeTime = time.Time{}
 	}
@@ -117,6 +117,7 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 		p.setDeadlineLocked(now, now.Add(timeout/2))
 	default:
 		p.health = Silent
+		p.client.config.Congestion.observeSilence(now)
 		p.setDeadlineLocked(now, now.Add(maxSilence))
 		return true
 	}

@@ -75,12 +75,11 @@ func New(config Config) (*Node, error) {
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
 	}
-	n.fetcher.hosts = exchange.NewClient(exchange.ClientConfig{
-		Endpoint: config.Endpoint, Open: openHostExchange, Listener: n.fetcher, MinProbeTimeout: minHostProbeTimeout, HashFailures: hashFailures,
-	})
-	n.fetcher.stores = exchange.NewClient(exchange.ClientConfig{
-		Endpoint: config.Endpoint, Open: openStoreExchange, Listener: n.fetcher, MinProbeTimeout: minStoreProbeTimeout, HashFailures: hashFailures,
-	})
+	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: new(exchange.Congestion), HashFailures: hashFailures}
+	clientConfig.Open, clientConfig.MinProbeTimeout = openHostExchange, minHostProbeTimeout
+	n.fetcher.hosts = exchange.NewClient(clientConfig)
+	clientConfig.Open, clientConfig.MinProbeTimeout = openStoreExchange, minStoreProbeTimeout
+	n.fetcher.stores = exchange.NewClient(clientConfig)
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}

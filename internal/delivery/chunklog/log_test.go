@@ -1,0 +1,97 @@
+package chunklog_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
+)
+
+func writeLog(t require.TestingT, directory string, chunks chunktest.Set) {
+	log, err := chunklog.Open(directory, 1<<20)
+	require.NoError(t, err)
+	for index, hash := range chunks.Hashes {
+		require.NoError(t, log.Append(hash, chunks.Stored[index], 0))
+	}
+	require.NoError(t, log.Close())
+}
+
+func openLog(t *testing.T, directory string, segmentSize int64) *chunklog.Log {
+	log, err := chunklog.Open(directory, segmentSize)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	return log
+}
+
+func TestDamagedFileNeverYieldsWrongBytes(t *testing.T) {
+	chunks := chunktest.GenerateSet(1, 8, 50)
+	recordSize := chunklog.RecordOverhead + len(chunks.Stored[0])
+	directory := filepath.Join(t.TempDir(), "log")
+	rapid.Check(t, func(t *rapid.T) {
+		require.NoError(t, os.RemoveAll(directory))
+		writeLog(t, directory, chunks)
+		path := filepath.Join(directory, "0000000000000001.chunks")
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		offset := rapid.IntRange(0, len(content)-1).Draw(t, "offset")
+		if content[offset] ^= rapid.ByteMin(1).Draw(t, "mask"); rapid.Bool().Draw(t, "truncate") {
+			content = content[:offset]
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+
+		log, err := chunklog.Open(directory, 1<<20)
+		require.NoError(t, err)
+		defer log.Close()
+		require.EqualValues(t, len(content), log.SizeBytes())
+		for index, hash := range chunks.Hashes {
+			if stored, err := log.Read(hash); err == nil || index < offset/recordSize {
+				require.Equal(t, chunks.Stored[index], stored)
+			}
+		}
+	})
+}
+
+func TestCorruptChunkIsReportedOnceAndRemoved(t *testing.T) {
+	directory, chunks := t.TempDir(), chunktest.GenerateSet(1, 4, 100)
+	writeLog(t, directory, chunks)
+	require.NoError(t, chunklog.Corrupt(directory))
+	require.NoError(t, chunklog.Corrupt(directory))
+	log := openLog(t, directory, 1<<20)
+	for _, hash := range chunks.Hashes {
+		_, err := log.Read(hash)
+		require.ErrorIs(t, err, chunk.ErrCorrupt)
+		_, err = log.Read(hash)
+		require.ErrorIs(t, err, chunk.ErrNotFound)
+	}
+}
+
+func TestDamagedCopyDoesNotSupersedeOriginal(t *testing.T) {
+	directory, chunks := t.TempDir(), chunktest.GenerateSet(1, 2, 100)
+	writeLog(t, directory, chunks)
+	writeLog(t, directory, chunktest.Set{Hashes: chunks.Hashes[:1], Stored: chunks.Stored[1:]})
+	stored, err := openLog(t, directory, 1<<20).Read(chunks.Hashes[0])
+	require.NoError(t, err)
+	require.Equal(t, chunks.Stored[0], stored)
+}
+
+func TestDeleteSegmentKeepsCopiesElsewhere(t *testing.T) {
+	log, chunks := openLog(t, t.TempDir(), 400), chunktest.GenerateSet(1, 2, 100)
+	for _, index := range []int{0, 1, 0} {
+		require.NoError(t, log.Append(chunks.Hashes[index], chunks.Stored[index], 7))
+	}
+	require.NoError(t, log.Sync())
+	oldest := log.ListSegments()[0]
+	require.Equal(t, oldest.SizeBytes/2, oldest.LiveBytes)
+	require.Equal(t, []chunklog.Record{{Hash: chunks.Hashes[1], Tag: 7}}, log.ListRecords(oldest.ID))
+
+	require.NoError(t, log.DeleteSegment(oldest.ID))
+	require.True(t, log.Has(chunks.Hashes[0]))
+	require.False(t, log.Has(chunks.Hashes[1]))
+	require.Equal(t, oldest.SizeBytes/2, log.SizeBytes())
+}

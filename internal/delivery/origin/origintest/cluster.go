@@ -1,0 +1,201 @@
+// Package origintest runs the origin of several stores in the test's process, without Raft.
+package origintest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// WaitTimeout bounds every wait of a test.
+const WaitTimeout = 60 * time.Second
+
+// Config configures a Cluster of three stores.
+type Config struct {
+	URL             string
+	CollectionGrace time.Duration
+}
+
+// Cluster implements origin.Router. Its catalog answers only ListRoots.
+type Cluster struct {
+	// Client is an endpoint that belongs to no store.
+	Client *transport.Endpoint
+	Nodes  []*Node
+
+	t                 testing.TB
+	config            Config
+	stores            atomic.Pointer[[]*wire.Store]
+	catalog           catalog
+	linkBitsPerSecond int64
+}
+
+// Node is one store.
+type Node struct {
+	Directory string
+	Endpoint  *transport.Endpoint
+	Metrics   *prometheus.Registry
+	// Stop ends the store and closes its connections.
+	Stop func()
+}
+
+type catalog struct {
+	wire.UnimplementedCatalogServer
+	roots atomic.Pointer[wire.Roots]
+}
+
+func (c *catalog) ListRoots(context.Context, *wire.Empty) (*wire.Roots, error) {
+	if roots := c.roots.Load(); roots != nil {
+		return roots, nil
+	}
+	return nil, context.DeadlineExceeded
+}
+
+// StartCluster starts three stores, which stop when the test ends.
+func StartCluster(t testing.TB, config Config) *Cluster {
+	c := &Cluster{t: t, config: config, Client: transporttest.NewEndpoint(t, "client")}
+	c.stores.Store(new([]*wire.Store))
+	wire.RegisterCatalogServer(c.Client, &c.catalog)
+	transporttest.Start(t, c.Client.Serve)
+	for range 3 {
+		c.AddStore()
+	}
+	return c
+}
+
+// Stores implements origin.StoreLister.
+func (c *Cluster) Stores() []*wire.Store { return *c.stores.Load() }
+
+// Call implements origin.Router.
+func (c *Cluster) Call(ctx context.Context, _ uint32, call func(context.Context, grpc.ClientConnInterface) error) error {
+	return call(ctx, c.Client.Conn(c.Client.Address(), transport.ClassControl))
+}
+
+// SetRoots sets the catalog's answer. Until the first call, ListRoots fails.
+func (c *Cluster) SetRoots(roots *wire.Roots) { c.catalog.roots.Store(roots) }
+
+// AddStore starts and lists one more store.
+func (c *Cluster) AddStore() {
+	c.Nodes = append(c.Nodes, &Node{Directory: c.t.TempDir()})
+	c.Restart(len(c.Nodes) - 1)
+}
+
+// RemoveStore stops a store and takes it off the list.
+func (c *Cluster) RemoveStore(index int) {
+	c.Nodes[index].Stop()
+	stores := c.listOtherStores(c.Nodes[index].Endpoint.Name())
+	c.stores.Store(&stores)
+}
+
+func (c *Cluster) listOtherStores(name string) []*wire.Store {
+	return slices.DeleteFunc(slices.Clone(c.Stores()), func(store *wire.Store) bool { return store.Name == name })
+}
+
+// Restart starts a stopped store on its directory. It gets a new port, as another test may have taken
+// the old one.
+func (c *Cluster) Restart(index int) {
+	node := c.Nodes[index]
+	node.Endpoint = transporttest.NewEndpoint(c.t, fmt.Sprintf("store-%d", index), transporttest.WithLinkRate(c.linkBitsPerSecond))
+	node.Metrics = prometheus.NewRegistry()
+	service, err := origin.New(origin.Config{
+		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace,
+		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics,
+	})
+	require.NoError(c.t, err)
+	stores := c.listOtherStores(node.Endpoint.Name())
+	stores = slices.Insert(stores, min(index, len(stores)), &wire.Store{Name: node.Endpoint.Name(), Address: node.Endpoint.Address()})
+	c.stores.Store(&stores)
+	node.Stop = transporttest.Start(c.t, node.Endpoint.Serve, service.Run)
+}
+
+// RestartWithLinkRate restarts every store with a capped link.
+func (c *Cluster) RestartWithLinkRate(bitsPerSecond int64) {
+	c.linkBitsPerSecond = bitsPerSecond
+	for index, node := range c.Nodes {
+		node.Stop()
+		c.Restart(index)
+	}
+}
+
+// Wipe empties a stopped store's directory.
+func (c *Cluster) Wipe(index int) {
+	require.NoError(c.t, os.RemoveAll(c.Nodes[index].Directory))
+}
+
+// Upload stores chunks and returns the new bytes.
+func (c *Cluster) Upload(chunks chunktest.Set) int64 {
+	uploader := origin.NewUploader(c.Client, c)
+	for index, hash := range chunks.Hashes {
+		require.NoError(c.t, uploader.Put(c.t.Context(), hash, chunks.Stored[index]))
+	}
+	newBytes, err := uploader.Flush(c.t.Context())
+	require.NoError(c.t, err)
+	return newBytes
+}
+
+// IsFullyReplicated calls origin.IsFullyReplicated.
+func (c *Cluster) IsFullyReplicated() bool {
+	isComplete, err := origin.IsFullyReplicated(c.t.Context(), c.Client, c)
+	return isComplete && err == nil
+}
+
+// WaitFullyReplicated waits until every chunk is on all of its replicas.
+func (c *Cluster) WaitFullyReplicated() {
+	require.Eventually(c.t, c.IsFullyReplicated, WaitTimeout, 20*time.Millisecond)
+}
+
+// GetReadBytes returns the origin's count for a version.
+func (c *Cluster) GetReadBytes(version chunk.Hash) (byteCount int64) {
+	require.Eventually(c.t, func() bool {
+		total, err := origin.GetReadBytes(c.t.Context(), c.Client, c, version)
+		byteCount = int64(total)
+		return err == nil
+	}, WaitTimeout, 20*time.Millisecond)
+	return byteCount
+}
+
+// CountVerdicts returns the number of each of the read budget's verdicts, over all stores.
+func (c *Cluster) CountVerdicts() map[string]int {
+	counts := map[string]int{}
+	for _, node := range c.Nodes {
+		for _, metric := range findMetrics(c.t, node.Metrics, "burst_origin_requests_total") {
+			counts[metric.Label[0].GetValue()] += int(metric.Counter.GetValue())
+		}
+	}
+	return counts
+}
+
+// SumMetric returns the sum of all series of a counter or gauge.
+func SumMetric(t testing.TB, registry prometheus.Gatherer, name string) (sum int64) {
+	for _, metric := range findMetrics(t, registry, name) {
+		sum += int64(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+	}
+	return sum
+}
+
+func findMetrics(t testing.TB, registry prometheus.Gatherer, name string) []*dto.Metric {
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.Metric
+		}
+	}
+	return nil
+}

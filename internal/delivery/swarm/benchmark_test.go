@@ -1,0 +1,188 @@
+package swarm
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+var (
+	benchmarkHostCount = flag.Int("hosts", 24, "number of hosts in a benchmark")
+	benchmarkCellSize  = flag.Int("cell-size", 64, "number of hosts in a benchmark's cell")
+	benchmarkLinkMbit  = flag.Int64("link-mbit", 1000, "link rate of every node in a benchmark")
+)
+
+// typicalChunkBytes is the stored size of a chunk that compresses by 2.5x.
+const typicalChunkBytes = chunk.Size * 2 / 5
+
+// startBenchmarkFleet returns a fleet whose connections are open and whose caches are empty.
+func startBenchmarkFleet(b *testing.B, shape tree.Shape, byteCount, chunkBytes int) (*fleet, version) {
+	bitsPerSecond := *benchmarkLinkMbit * 1e6
+	f := startFleet(b, fleetConfig{hostCount: *benchmarkHostCount, cellSize: *benchmarkCellSize, linkBitsPerSecond: bitsPerSecond, shape: shape})
+	deployed := f.deploy(1, byteCount/chunkBytes, chunkBytes)
+	f.origin.RestartWithLinkRate(bitsPerSecond)
+	f.origin.WaitFullyReplicated()
+	f.runReads(f.hosts, version{id: chunk.Hash{}, Set: chunktest.Set{Hashes: deployed.Hashes[:4], Stored: deployed.Stored[:4]}}, subscribeAll)
+	for _, host := range f.hosts {
+		host.connectNeighbors()
+	}
+	return f, deployed
+}
+
+// resetCaches empties the caches and lets the congestion estimates of the previous run decay.
+func (f *fleet) resetCaches() {
+	for _, host := range f.hosts {
+		require.NoError(f.t, host.DropCache())
+	}
+	time.Sleep(time.Second)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func discardAll(ctx context.Context, host *testHost, deployed version) error {
+	return host.Subscribe(ctx, deployed.id, deployed.Hashes, func(int, []byte) {})
+}
+
+// runBroadcast reports the median and the worst time until the last host has the last chunk. The lower
+// bound for k chunks and n hosts is k + ceil(log2(n+1)) - 1 chunk times.
+func runBroadcast(b *testing.B, shape tree.Shape, megabytes, chunkBytes int, getReader func(*fleet) reader) {
+	f, deployed := startBenchmarkFleet(b, shape, megabytes*1e6, chunkBytes)
+	var milliseconds []float64
+	var cpuTime time.Duration
+	for b.Loop() {
+		f.resetCaches()
+		startTime, startCPU := time.Now(), getCPUTime()
+		f.runReads(f.hosts, deployed, getReader(f))
+		milliseconds = append(milliseconds, time.Since(startTime).Seconds()*1e3)
+		cpuTime += getCPUTime() - startCPU
+	}
+	stepCount := float64(len(deployed.Hashes)) + math.Ceil(math.Log2(float64(len(f.hosts)+1))) - 1
+	bound := stepCount * float64(chunkBytes) * 8 / float64(*benchmarkLinkMbit*1e3)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(getQuantile(milliseconds, 0.5), "median-ms")
+	b.ReportMetric(getQuantile(milliseconds, 1), "worst-ms")
+	b.ReportMetric(getQuantile(milliseconds, 0.5)/bound, "x-bound")
+	b.ReportMetric(float64(f.origin.GetReadBytes(deployed.id))/float64(deployed.StoredBytes)/float64(b.N), "x-origin")
+	b.ReportMetric(cpuTime.Seconds()*1e3/float64(b.N*len(f.hosts)*megabytes), "cpu-ms/MB")
+}
+
+func getQuantile(values []float64, quantile float64) float64 {
+	slices.Sort(values)
+	return values[min(int(quantile*float64(len(values))), len(values)-1)]
+}
+
+func useTrees(*fleet) reader { return discardAll }
+
+// useOriginOnly makes every host read every chunk from a store, outside the budget.
+func useOriginOnly(f *fleet) reader {
+	return func(ctx context.Context, host *testHost, deployed version) error {
+		var group errgroup.Group
+		group.SetLimit(16)
+		for _, hash := range deployed.Hashes {
+			group.Go(func() error {
+				conn := host.endpoint.Conn(tree.RankStores(f.origin.Stores(), hash)[0].Address, transport.ClassFault)
+				_, err := wire.NewOriginClient(conn).ReadReplica(ctx, &wire.HashList{Hashes: hash[:]})
+				return err
+			})
+		}
+		return group.Wait()
+	}
+}
+
+func BenchmarkBroadcastSize(b *testing.B) {
+	for _, megabytes := range []int{3, 24, 100} {
+		b.Run(fmt.Sprintf("%dMB", megabytes), func(b *testing.B) { runBroadcast(b, tree.DefaultShape, megabytes, typicalChunkBytes, useTrees) })
+	}
+}
+
+func BenchmarkBroadcastShape(b *testing.B) {
+	b.Run("origin-only", func(b *testing.B) { runBroadcast(b, tree.DefaultShape, 24, typicalChunkBytes, useOriginOnly) })
+	for _, pair := range [][2]int{{1, 2}, {4, 4}, {8, 4}, {16, 2}, {16, 4}, {16, 8}, {32, 4}} {
+		b.Run(fmt.Sprintf("stripes=%d,fanout=%d", pair[0], pair[1]), func(b *testing.B) {
+			runBroadcast(b, tree.Shape{StripeCount: pair[0], Fanout: pair[1]}, 24, typicalChunkBytes, useTrees)
+		})
+	}
+}
+
+func BenchmarkBroadcastChunkSize(b *testing.B) {
+	for _, rawKibibytes := range []int{16, 64, 256, 1024} {
+		b.Run(fmt.Sprintf("%dKiB", rawKibibytes), func(b *testing.B) { runBroadcast(b, tree.DefaultShape, 24, rawKibibytes<<10*2/5, useTrees) })
+	}
+}
+
+// BenchmarkFault has 16 readers on each host fault one chunk every 40 ms from filled roots. In the
+// failure cases the root of a stripe fails after a third of the run. Run it with -benchtime 1x.
+func BenchmarkFault(b *testing.B) {
+	failures := map[string]func(*testHost){
+		"healthy": func(*testHost) {},
+		"killed":  func(host *testHost) { host.endpoint.Close() },
+		"silent":  func(host *testHost) { host.endpoint.SetIsolated(true) },
+	}
+	for _, name := range []string{"healthy", "killed", "silent"} {
+		b.Run(name, func(b *testing.B) { runFaults(b, failures[name]) })
+	}
+}
+
+func runFaults(b *testing.B, fail func(*testHost)) {
+	const readerCount, faultCount, faultInterval = 16, 50, 40 * time.Millisecond
+	f, deployed := startBenchmarkFleet(b, tree.DefaultShape, 60e6, typicalChunkBytes)
+	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, deployed version) error {
+		return host.FillRoots(ctx, deployed.id, deployed.Hashes)
+	})
+	time.Sleep(4 * time.Second) // lets the congestion estimates decay
+	victim := f.findTopRoot(deployed.id)
+	victimPlan := victim.fetcher.getTopology().plan
+	var resultsMu sync.Mutex
+	var all, affected []float64
+	startCPU, failTime := getCPUTime(), time.Now().Add(faultCount*faultInterval/3)
+	defer time.AfterFunc(time.Until(failTime), func() { fail(victim) }).Stop()
+	var running sync.WaitGroup
+	for _, host := range f.listHostsExcept(victim) {
+		order := slices.DeleteFunc(rand.Perm(len(deployed.Hashes)), func(index int) bool { return host.HasChunk(deployed.Hashes[index]) })
+		for indexes := range slices.Chunk(order[:readerCount*faultCount], faultCount) {
+			running.Go(func() {
+				for _, index := range indexes {
+					time.Sleep(rand.N(2 * faultInterval))
+					hash, startTime := deployed.Hashes[index], time.Now()
+					if _, err := host.Source(deployed.id).Get(b.Context(), hash); err != nil {
+						b.Error(err)
+					}
+					resultsMu.Lock()
+					all = append(all, time.Since(startTime).Seconds()*1e3)
+					if time.Now().After(failTime) && victimPlan.GetStripe(hash).Root == victim.endpoint.Address() {
+						affected = append(affected, all[len(all)-1])
+					}
+					resultsMu.Unlock()
+				}
+			})
+		}
+	}
+	running.Wait()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64((getCPUTime()-startCPU).Microseconds())/float64(len(all)), "cpu-us/fault")
+	b.ReportMetric(getQuantile(all, 0.5), "p50-ms")
+	b.ReportMetric(getQuantile(all, 0.99), "p99-ms")
+	b.ReportMetric(getQuantile(affected, 0.99), "victim-p99-ms")
+	b.ReportMetric(getQuantile(affected, 1), "victim-max-ms")
+	b.ReportMetric(float64(f.origin.GetReadBytes(deployed.id))/float64(deployed.StoredBytes), "x-origin")
+}
