@@ -50,7 +50,7 @@ type Shape struct {
 }
 
 // DefaultShape is compared with other shapes in journal/striped-trees.md.
-var DefaultShape = Shape{StripeCount: 16, Fanout: 4}
+var DefaultShape = Shape{StripeCount: 16, Fanout: 2}
 
 // Source is a host to ask for a chunk.
 type Source struct {

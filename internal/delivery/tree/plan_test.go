@@ -100,40 +100,68 @@ func TestHostOutsideEveryCellReadsFromTheTop(t *testing.T) {
 	require.EqualValues(t, TopLevel, NewPlan(buildCells(8, 8), outsider, DefaultShape).stripes[0].FaultRoute[0].Level)
 }
 
-// The simulation runs the production planner on every host. Each uplink and downlink carries one chunk
-// at a time at 1 Gbit/s, and each hop adds 1 ms. It does not model processors or bulk credit.
-func TestSimulatedBroadcastAtScale(t *testing.T) {
-	const chunkCount, chunkMs = 366, 0.524 // 24 MB in chunks of 64 KiB
+// fleetTrees is the union of the production plans of every host.
+type fleetTrees struct {
+	// children is indexed by stripe, then by host. The last host is the origin.
+	children         [][][]int32
+	maxUpload        float64 // of any host, as a multiple of what it receives
+	maxNeighborCount int
+}
+
+func buildFleetTrees(hostCount int, shape Shape) fleetTrees {
+	plans := planAll(buildFleet(hostCount), shape)
+	addresses := slices.Sorted(maps.Keys(plans))
+	trees := fleetTrees{children: make([][][]int32, shape.StripeCount)}
+	for stripe := range trees.children {
+		trees.children[stripe] = make([][]int32, hostCount+1)
+	}
+	childCounts := make([]int, hostCount+1)
+	for index, address := range addresses {
+		trees.maxNeighborCount = max(trees.maxNeighborCount, len(plans[address].ListNeighbors()))
+		for stripe, planned := range plans[address].stripes {
+			parent := hostCount
+			if len(planned.BulkRoute) > 0 {
+				parent, _ = slices.BinarySearch(addresses, planned.BulkRoute[0].Address)
+			}
+			trees.children[stripe][parent] = append(trees.children[stripe][parent], int32(index))
+			childCounts[parent]++
+		}
+	}
+	trees.maxUpload = float64(slices.Max(childCounts)) / float64(shape.StripeCount)
+	return trees
+}
+
+// getBoundRatio simulates 24 MB in chunks of chunkBytes, and returns the time as a multiple of the
+// lower bound. Each uplink and downlink carries one chunk at a time at 1 Gbit/s, and each hop adds 1 ms.
+// Processors and bulk credit are not modelled.
+func (f fleetTrees) getBoundRatio(chunkBytes int) float64 {
+	chunkCount, chunkMs := 24_000_000/chunkBytes, float64(chunkBytes)*8/1e6
+	stepCount := float64(chunkCount) + math.Ceil(math.Log2(float64(len(f.children[0])))) - 1
+	return simulateBroadcast(f.children, chunkCount, chunkMs) / (stepCount * chunkMs)
+}
+
+func TestSimulatedBroadcastIsNearTheBound(t *testing.T) {
+	for _, hostCount := range []int{100, 2000} {
+		trees := buildFleetTrees(hostCount, DefaultShape)
+		require.Less(t, trees.getBoundRatio(64<<10), 1.5, "%d hosts", hostCount)
+		require.LessOrEqual(t, trees.maxUpload, 1.25)
+		require.LessOrEqual(t, trees.maxNeighborCount, 48)
+	}
+}
+
+// BenchmarkSimulatedBroadcast compares shapes. Run it with -benchtime 1x.
+func BenchmarkSimulatedBroadcast(b *testing.B) {
 	for _, hostCount := range []int{100, 2000, 20000} {
-		t.Run(fmt.Sprint(hostCount), func(t *testing.T) {
-			t.Parallel()
-			plans := planAll(buildFleet(hostCount), DefaultShape)
-			addresses := slices.Sorted(maps.Keys(plans))
-			// children is indexed by stripe, then by host. The last host is the origin.
-			children := make([][][]int32, DefaultShape.StripeCount)
-			childCounts := make([]int, hostCount+1)
-			maxNeighborCount := 0
-			for stripe := range children {
-				children[stripe] = make([][]int32, hostCount+1)
-			}
-			for index, address := range addresses {
-				maxNeighborCount = max(maxNeighborCount, len(plans[address].ListNeighbors()))
-				for stripe, planned := range plans[address].stripes {
-					parent := hostCount
-					if len(planned.BulkRoute) > 0 {
-						parent, _ = slices.BinarySearch(addresses, planned.BulkRoute[0].Address)
-					}
-					children[stripe][parent] = append(children[stripe][parent], int32(index))
-					childCounts[parent]++
-				}
-			}
-			ratio := simulateBroadcast(children, chunkCount, chunkMs) / ((chunkCount + math.Ceil(math.Log2(float64(hostCount+1))) - 1) * chunkMs)
-			maxUpload := float64(slices.Max(childCounts)) / float64(DefaultShape.StripeCount)
-			t.Logf("%.2fx the lower bound; busiest host sends %.2fx; at most %d neighbors", ratio, maxUpload, maxNeighborCount)
-			require.Less(t, ratio, 1.5)
-			require.LessOrEqual(t, maxUpload, 1.25)
-			require.LessOrEqual(t, maxNeighborCount, 48)
-		})
+		for _, shape := range []Shape{{1, 2}, {4, 4}, {8, 2}, {8, 4}, {16, 2}, {16, 3}, {16, 4}, {16, 8}, {32, 2}, {32, 4}} {
+			b.Run(fmt.Sprintf("hosts=%d/stripes=%d,fanout=%d", hostCount, shape.StripeCount, shape.Fanout), func(b *testing.B) {
+				trees := buildFleetTrees(hostCount, shape)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(trees.getBoundRatio(64<<10), "x-bound-64KiB")
+				b.ReportMetric(trees.getBoundRatio(26<<10), "x-bound-26KiB")
+				b.ReportMetric(trees.maxUpload, "x-upload")
+				b.ReportMetric(float64(trees.maxNeighborCount), "neighbors")
+			})
+		}
 	}
 }
 

@@ -21,13 +21,11 @@ func computeScore(nameHash, key uint64) uint64 {
 
 // rankByScore returns the indexes of nameHashes in rendezvous order for key.
 func rankByScore(nameHashes []uint64, key uint64) []int {
-	order := make([]int, len(nameHashes))
-	for index := range order {
-		order[index] = index
+	order, scores := make([]int, len(nameHashes)), make([]uint64, len(nameHashes))
+	for index, nameHash := range nameHashes {
+		order[index], scores[index] = index, computeScore(nameHash, key)
 	}
-	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Compare(computeScore(nameHashes[b], key), computeScore(nameHashes[a], key))
-	})
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(scores[b], scores[a]) })
 	return order
 }
 
