@@ -681,7 +681,8 @@ type PeerPulse struct {
 	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The sender has received nothing from the receiver for the failure timeout.
 	IsReceiverSilent bool `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"`
-	IsDiskStalled    bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// Ticks for which log writes have been pending and none has completed.
+	StalledTicks uint32 `protobuf:"varint,3,opt,name=stalled_ticks,json=stalledTicks,proto3" json:"stalled_ticks,omitempty"`
 	// The sender started with an empty disk and has not been an active store since.
 	IsJoining bool `protobuf:"varint,4,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set on every few pulses.
@@ -734,11 +735,11 @@ func (x *PeerPulse) GetIsReceiverSilent() bool {
 	return false
 }
 
-func (x *PeerPulse) GetIsDiskStalled() bool {
+func (x *PeerPulse) GetStalledTicks() uint32 {
 	if x != nil {
-		return x.IsDiskStalled
+		return x.StalledTicks
 	}
-	return false
+	return 0
 }
 
 func (x *PeerPulse) GetIsJoining() bool {
@@ -1587,11 +1588,11 @@ const file_replication_proto_rawDesc = "" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x12.\n" +
-	"\bfounding\x18\x03 \x01(\v2\x12.burst.v1.FoundingR\bfounding\"\xdc\x01\n" +
+	"\bfounding\x18\x03 \x01(\v2\x12.burst.v1.FoundingR\bfounding\"\xd9\x01\n" +
 	"\tPeerPulse\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
-	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12&\n" +
-	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12\x1d\n" +
+	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
+	"\rstalled_ticks\x18\x03 \x01(\rR\fstalledTicks\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\"B\n" +

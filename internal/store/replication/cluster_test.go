@@ -1,31 +1,169 @@
 package replication_test
 
 import (
+	"bytes"
+	"context"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
 )
+
+var savedValue = []byte("saved")
+
+func useShortTimeout(store *replicationtest.Store) {
+	store.Config.FailureTimeout = 200 * time.Millisecond
+}
+
+// waitForGroup returns the current leadership of a group and the index of its store.
+func (c *testCluster) waitForGroup(groupID uint32) (group *replication.Group, index int) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		for index = range c.registers {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			group = c.registers[index].getGroup(groupID)
+			isLeader := group != nil && group.ConfirmLeader(ctx) == nil
+			if cancel(); isLeader {
+				return true
+			}
+		}
+		return false
+	}, testTimeout, 10*time.Millisecond)
+	return group, index
+}
 
 func TestSingleStoreKeepsWritesAcrossPowerLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
-	c.writeAll(1, []byte("saved"))
+	c.writeAll(1, savedValue)
 	c.Kill(0)
 	c.Restart(0)
-	c.requireAll(1, []byte("saved"))
+	c.requireAll(1, savedValue)
+	c.WaitForStatus("one store is not fully replicated", func(status *wire.StoreClusterStatus) bool { return !status.FullyReplicated })
 }
 
-func TestEachStoreCanBeWipedInTurn(t *testing.T) {
+func TestCommandsAreAppliedInSubmitOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	group, _ := c.waitForGroup(1)
+	var proposals []*replication.Proposal
+	for i := range 2000 {
+		proposals = append(proposals, group.Submit(makeRequest(1, operationWrite, 1, bytes.Repeat([]byte{byte(i)}, 1000))))
+	}
+	for i, proposal := range proposals {
+		appliedCount, err := proposal.Wait(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, i+1, appliedCount)
+	}
+}
+
+func TestReaderIsScopedToItsGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	c.writeAll(1, savedValue)
+	group, _ := c.waitForGroup(1)
+	keyCount := 0
+	require.NoError(t, group.Read(func(state replication.Reader) {
+		state.Scan(nil, nil, func(_, _ []byte) bool { keyCount++; return true })
+	}))
+	require.Equal(t, 2, keyCount, "expected the register and one request ID")
+}
+
+func TestLargeCommandsReplicateBesideSmallOnes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{}, nil)
-	for index := range 3 {
-		c.Kill(index)
-		c.writeAll(byte(index), []byte("saved"))
-		c.Wipe(index)
-		c.Restart(index)
-		c.WaitFullyReplicated()
+	large := bytes.Repeat([]byte("0123456789abcdef"), 6<<20/16)
+	var writers sync.WaitGroup
+	for key, value := range [][]byte{large, savedValue, large[:100<<10]} {
+		writers.Go(func() {
+			for range 3 {
+				_, err := c.execute(testTimeout, 1, operationWrite, byte(key), value)
+				assert.NoError(t, err)
+			}
+		})
 	}
-	for index := range 3 {
-		c.requireAll(byte(index), []byte("saved"))
+	writers.Wait()
+	c.Kill(c.Leader(1))
+	actual, err := c.execute(testTimeout, 1, operationRead, 0, nil)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(large, actual))
+}
+
+func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	group, index := c.waitForGroup(1)
+	c.SetIsolated(index, true)
+
+	command := makeRequest(1, operationWrite, 1, make([]byte, 20<<20))
+	proposals := []*replication.Proposal{group.Submit(command), group.Submit(command), group.Submit(command), group.Submit(command)}
+	require.True(t, router.IsNotLeader(group.ConfirmLeader(t.Context())))
+	for i, proposal := range proposals {
+		_, err := proposal.Wait(t.Context())
+		require.Error(t, err)
+		if i == len(proposals)-1 && !router.IsNotLeader(err) {
+			require.ErrorIs(t, err, replication.ErrOverloaded)
+		}
 	}
+	c.writeAll(1, savedValue)
+	c.SetIsolated(index, false)
+	c.WaitFullyReplicated()
+	c.requireAll(1, savedValue)
+
+	_, err := group.Propose(t.Context(), command[:requestHeaderSize])
+	require.True(t, router.IsNotLeader(err), "an ended leadership must stay ended, got %v", err)
+}
+
+func TestLeaderIsReplacedUnderOneWayPartition(t *testing.T) {
+	t.Parallel()
+	for name, isInbound := range map[string]bool{"leader cannot receive": true, "leader cannot send": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+			leader := c.Leader(1)
+			for other := range 3 {
+				if isInbound {
+					c.network.setLoss(other, leader, 1)
+				} else {
+					c.network.setLoss(leader, other, 1)
+				}
+			}
+			c.writeAll(1, savedValue)
+			c.requireAll(1, savedValue)
+		})
+	}
+}
+
+func TestStatusReportsAFailedStoreAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	endpoint, routes := c.NewClient("operator")
+	c.SetIsolated(2, true)
+	status, err := replication.GetStatus(t.Context(), endpoint, routes)
+	require.NoError(t, err)
+	require.False(t, status.FullyReplicated)
+	require.False(t, status.Stores[2].IsLive)
+}
+
+func TestLeadersReturnToARestartedStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 6}, nil)
+	c.Kill(0)
+	c.writeAll(1, savedValue)
+	c.Restart(0)
+	c.WaitForStatus("each store leads two shards", func(status *wire.StoreClusterStatus) bool {
+		counts := map[string]int{}
+		for _, group := range status.Groups[:6] {
+			counts[group.Leader]++
+		}
+		return counts["store-0"] == 2 && counts["store-1"] == 2 && counts["store-2"] == 2
+	})
+	c.requireAll(1, savedValue)
 }

@@ -17,6 +17,8 @@ const (
 	reportIntervalTicks = 4
 	// eventQueueLength bounds the events that wait for the loop. A full queue blocks their senders.
 	eventQueueLength = 1024
+	// diskStallTicks is how long a write may be pending before the store counts as failed.
+	diskStallTicks = 50
 )
 
 // engine is the event loop of a running store. Other goroutines use only its immutable fields, post
@@ -222,7 +224,10 @@ func (e *engine) finishWrites(writes []*logWrite) {
 	}
 }
 
-func (e *engine) isDiskStalled() bool { return e.stalledTicks >= e.failureTimeoutTicks }
+func (e *engine) isDiskStalled() bool { return e.stalledTicks >= diskStallTicks }
+
+// isDiskSlow reports whether the pending write has taken long enough to give up leaderships.
+func (e *engine) isDiskSlow() bool { return e.stalledTicks >= e.failureTimeoutTicks }
 
 // getQuorumCheckTicks returns the period after which a leader without a quorum steps down. Followers
 // replace it sooner; this only ends the calls that wait on it.

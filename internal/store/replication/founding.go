@@ -87,21 +87,25 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 }
 
 // initializeDatabase saves the first directory of an empty store. A founder also gets the first state
-// of its groups. For a wiped founder that is a rollback to the beginning, which recovery handles.
-func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID uint64) {
+// of its groups: the one in restored, or an empty one. For a wiped founder that is a rollback to the
+// beginning, which recovery handles.
+func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID uint64, restored map[uint32]*wire.AppliedState) {
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
 		for groupID, placement := range directory.Placements {
-			startsEmpty := directory.Founding.BackupId == 0 || groupID == router.DirectoryGroup
-			if directory.Version == 1 && startsEmpty && slices.Contains(placement.StoreIds, storeID) {
-				writeFirstState(batch, groupID, placement, position{term: 1, index: 1})
+			state := restored[groupID]
+			if directory.Founding.BackupId == 0 || groupID == router.DirectoryGroup {
+				state = &wire.AppliedState{Index: 1, Term: 1}
+			}
+			if directory.Version == 1 && state != nil && slices.Contains(placement.StoreIds, storeID) {
+				writeFirstState(batch, groupID, placement, state)
 			}
 		}
 		writeMessage(batch, directoryKey, directory)
 	})
 }
 
-// writeFirstState starts a replica at base, with the records of generation zero.
-func writeFirstState(batch *pebble.Batch, groupID uint32, placement *wire.GroupPlacement, base position) {
-	state := &wire.AppliedState{Index: base.index, Term: base.term, Replicas: &wire.ReplicaSet{Index: base.index, Voters: placement.StoreIds}}
-	writeBaseState(batch, groupID, state, &raftpb.HardState{Term: &base.term, Commit: &base.index})
+// writeFirstState starts a replica at state, with the stores of placement as its voters.
+func writeFirstState(batch *pebble.Batch, groupID uint32, placement *wire.GroupPlacement, state *wire.AppliedState) {
+	state.Replicas = &wire.ReplicaSet{Index: state.Index, Voters: placement.StoreIds}
+	writeBaseState(batch, groupID, state, &raftpb.HardState{Term: &state.Term, Commit: &state.Index})
 }

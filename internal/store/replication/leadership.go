@@ -82,7 +82,7 @@ func (r *replica) forwardRequests() {
 	}
 	if l.transferTarget != raft.None {
 		// Waiting for the proposed entries gives each of them a known outcome.
-		if len(l.proposed) == 0 || r.engine.isDiskStalled() {
+		if len(l.proposed) == 0 || r.engine.isDiskSlow() {
 			r.raw.TransferLeader(l.transferTarget)
 		}
 		return

@@ -79,7 +79,8 @@ func writeEntry(batch *pebble.Batch, groupID uint32, entry *raftpb.Entry) {
 }
 
 func (l *stableLog) reset(base position) {
-	*l = stableLog{db: l.db, groupID: l.groupID, baseIndex: base.index, evictedIndex: base.index, slots: []logSlot{{term: base.term}}}
+	l.baseIndex, l.evictedIndex, l.slots = base.index, base.index, []logSlot{{term: base.term}}
+	l.byteCount, l.cachedByteCount = 0, 0
 }
 
 func (l *stableLog) getLast() position {

@@ -87,7 +87,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		if directory, err = discoverDirectory(ctx, n.config); err != nil {
 			return nil // ctx has ended.
 		}
-		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()))
+		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()), nil)
 		n.directory.Store(directory)
 	}
 	e := newEngine(ctx, n, db, isEmpty)

@@ -80,7 +80,9 @@ func (p *peer) isLive() bool { return p.pulse != nil && p.silentTicks < p.getTim
 
 func (p *peer) cannotHearUs() bool { return p.pulse.GetIsReceiverSilent() }
 
-func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.pulse.IsDiskStalled }
+func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.isDiskStalled() }
+
+func (p *peer) isDiskStalled() bool { return p.pulse.GetStalledTicks() >= diskStallTicks }
 
 func (p *peer) hasRecovered(groupID uint32) bool {
 	return findReplicaReport(p.report, groupID).GetIsRecovered()
@@ -99,7 +101,7 @@ func findReplicaReport(report *wire.StoreReport, groupID uint32) *wire.ReplicaRe
 func (p *peer) tick(report *wire.StoreReport) {
 	e := p.engine
 	p.silentTicks++
-	if p.healthyTicks++; !p.isHealthy() {
+	if p.healthyTicks++; !p.isHealthy() || int(p.pulse.StalledTicks) >= e.failureTimeoutTicks {
 		p.healthyTicks = 0
 	}
 	if e.tickCount%gapDecayTicks == 0 && p.learnedGapTicks > 0 {
@@ -113,7 +115,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 	frame := &wire.PeerFrame{Pulse: &wire.PeerPulse{
 		DirectoryVersion: e.directory.Version,
 		IsReceiverSilent: p.silentTicks > p.getTimeoutTicks()+1,
-		IsDiskStalled:    e.isDiskStalled(),
+		StalledTicks:     uint32(e.stalledTicks),
 		IsJoining:        e.isJoining,
 		Report:           report,
 	}}

@@ -31,8 +31,9 @@ func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32,
 	}
 	balanceReplicas(groups, storeIDs)
 	// Shards carry the load, so the other two groups must not distort their balance.
-	balanceLeaders(groups[:shardCount])
-	balanceLeaders(groups[shardCount:])
+	leaderCounts := map[uint64]int{}
+	balanceLeaders(groups[:shardCount], leaderCounts)
+	balanceLeaders(groups[shardCount:], leaderCounts)
 	balanceSuccessors(groups)
 	placements := map[uint32]*wire.GroupPlacement{}
 	for i, groupID := range groupIDs {
@@ -73,8 +74,8 @@ func balanceReplicas(groups [][]uint64, storeIDs []uint64) {
 }
 
 // balanceLeaders changes the first store of groups until no single change improves the balance.
-func balanceLeaders(groups [][]uint64) {
-	counts := map[uint64]int{}
+// counts holds the leaders of other groups by store, and receives those of groups.
+func balanceLeaders(groups [][]uint64, counts map[uint64]int) {
 	for _, group := range groups {
 		counts[group[0]]++
 	}

@@ -70,13 +70,17 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		return true
 	}
 	placement := r.getPlacement()
-	mustLeave := e.isDiskStalled() || isPlaced && !slices.Contains(placement, e.storeID)
+	isDisplaced := isPlaced && !slices.Contains(placement, e.storeID)
 	for rank, id := range placement {
 		if id == e.storeID || !slices.Contains(currentVoters, id) {
 			continue
 		}
+		target := e.peers[id]
+		// Stores that share a disk stall together, and a transfer would gain nothing.
+		hasBetterDisk := e.isDiskSlow() && int(target.pulse.StalledTicks) <= e.failureTimeoutTicks/4
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
-		if mustLeave || rank == 0 && e.peers[id].healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount {
+		isPreferred := rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
+		if isDisplaced || hasBetterDisk || isPreferred {
 			l.transferTarget, l.transferDeadline = id, e.tickCount+e.failureTimeoutTicks
 			e.lastTransferTick = e.tickCount
 			r.isDirty.Store(true)

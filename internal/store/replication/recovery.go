@@ -149,7 +149,8 @@ func (r *replica) evaluateAnswers() {
 	// A vote for itself, without a campaign, is a vote that nobody can use.
 	r.hardState = &raftpb.HardState{Term: &term, Vote: new(r.engine.storeID), Commit: new(max(r.hardState.GetCommit(), r.appliedIndex))}
 	r.startRaft()
-	r.election = election{waitTicks: r.engine.failureTimeoutTicks * r.getRank(raft.None)}
+	// All peers have just answered, so the preferred leader gets a whole timeout to win.
+	r.election = election{waitTicks: r.engine.failureTimeoutTicks * slices.Index(r.getPlacement(), r.engine.storeID)}
 	r.isDirty.Store(true)
 }
 

@@ -34,22 +34,25 @@ type registerStore struct {
 }
 
 type registerMachine struct {
-	store   *registerStore
-	groupID uint32
+	store        *registerStore
+	groupID      uint32
+	appliedCount int
 }
 
-func (registerMachine) Load(replication.Reader) error { return nil }
+func (*registerMachine) Load(replication.Reader) error { return nil }
 
-func (registerMachine) Apply(state replication.ReadWriter, command []byte) any {
+// Apply returns the number of commands that this machine has applied.
+func (m *registerMachine) Apply(state replication.ReadWriter, command []byte) any {
 	requestKey := command[6:requestHeaderSize]
 	if _, isRepeat := state.Get(requestKey); !isRepeat {
 		state.Set(requestKey, nil)
 		state.Set(command[5:6], command[requestHeaderSize:])
 	}
-	return nil
+	m.appliedCount++
+	return m.appliedCount
 }
 
-func (m registerMachine) Lead(_ context.Context, group *replication.Group, _ uint64) {
+func (m *registerMachine) Lead(_ context.Context, group *replication.Group, _ uint64) {
 	m.store.groups.Store(m.groupID, group)
 }
 
@@ -90,7 +93,9 @@ func attachRegisters(store *replicationtest.Store) (*registerStore, func(uint32)
 			return wrapperspb.Bytes(value), err
 		},
 	}}}, nil)
-	return registers, func(groupID uint32) replication.StateMachine { return registerMachine{registers, groupID} }
+	return registers, func(groupID uint32) replication.StateMachine {
+		return &registerMachine{store: registers, groupID: groupID}
+	}
 }
 
 func makeRequest(groupID uint32, operation, key byte, value []byte) []byte {

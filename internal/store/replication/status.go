@@ -46,7 +46,7 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()
 		} else if store.IsLive {
-			store.IsDiskStalled = e.peers[id].pulse.IsDiskStalled
+			store.IsDiskStalled = e.peers[id].isDiskStalled()
 		}
 		cluster.Stores = append(cluster.Stores, store)
 	}

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Backup writes the state of every shard and then of the catalog to output, while the cluster serves.
+// It contains every write that was acknowledged before the call. The catalog comes last so that no
+// shard refers to a generation or an epoch that the catalog has not yet assigned.
+//
+// The format is a zstd stream of length-prefixed messages: a wire.BackupHeader, then the
+// wire.SnapshotPart messages of each group. A group starts again if its leader changes meanwhile.
+func Backup(ctx context.Context, routes *router.Router, output io.Writer) error {
+	if err := routes.WaitReady(ctx); err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return err
+	}
+	defer compressor.Reset(nil) // stops its goroutines without ending the stream of a failed backup
+	header := &wire.BackupHeader{FormatVersion: formatVersion, BackupId: rand.Uint64() | 1, ShardCount: uint32(routes.ShardCount())}
+	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
+		return fmt.Errorf("write backup header: %w", err)
+	}
+	for _, groupID := range listBackupGroupIDs(header.ShardCount) {
+		err := routes.Call(ctx, groupID, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			return copyGroup(ctx, conn, groupID, compressor)
+		})
+		if err != nil {
+			return fmt.Errorf("back up group %d: %w", groupID, err)
+		}
+	}
+	return compressor.Close()
+}
+
+func listBackupGroupIDs(shardCount uint32) []uint32 {
+	return slices.DeleteFunc(listGroupIDs(shardCount), func(id uint32) bool { return id == router.DirectoryGroup })
+}
+
+func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint32, output io.Writer) error {
+	stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, &wire.ExportGroupRequest{Group: groupID})
+	if err != nil {
+		return err
+	}
+	for {
+		part, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if _, err := protodelim.MarshalTo(output, part); err != nil || part.IsLast {
+			return err
+		}
+	}
+}
+
+// Restore fills the empty data directory of the store with the given name from a backup. It uses
+// DataDirectory, Stores, Logger and FileSystem of config. Run it for each founder in config.Stores, with
+// the same backup, and then start them. A founder that is left empty copies its groups from the others.
+func Restore(ctx context.Context, config Config, name string, input io.Reader) (err error) {
+	if config, err = completeConfig(config); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }) {
+		return fmt.Errorf("restore store %q: it is not among the stores %v", name, config.Stores)
+	}
+	db, err := openDatabase(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.close()) }()
+	if _, exists := readValue(db, directoryKey); exists {
+		return fmt.Errorf("restore store %q: %s already holds a store", name, config.DataDirectory)
+	}
+	decompressor, err := zstd.NewReader(input)
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	header, states, err := importBackup(db, bufio.NewReader(decompressor))
+	if err != nil {
+		return fmt.Errorf("restore store %q: the backup is damaged or incomplete: %w", name, err)
+	}
+	// Only this write makes the records part of a state. The first start deletes the unused ones.
+	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId), getStoreID(name), states)
+	return nil
+}
+
+// importBackup stores the records of a backup and returns the state of each group.
+func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, map[uint32]*wire.AppliedState, error) {
+	decoder := protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}
+	header := &wire.BackupHeader{}
+	if err := decoder.UnmarshalFrom(input, header); err != nil {
+		return nil, nil, fmt.Errorf("read header: %w", err)
+	}
+	if header.FormatVersion != formatVersion || header.ShardCount > maxShardCount {
+		return nil, nil, fmt.Errorf("%w: version %d with %d shards, expected version %d", errUnknownFormat, header.FormatVersion, header.ShardCount, formatVersion)
+	}
+	states := map[uint32]*wire.AppliedState{}
+	var current *wire.SnapshotHeader
+	for {
+		part := &wire.SnapshotPart{}
+		if err := decoder.UnmarshalFrom(input, part); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if part.Header.GetState() != nil {
+			current = part.Header
+			current.State.Generation = rand.Uint64()
+		} else if current == nil {
+			return nil, nil, errors.New("records precede their group's header")
+		}
+		if err := importPart(db, makeRecordPrefix(current.Group, current.State.Generation), part.Records); err != nil {
+			return nil, nil, err
+		}
+		if part.IsLast {
+			states[current.Group] = current.State
+		}
+	}
+	for _, groupID := range listBackupGroupIDs(header.ShardCount) {
+		if states[groupID] == nil {
+			return nil, nil, fmt.Errorf("group %d is missing", groupID)
+		}
+	}
+	return header, states, nil
+}

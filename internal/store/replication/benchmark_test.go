@@ -1,0 +1,138 @@
+package replication_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const benchmarkShardCount = 12
+
+// startBenchmarkCluster starts three stores with the default settings, real disks and 1 Gbit/s links.
+func startBenchmarkCluster(b *testing.B) *testCluster {
+	directory := b.TempDir()
+	config := replicationtest.Config{ShardCount: benchmarkShardCount, EndpointOptions: []transporttest.Option{transporttest.WithLinkRate(1e9)}}
+	return startCluster(b, config, func(store *replicationtest.Store) {
+		store.Config.FileSystem, store.Config.DataDirectory = vfs.Default, filepath.Join(directory, store.Name)
+		store.Config.FailureTimeout, store.Config.DropFrame = 0, nil
+		store.Config.Logger = slog.New(slog.DiscardHandler)
+	})
+}
+
+func getProcessCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	slices.Sort(latencies)
+	for name, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+		b.ReportMetric(latencies[int(share*float64(len(latencies)-1))].Seconds()*1e3, name)
+	}
+}
+
+// proposeAtRate submits b.N commands of 300 bytes, open loop, and returns their latencies. Each command
+// looks up a new key and writes two.
+func proposeAtRate(b *testing.B, groups []*replication.Group, rate int) []time.Duration {
+	latencies := make([]time.Duration, b.N)
+	value := make([]byte, 300)
+	var waiters sync.WaitGroup
+	startTime := time.Now()
+	for i := range b.N {
+		time.Sleep(time.Until(startTime.Add(time.Duration(i) * time.Second / time.Duration(rate))))
+		submitTime := time.Now()
+		proposal := groups[i%len(groups)].Submit(makeRequest(0, operationWrite, byte(i), value))
+		waiters.Go(func() {
+			_, err := proposal.Wait(b.Context())
+			latencies[i] = time.Since(submitTime)
+			assert.NoError(b, err)
+		})
+	}
+	waiters.Wait()
+	return latencies
+}
+
+// BenchmarkCommit measures the time from Submit to the result, and the CPU time of all three stores.
+// Give the number of commands with -benchtime, as in 600000x.
+func BenchmarkCommit(b *testing.B) {
+	for _, load := range []struct {
+		rate             int
+		hasLargeCommands bool
+	}{{rate: 500}, {rate: 4000}, {rate: 4000, hasLargeCommands: true}, {rate: 60000}, {rate: 200000}} {
+		b.Run(fmt.Sprintf("rate=%d/large=%t", load.rate, load.hasLargeCommands), func(b *testing.B) {
+			c := startBenchmarkCluster(b)
+			var groups []*replication.Group
+			for shard := range uint32(benchmarkShardCount) {
+				group, _ := c.waitForGroup(shard + 1)
+				groups = append(groups, group)
+			}
+			if load.hasLargeCommands {
+				defer transporttest.Start(b, c.writeLargeCommands)()
+			}
+			cpuTime := getProcessCPUTime(b)
+			b.ResetTimer()
+			reportLatencies(b, proposeAtRate(b, groups, load.rate))
+			b.ReportMetric(float64((getProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
+		})
+	}
+}
+
+// writeLargeCommands keeps one 6 MB command in flight in the catalog group.
+func (c *testCluster) writeLargeCommands(ctx context.Context) error {
+	group, _ := c.waitForGroup(0)
+	value := make([]byte, 6<<20)
+	for {
+		if _, err := group.Propose(ctx, makeRequest(0, operationWrite, 0, value)); err != nil {
+			return err
+		}
+	}
+}
+
+// BenchmarkFailover measures the time from a store's failure until a client has written to every group.
+func BenchmarkFailover(b *testing.B) {
+	for _, fault := range []string{"exit", "silence"} {
+		b.Run(fault, func(b *testing.B) {
+			c := startBenchmarkCluster(b)
+			var latencies []time.Duration
+			for index := 0; b.Loop(); index = (index + 1) % 3 {
+				c.WaitForStatus("the leaders are balanced", func(status *wire.StoreClusterStatus) bool {
+					return status.FullyReplicated && status.Stores[index].LeaderCount >= benchmarkShardCount/3
+				})
+				startTime := time.Now()
+				if fault == "exit" {
+					c.Store(index).Endpoint.Close()
+				} else {
+					c.SetIsolated(index, true)
+				}
+				var writers sync.WaitGroup
+				for groupID := range uint32(benchmarkShardCount + 1) {
+					writers.Go(func() {
+						_, err := c.execute(testTimeout, groupID, operationWrite, 0, savedValue)
+						assert.NoError(b, err)
+					})
+				}
+				writers.Wait()
+				latencies = append(latencies, time.Since(startTime))
+				c.Kill(index)
+				c.Restart(index)
+			}
+			reportLatencies(b, latencies)
+		})
+	}
+}

@@ -1,0 +1,136 @@
+package replication_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (c *testCluster) waitForState(index int, expected wire.StoreState) {
+	c.t.Helper()
+	c.WaitForStatus(getStoreName(index)+" is "+expected.String()+" in a fully replicated cluster", func(status *wire.StoreClusterStatus) bool {
+		return status.FullyReplicated && index < len(status.Stores) && status.Stores[index].Entry.State == expected
+	})
+}
+
+func TestAllStoresAreReplacedUnderTraffic(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	c.writeAll(200, savedValue)
+	checkHistory := c.startClients(1)
+	for old := range 3 {
+		c.waitForState(c.AddStore(), wire.StoreState_STORE_STATE_ACTIVE)
+		require.NoError(t, replication.RemoveStore(t.Context(), c.routes, getStoreName(old)))
+		c.waitForState(old, wire.StoreState_STORE_STATE_REMOVED)
+	}
+	for old := range 3 {
+		c.Kill(old)
+	}
+	c.WaitFullyReplicated()
+	checkHistory()
+	c.requireAll(200, savedValue)
+	require.Len(t, c.routes.Stores(), 3)
+}
+
+func TestSingleStoreGrowsToThree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	c.writeAll(1, savedValue)
+	c.AddStore()
+	c.AddStore()
+	c.WaitFullyReplicated()
+	c.Kill(0)
+	c.requireAll(1, savedValue)
+}
+
+func TestDeadStoreIsReplacedAndRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) { store.Config.DeadStoreTimeout = 2 * time.Second })
+	c.writeAll(1, savedValue)
+	c.Kill(0)
+	c.AddStore()
+	c.waitForState(0, wire.StoreState_STORE_STATE_DEAD)
+	c.writeAll(2, savedValue)
+	c.Restart(0)
+	c.waitForState(0, wire.StoreState_STORE_STATE_ACTIVE)
+	c.WaitForStatus("each store holds three replicas", func(status *wire.StoreClusterStatus) bool {
+		return status.FullyReplicated && !slices.ContainsFunc(status.Stores, func(store *wire.StoreStatus) bool { return store.ReplicaCount != 3 })
+	})
+	c.Kill(1)
+	c.requireAll(1, savedValue)
+	c.requireAll(2, savedValue)
+}
+
+func TestRemovedStoreRejoinsOnlyWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 4}, nil)
+	c.writeAll(1, savedValue)
+	c.Kill(0)
+	require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-0"))
+	c.waitForState(0, wire.StoreState_STORE_STATE_REMOVED)
+	c.Restart(0)
+	c.WaitForStatus("the removed store has deleted its replicas", func(status *wire.StoreClusterStatus) bool {
+		store := status.Stores[0]
+		return store.IsLive && store.ReplicaCount == 0 && store.Entry.State == wire.StoreState_STORE_STATE_REMOVED
+	})
+	c.Kill(0)
+	c.Wipe(0)
+	c.Restart(0)
+	c.waitForState(0, wire.StoreState_STORE_STATE_ACTIVE)
+	c.requireAll(1, savedValue)
+}
+
+func TestRemoveStoreRejectsUnsafeRequests(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	require.Equal(t, codes.NotFound, status.Code(replication.RemoveStore(t.Context(), c.routes, "unknown")))
+	require.Equal(t, codes.FailedPrecondition, status.Code(replication.RemoveStore(t.Context(), c.routes, "store-1")))
+}
+
+func TestClusterRestartsFromBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	large := bytes.Repeat([]byte{1}, 600<<10)
+	c.writeAll(1, large)
+	c.writeAll(2, savedValue)
+	var backup bytes.Buffer
+	require.NoError(t, replication.Backup(t.Context(), c.routes, &backup))
+	c.writeAll(2, []byte("after the backup"))
+
+	restore := func(index int, disk vfs.FS, data []byte) error {
+		config := c.Store(index).Config
+		config.FileSystem = disk
+		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data))
+	}
+	require.ErrorContains(t, restore(0, c.CopyDisk(0), backup.Bytes()), "already holds a store")
+	damaged := bytes.Clone(backup.Bytes())
+	damaged[len(damaged)/2] ^= 1
+	for index := range 3 {
+		c.Kill(index)
+		disk := vfs.NewCrashableMem()
+		for _, data := range [][]byte{nil, damaged, backup.Bytes()[:backup.Len()-1]} {
+			require.ErrorContains(t, restore(index, disk, data), "damaged or incomplete")
+		}
+		if index != 1 { // One founder starts empty.
+			require.NoError(t, restore(index, disk, backup.Bytes()))
+		}
+		c.SetDisk(index, disk)
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
+	c.WaitFullyReplicated()
+	c.Kill(0)
+	c.requireAll(1, large)
+	c.requireAll(2, savedValue)
+}

@@ -1,0 +1,46 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestPlacementStaysBalancedAndStable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shardCount := rapid.Uint32Range(1, 64).Draw(t, "shardCount")
+		var placements map[uint32]*wire.GroupPlacement
+		for range 4 {
+			storeIDs := rapid.SliceOfNDistinct(rapid.Uint64Range(1, 12), 1, 9, rapid.ID).Draw(t, "storeIDs")
+			placements = planPlacements(placements, shardCount, storeIDs)
+			counts := map[uint64]int{}
+			for _, id := range storeIDs {
+				counts[id] = 0
+			}
+			for _, placement := range placements {
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(placement.StoreIds))), min(replicaCount, len(storeIDs)))
+				for _, id := range placement.StoreIds {
+					counts[id]++
+				}
+			}
+			require.Len(t, counts, len(storeIDs))
+			sortedCounts := slices.Sorted(maps.Values(counts))
+			require.LessOrEqual(t, sortedCounts[len(sortedCounts)-1]-sortedCounts[0], 1)
+			require.Equal(t, placements, planPlacements(placements, shardCount, storeIDs))
+		}
+	})
+}
+
+func TestShardsOfAFailedStoreGoToBothSurvivors(t *testing.T) {
+	placements := planPlacements(nil, 12, []uint64{1, 2, 3})
+	counts := map[[2]uint64]int{}
+	for shard := range uint32(12) {
+		counts[[2]uint64(placements[shard+1].StoreIds)]++
+	}
+	require.Equal(t, []int{2, 2, 2, 2, 2, 2}, slices.Collect(maps.Values(counts)))
+}
