@@ -275,6 +275,10 @@ func TestTransientFetchErrorsAreInvisible(t *testing.T) {
 }
 
 func TestMain(m *testing.M) {
+	if os.Getenv(toucherVariable) != "" {
+		touchPages(os.Args[1], os.Args[2], os.Args[3])
+		return
+	}
 	if err := imagefs.EnterMountNamespace(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
