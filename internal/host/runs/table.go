@@ -82,7 +82,7 @@ type Table[S Sandbox] struct {
 	rotatedAt time.Time
 }
 
-// runKey is a 128-bit hash of a RunID, which keeps tombstones small.
+// runKey is a 128-bit hash of an assignment, which keeps tombstones small.
 type runKey [16]byte
 
 type tombstone struct {
@@ -157,7 +157,7 @@ func (t *Table[S]) Release(ctx context.Context, request *wire.ReleaseRequest) *w
 
 // admitRun returns the live run of request, or else the answer to give.
 func (t *Table[S]) admitRun(request *wire.ReleaseRequest) (*run, tombstone) {
-	key, lease := getRunKey(request.Run), t.config.GetLease()
+	key, lease := getRunKey(request), t.config.GetLease()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.epoch == 0 || request.HostEpoch != t.epoch {
@@ -199,7 +199,10 @@ func (t *Table[S]) finishRun(key runKey, r *run) {
 	}
 }
 
-func getRunKey(id *wire.RunID) runKey {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %q %q", id.Shard, id.Assignment, id.Function, id.InvocationId))
+// getRunKey includes the reservation ID, because an invocation ID can be used again once its result
+// has expired. Every repeat of an assignment names the same reservation.
+func getRunKey(request *wire.ReleaseRequest) runKey {
+	id := request.Run
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q", request.ReservationId, id.Shard, id.Assignment, id.Function, id.InvocationId))
 	return runKey(digest[:])
 }

@@ -144,6 +144,18 @@ func TestRepeatedReleaseRunsOnce(t *testing.T) {
 	})
 }
 
+func TestIDRunsAgainUnderNewReservation(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		for range 2 {
+			request := newRequest("a")
+			request.ReservationId += uint64(len(f.outcomes))
+			require.Equal(t, running, f.release(request))
+			finishRuns()
+		}
+		require.Len(t, f.outcomes, 2)
+	})
+}
+
 func TestRejectedReleaseNeverRuns(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		require.Equal(t, running, f.release(newRequest("a")))
