@@ -1,0 +1,50 @@
+# An exact concurrency cap across shards
+
+## Problem
+
+`--max-concurrency` protects something downstream, such as a database with 20 connections, so it must never be
+exceeded, not even during a failover. A function's invocations are spread over all shards. With a cap of 1, a client
+that calls in sequence reaches a different shard each time and must not be refused.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Divide the cap among the shards | A cap of 1 cannot be divided by 12. |
+| Route a capped function to one shard | A deploy that sets the cap would move IDs, and retries would miss their results. |
+| Count in a scheduler | Its state is soft, so a failover forgets the count. |
+| Leases that expire | Safety would depend on clocks, and a token would be unusable for a lease time after each failover. |
+| Return each token when its run ends | The client's next call races the return, and every invocation costs two more commits. |
+
+## Design
+
+One shard owns a replicated account of each shard's holding. A holder keeps its tokens in memory only. Its messages
+are absolute statements, "I use at most n", ordered by Raft term and a counter, so loss, repetition and reordering do no
+harm. When tokens are short, the owner asks the holders for new statements and commits them together with the grant.
+
+A new leader needs no recovery step. Its unfinished records are within its predecessor's holding, it treats nothing
+else as usable, and the predecessor's idle tokens are recalled when somebody needs them.
+
+Two races needed a rule each. A statement made while the same shard's request is in flight could undo the grant, so
+the shard makes none then. A deploy can set a cap between admission and commit, so the command names the cap under
+which it was admitted, and the ledger sends a mismatch back to admission.
+
+## Refusals below the cap
+
+The first version asked for 1/32 of the cap as spare tokens, and waited 5 ms after a denial. A test with 100
+closed-loop clients and a cap of 100 was refused at its 73rd request: spare tokens sat idle, concurrent requests
+counted on the same recalled tokens, and the losers' 5 ms waits used up their 25 ms.
+
+Simulated, with 12 shards, message delays up to 1 ms, runs up to 200 ms, and 6,000 invocations over three seeds:
+
+| Variant | Refused, 100 clients at cap 100 | Requests and recalls for each invocation, same load | The same, 100 clients at cap 1,000 |
+| --- | --- | --- | --- |
+| First version | 12 | 7.06 | 0.01 |
+| Retry at once, then after 1, 2, ... 8 ms | 4 | 8.29 | 0.01 |
+| Spare tokens are 1/32 of what is left | 2 | 6.22 | 0.01 |
+| Both (chosen) | 0 | 7.22 | 0.01 |
+| The new retry and no spare tokens | 0 | 7.27 | 0.05 |
+
+No variant refused one client at cap 1 (2.0 messages for each invocation) or four at cap 4 (4.3). Spare tokens gain
+less than we expected under steady load, because a shard keeps the tokens that it has used. They remain for bursts,
+where demand only grows; we have not measured that case.

@@ -1,0 +1,89 @@
+# The ledger and its coordinator
+
+## Problem
+
+A shard's leader must decide each request within 50 ms, never lose an accepted invocation, and never save a second
+result, while any message can be lost and any leader can be deposed without knowing it. Such bugs need rare
+interleavings, so the logic has to run in a simulation.
+
+## Structure
+
+| Option | Verdict |
+| --- | --- |
+| A goroutine for each invocation, with blocking calls | Shortest code, but no seed can reproduce its schedule. |
+| An event loop that returns actions, as etcd's `Ready` does | Reproducible, but every step needs an action type, an event type, and two channel hand-offs. |
+| Callbacks on an `Environment` interface (chosen) | Reproducible. Each step and its continuation stay in one function. |
+
+The driver queues effects under the shard's mutex, and the goroutine that ran a callback performs the next effect
+itself. One goroutine therefore takes an invocation through lookup, placement, commit and release.
+
+`BenchmarkInvocation` (three stores, a fake host and the clients in one process, TLS, in-memory disks, `-cpu 4` on a
+shared 32-core AMD EPYC, 40,000 operations, one run) gave 212 µs for a complete invocation and 46 µs for a refusal,
+at full use of the four cores. In its profile the coordinator, with its mutex, is 2.5% of the CPU and `Apply` on all
+three replicas 6.4%, of which 2.9% looks for an earlier result of a new ID. The in-memory disk's copying is 16%, and
+much of the rest is gRPC. We kept that lookup in `Apply` although the leader has already made it: it makes "one result
+for an ID" a property of the state machine alone.
+
+## When is a 429 true?
+
+"Nothing was recorded and this request never runs" fails in three ways that we had to close:
+
+1. A deposed leader does not know an ID that its successor has accepted. So refusals wait for a ReadIndex.
+2. A second request arrives while the first is being proposed. So an ID enters the leader's table at arrival, before
+   the lookup, and leaves it only after its result is readable.
+3. The gateway's first try is delayed in the network, its second try is refused, and then the first is accepted. No
+   leader can know this. Submit returns "not leader" only when it has proposed nothing, and after any other failed
+   try the gateway turns a refusal into 503.
+
+Two more answers need a confirmed leader. A 202 from a deposed leader can follow a 200 from its successor. And
+"your report is superseded" from a deposed leader makes the host drop the only result of a current run, which
+loses the invocation for good.
+
+## A slow scheduler
+
+Refusing whenever placement is slow would turn each scheduler failover into 429s on a fleet with free slots.
+Always accepting would remove admission control exactly when the cluster is overloaded. After half of the deadline
+the leader accepts without a slot, up to 256 invocations and only if no scheduler has refused for a second. The late
+placement is then used, at the cost of one more commit.
+
+## Waiting for a slot
+
+When a host with 200 runs dies in a full fleet, 200 pollers would load the scheduler just when it is busiest. One
+queue for each version probes with a single invocation, and each success releases two more. In the simulation, 8 s
+of waiting take fewer than 120 placement calls, and all 200 run within 200 ms of a host's return.
+
+## Expiry
+
+Results are keyed by time bucket, so expiry is one range deletion. The price is one lookup for each live bucket, so
+a bucket covers half of the retention time: three lookups, 1.5 times the disk. Bucket times from the leader's wall
+clock were the obvious design, but one leader with a clock in the future would delete every result. The leader
+commits elapsed monotonic time instead.
+
+## What the simulation found
+
+Its first run failed at seed 1. After a ReadIndex the coordinator answered "accepted" from its own table, although the
+result had been applied and only its callback was pending. We had assumed that nobody could have seen that result
+yet; a read whose storage lookup is slow can. The coordinator now asks the ledger after the confirmation. The same
+change made the simulated ReadIndex wait for apply, as the real one does.
+
+To test the checker we removed one safeguard at a time:
+
+| Removed | First failing seed |
+| --- | --- |
+| Confirmation before a refusal | 1 |
+| Confirmation before a 202 for a known ID | 1 |
+| Confirmation before "superseded" | 1 |
+| Waiting for the epoch's end after an unanswered release | 2 |
+| The fence on moves | 4 |
+| The fence on completions | 96 |
+| Highest generation wins | 1 |
+| The cap check at apply | 16 |
+| Counting inherited records as tokens | 1 |
+| No recall during a token request | 2 |
+| The order of token statements | 2 |
+
+The fence on completions at first survived all 100 seeds, because simulated hosts stopped reporting when they died
+and the coordinator checks the assignment too. Hosts that lose their lease but still report now expose it.
+
+Seeds 1 to 6,000 then passed: 1,663,446 acceptances, 468,782 adoptions by a new leader and 364,468 reruns, in about
+300 s of one core.
