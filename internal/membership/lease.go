@@ -51,6 +51,7 @@ type LeaseConfig struct {
 // Lease registers one role of this process and keeps its epoch alive.
 type Lease struct {
 	config LeaseConfig
+	relay  relayClient // used only by Run
 
 	// changeMu orders the calls of OnChange. It is taken before stateMu.
 	changeMu sync.Mutex
@@ -64,7 +65,7 @@ func NewLease(config LeaseConfig) *Lease {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Member.Name = cmp.Or(config.Member.Name, config.Endpoint.Name())
 	config.Member.Address = cmp.Or(config.Member.Address, config.Endpoint.Address())
-	return &Lease{config: config}
+	return &Lease{config: config, relay: relayClient{endpoint: config.Endpoint}}
 }
 
 // State returns the current state. It reads the clock, so after a pause of the process it reports a
@@ -79,6 +80,7 @@ func (l *Lease) State() State {
 
 // Run registers, renews, and registers again whenever the epoch has ended, until ctx ends.
 func (l *Lease) Run(ctx context.Context) error {
+	defer l.relay.close()
 	for {
 		registration, ok := l.register(ctx)
 		if !ok {
@@ -150,10 +152,7 @@ func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
 func (l *Lease) renew(ctx context.Context, request *wire.RenewRequest, cell string, useRelay bool) (*wire.RenewResponse, error) {
 	if useRelay && cell != "" && l.config.Members != nil {
 		if relays := l.config.Members.View().SchedulersFor(cell); len(relays) > 0 {
-			ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-			defer cancel()
-			conn := l.config.Endpoint.Conn(relays[0].Address, transport.ClassControl)
-			return wire.NewLeaseRelayClient(conn).Renew(ctx, request)
+			return l.relay.renew(ctx, relays[0].Address, request)
 		}
 	}
 	return renewAtCatalog(ctx, l.config.Router, request)

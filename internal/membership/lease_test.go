@@ -110,7 +110,7 @@ func TestRelayMergesRenewalsAndSplitsTheAnswer(t *testing.T) {
 		var hosts sync.WaitGroup
 		for epoch := range uint64(64) {
 			hosts.Go(func() {
-				response, err := r.Renew(t.Context(), &wire.RenewRequest{Epochs: []uint64{epoch}})
+				response, err := r.renewInBatch(&wire.RenewRequest{Epochs: []uint64{epoch}})
 				assert.NoError(t, err)
 				assert.Equal(t, epoch != 7, slices.Equal(response.EndedEpochs, []uint64{epoch}))
 			})

@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/status"
-
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -38,13 +37,25 @@ func RegisterRelay(config Config) {
 }
 
 // Renew implements wire.LeaseRelayServer.
-func (r *relay) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewResponse, error) {
-	batch := r.addToBatch(request.Epochs)
-	select {
-	case <-batch.done:
-	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+func (r *relay) Renew(stream wire.LeaseRelay_RenewServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		response, err := r.renewInBatch(request)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
 	}
+}
+
+func (r *relay) renewInBatch(request *wire.RenewRequest) (*wire.RenewResponse, error) {
+	batch := r.addToBatch(request.Epochs)
+	<-batch.done
 	if batch.err != nil {
 		return nil, batch.err
 	}
@@ -78,4 +89,43 @@ func (r *relay) sendBatch() {
 	defer cancel()
 	batch.response, batch.err = renewAtCatalog(ctx, r.router, &wire.RenewRequest{Epochs: batch.epochs})
 	close(batch.done)
+}
+
+// relayClient keeps a stream to one relay at a time. It is not safe for concurrent use.
+type relayClient struct {
+	endpoint *transport.Endpoint
+	// The remaining fields are zero while there is no stream.
+	address string
+	stream  wire.LeaseRelay_RenewClient
+	cancel  context.CancelFunc
+}
+
+// renew closes the stream after any failure, so a late answer is never taken for a later request's.
+func (c *relayClient) renew(ctx context.Context, address string, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
+	if c.address != address {
+		c.close()
+		ctx, c.cancel = context.WithCancel(ctx)
+		c.address = address
+	}
+	defer time.AfterFunc(relayTimeout, c.cancel).Stop()
+	if c.stream == nil {
+		c.stream, err = wire.NewLeaseRelayClient(c.endpoint.Conn(address, transport.ClassControl)).Renew(ctx)
+	}
+	if err == nil {
+		err = c.stream.Send(request)
+	}
+	if err == nil {
+		response, err = c.stream.Recv()
+	}
+	if err != nil {
+		c.close()
+	}
+	return response, err
+}
+
+func (c *relayClient) close() {
+	if c.cancel != nil {
+		c.cancel()
+	}
+	*c = relayClient{endpoint: c.endpoint}
 }

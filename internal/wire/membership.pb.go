@@ -387,10 +387,10 @@ const file_membership_proto_rawDesc = "" +
 	"Membership\x12A\n" +
 	"\bRegister\x12\x19.burst.v1.RegisterRequest\x1a\x1a.burst.v1.RegisterResponse\x128\n" +
 	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse\x127\n" +
-	"\x05Watch\x12\x16.burst.v1.WatchRequest\x1a\x14.burst.v1.ViewUpdate0\x012F\n" +
+	"\x05Watch\x12\x16.burst.v1.WatchRequest\x1a\x14.burst.v1.ViewUpdate0\x012J\n" +
 	"\n" +
-	"LeaseRelay\x128\n" +
-	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"LeaseRelay\x12<\n" +
+	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse(\x010\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_membership_proto_rawDescOnce sync.Once

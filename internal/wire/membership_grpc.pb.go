@@ -220,7 +220,8 @@ const (
 //
 // LeaseRelay is served by schedulers. It merges the renewals of many hosts into one Membership.Renew.
 type LeaseRelayClient interface {
-	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
+	// Renew answers each request in turn. It is a stream because that costs less than a call per renewal.
+	Renew(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RenewRequest, RenewResponse], error)
 }
 
 type leaseRelayClient struct {
@@ -231,15 +232,18 @@ func NewLeaseRelayClient(cc grpc.ClientConnInterface) LeaseRelayClient {
 	return &leaseRelayClient{cc}
 }
 
-func (c *leaseRelayClient) Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error) {
+func (c *leaseRelayClient) Renew(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RenewRequest, RenewResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RenewResponse)
-	err := c.cc.Invoke(ctx, LeaseRelay_Renew_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &LeaseRelay_ServiceDesc.Streams[0], LeaseRelay_Renew_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[RenewRequest, RenewResponse]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LeaseRelay_RenewClient = grpc.BidiStreamingClient[RenewRequest, RenewResponse]
 
 // LeaseRelayServer is the server API for LeaseRelay service.
 // All implementations must embed UnimplementedLeaseRelayServer
@@ -247,7 +251,8 @@ func (c *leaseRelayClient) Renew(ctx context.Context, in *RenewRequest, opts ...
 //
 // LeaseRelay is served by schedulers. It merges the renewals of many hosts into one Membership.Renew.
 type LeaseRelayServer interface {
-	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
+	// Renew answers each request in turn. It is a stream because that costs less than a call per renewal.
+	Renew(grpc.BidiStreamingServer[RenewRequest, RenewResponse]) error
 	mustEmbedUnimplementedLeaseRelayServer()
 }
 
@@ -258,8 +263,8 @@ type LeaseRelayServer interface {
 // pointer dereference when methods are called.
 type UnimplementedLeaseRelayServer struct{}
 
-func (UnimplementedLeaseRelayServer) Renew(context.Context, *RenewRequest) (*RenewResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
+func (UnimplementedLeaseRelayServer) Renew(grpc.BidiStreamingServer[RenewRequest, RenewResponse]) error {
+	return status.Error(codes.Unimplemented, "method Renew not implemented")
 }
 func (UnimplementedLeaseRelayServer) mustEmbedUnimplementedLeaseRelayServer() {}
 func (UnimplementedLeaseRelayServer) testEmbeddedByValue()                    {}
@@ -282,23 +287,12 @@ func RegisterLeaseRelayServer(s grpc.ServiceRegistrar, srv LeaseRelayServer) {
 	s.RegisterService(&LeaseRelay_ServiceDesc, srv)
 }
 
-func _LeaseRelay_Renew_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RenewRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LeaseRelayServer).Renew(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: LeaseRelay_Renew_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LeaseRelayServer).Renew(ctx, req.(*RenewRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+func _LeaseRelay_Renew_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(LeaseRelayServer).Renew(&grpc.GenericServerStream[RenewRequest, RenewResponse]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LeaseRelay_RenewServer = grpc.BidiStreamingServer[RenewRequest, RenewResponse]
 
 // LeaseRelay_ServiceDesc is the grpc.ServiceDesc for LeaseRelay service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -306,12 +300,14 @@ func _LeaseRelay_Renew_Handler(srv interface{}, ctx context.Context, dec func(in
 var LeaseRelay_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.LeaseRelay",
 	HandlerType: (*LeaseRelayServer)(nil),
-	Methods: []grpc.MethodDesc{
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
 		{
-			MethodName: "Renew",
-			Handler:    _LeaseRelay_Renew_Handler,
+			StreamName:    "Renew",
+			Handler:       _LeaseRelay_Renew_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
 	Metadata: "membership.proto",
 }
