@@ -20,6 +20,12 @@ import (
 // maxLinkDepth is Linux's limit on the symbolic links in one lookup.
 const maxLinkDepth = 40
 
+// The compressor count is fixed, so that the bytes do not depend on the machine.
+const (
+	compressorCount       = 8
+	compressorWindowBytes = 512 << 10
+)
+
 // entry is a file whose content has not been read yet, a directory or a link.
 type entry struct {
 	kind         byte // tar.TypeReg, tar.TypeDir or tar.TypeSymlink
@@ -167,7 +173,8 @@ func (t tree) hasFile(name string) bool {
 
 // writeArchive writes formatFile and then every entry, parents first.
 func (t tree) writeArchive(ctx context.Context, w io.Writer) error {
-	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
 	if err != nil {
 		return fmt.Errorf("create compressor: %w", err)
 	}
