@@ -51,7 +51,7 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.StringVar(&o.WitnessAddress, "witness", "", "`IP:PORT` of this machine that the hosts can reach (default: loopback for a local cluster, else no witness)")
 	run.target.addFlags(flags)
 	flags.StringVar(&run.historyPath, "history", "", "write the history to `FILE` as JSON lines")
-	flags.BoolVar(&run.ignoreTiming, "ignore-timing", false, "report the 50 ms promise without failing on it")
+	flags.BoolVar(&run.ignoreTiming, "ignore-timing", false, "report the rules that depend on timeouts without failing on them")
 	return command
 }
 

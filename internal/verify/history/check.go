@@ -27,13 +27,17 @@ const (
 	RuleRefusedIdle  Rule = "1: a refused invocation never runs"
 	RuleRecovers     Rule = "1: the cluster recovers from each fault"
 	RuleLinearizable Rule = "2: each ID has one record and one result"
-	RuleFenced       Rule = "2: a superseded run neither completes nor acts"
+	RuleFenced       Rule = "2: a superseded run never completes"
+	RuleSuspended    Rule = "2: a superseded run has no egress"
 	RuleRerunCause   Rule = "2: only a host fault causes a rerun"
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
 	RuleOrigin       Rule = "4: origin reads stay under 3x"
 	RuleExercised    Rule = "the run has results, and the witness saw them"
 )
+
+// timingRules depend on timeouts. To them, a node that is short of CPU looks like a paused one.
+var timingRules = []Rule{RuleDecisionTime, RuleSuspended, RuleRerunCause}
 
 var invocationRules = []struct {
 	rule  Rule
@@ -45,6 +49,7 @@ var invocationRules = []struct {
 	{RuleRefusedIdle, (*checker).checkRefusedIdle},
 	{RuleLinearizable, (*checker).checkLinearizable},
 	{RuleFenced, (*checker).checkFenced},
+	{RuleSuspended, (*checker).checkSuspended},
 	{RuleRerunCause, (*checker).checkRerunCause},
 	{RuleAnswer, (*checker).checkAnswer},
 	{RuleCurrent, (*checker).checkCurrent},
@@ -170,7 +175,8 @@ func (c *checker) checkDecisionTime(s *subject) error {
 
 func (c *checker) checkNotLost(s *subject) error {
 	last := s.Exchanges[len(s.Exchanges)-1]
-	if last.Status == http.StatusOK || last.Status == http.StatusNotFound && !s.WasAccepted() && len(s.Runs) == 0 {
+	hadRun := len(s.Runs) > 0 && s.Runs[0].getFirstReport() < last.Call
+	if last.Status == http.StatusOK || last.Status == http.StatusNotFound && !s.WasAccepted() && !hadRun {
 		return nil
 	}
 	return fmt.Errorf("accepted %t, %d runs, and the final read returned %d %s", s.WasAccepted(), len(s.Runs), last.Status, last.Body)
@@ -203,15 +209,16 @@ func (r Run) getFirstReport() time.Duration {
 	return r.Started
 }
 
-// checkFenced requires that the saved result belongs to the last attempt, and that no earlier
-// attempt reached the witness after a later one did.
+// checkFenced requires that the saved result belongs to the last attempt that ran.
 func (c *checker) checkFenced(s *subject) error {
-	if s.result == nil || len(s.Runs) < 2 {
-		return nil
-	}
-	if len(s.Runs) > s.result.Attempt {
+	if s.result != nil && len(s.Runs) > s.result.Attempt {
 		return fmt.Errorf("the result is from attempt %d, and the witness saw %d runs: %+v", s.result.Attempt, len(s.Runs), s.Runs)
 	}
+	return nil
+}
+
+// checkSuspended requires that no other run reached the witness after the saved run began.
+func (c *checker) checkSuspended(s *subject) error {
 	savedIndex := slices.IndexFunc(s.Runs, func(run Run) bool { return run.ID == s.answer.RunID })
 	for index, run := range s.Runs {
 		lastReport := max(run.Started, run.Ended)

@@ -74,8 +74,8 @@ func TestCheckNamesEachViolation(t *testing.T) {
 		"other event is accepted": {func(_ *History, i *Invocation) { i.Exchanges[4].Status, i.Exchanges[4].Version = 202, "v1" }, []Rule{RuleLinearizable}},
 		"superseded run is saved": {func(_ *History, i *Invocation) {
 			setResults(i, func(e *Exchange) { e.Attempt, e.Body = 1, encodeAnswer(1, "a") })
-		}, []Rule{RuleFenced}},
-		"superseded run still acts":  {func(_ *History, i *Invocation) { i.Runs[0].Ended = 27 * second }, []Rule{RuleFenced}},
+		}, []Rule{RuleFenced, RuleSuspended}},
+		"superseded run still acts":  {func(_ *History, i *Invocation) { i.Runs[0].Ended = 27 * second }, []Rule{RuleSuspended}},
 		"late report after a pause":  {func(h *History, i *Invocation) { i.Runs[0].Ended, h.Faults[0].Action = 27*second, ActionPause }, nil},
 		"rerun after a store fault":  {func(h *History, _ *Invocation) { h.Faults[0].Role = "store" }, []Rule{RuleRerunCause}},
 		"rerun after outside faults": {func(h *History, _ *Invocation) { h.Faults, h.HasOutsideFaults = nil, true }, nil},

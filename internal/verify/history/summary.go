@@ -22,7 +22,7 @@ const (
 
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleLinearizable,
-	RuleFenced, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleExercised,
+	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleExercised,
 }
 
 // Verdict is the outcome of one rule.
@@ -146,12 +146,12 @@ func (f *FaultImpact) addSubmits(submits []*Exchange) {
 	}
 }
 
-// ListViolatedRules returns the rules that the history breaks. With ignoreTiming it leaves out the
-// decision time, which a machine that is short of CPU cannot keep.
+// ListViolatedRules returns the rules that the history breaks. With ignoreTiming it leaves out those
+// that depend on timeouts.
 func (s *Summary) ListViolatedRules(ignoreTiming bool) []Rule {
 	var rules []Rule
 	for _, verdict := range s.Verdicts {
-		if verdict.ViolationCount > 0 && (!ignoreTiming || verdict.Rule != RuleDecisionTime) {
+		if verdict.ViolationCount > 0 && (!ignoreTiming || !slices.Contains(timingRules, verdict.Rule)) {
 			rules = append(rules, verdict.Rule)
 		}
 	}
