@@ -1,0 +1,172 @@
+package checkpoint
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+const (
+	// minGapBytes is the shortest run of unmodified pages that gets a mapping
+	// of its own. Every mapping adds to the cost of every restore.
+	minGapBytes = 256 << 10
+	// redZoneBytes below the stack pointer hold live data.
+	redZoneBytes = 128
+)
+
+// memoryCapture turns areas into mappings, in ascending order.
+type memoryCapture struct {
+	*capture
+	pagemap  *os.File
+	dataFile int // receives the next stored range
+}
+
+func (c *capture) captureMemory() error {
+	pagemap, err := os.Open(c.procPath("pagemap"))
+	if err != nil {
+		return err
+	}
+	defer pagemap.Close()
+	m := &memoryCapture{capture: c, pagemap: pagemap}
+	for _, area := range c.areas {
+		if err := m.captureArea(area); err != nil {
+			return fmt.Errorf("area %#x-%#x %s: %w", area.Start, area.End, area.Name, err)
+		}
+	}
+	return nil
+}
+
+func (m *memoryCapture) captureArea(a area) (err error) {
+	mapping := Mapping{Range: a.Range, Protection: a.Protection, Flags: unix.MAP_PRIVATE}
+	if a.hasFlag("dc") {
+		mapping.Advice = unix.MADV_DONTFORK
+	}
+	switch {
+	case a.Name == "[vsyscall]" || strings.HasPrefix(a.Name, "[vvar"):
+		return nil
+	case a.Start < stub.EndAddress:
+		return newUnsupportedError("memory at %#x: addresses below %#x are reserved", a.Start, stub.EndAddress)
+	case a.Name == "[vdso]":
+		return m.captureVDSO(mapping)
+	case a.Name == "[stack]":
+		return m.captureStack(mapping)
+	case a.hasFlag("wf") || a.hasFlag("dp"):
+		// Random generators keep here what two processes must not share.
+		mapping.Advice = unix.MADV_WIPEONFORK
+		m.addMapping(mapping)
+		return nil
+	case a.HasFile:
+		mapping.Offset = a.Offset
+		if mapping.Path, err = m.resolvePath(m.procPath("map_files", fmt.Sprintf("%x-%x", a.Start, a.End))); err != nil {
+			return err
+		}
+		if mapping.Path == "/dev/zero" {
+			mapping.Path, mapping.Offset = "", 0
+		}
+	}
+	if a.IsShared {
+		mapping.Flags = unix.MAP_SHARED
+	}
+	if a.IsShared || !a.hasPrivatePages {
+		m.addMapping(mapping)
+		return nil
+	}
+	return m.captureModifiedArea(mapping)
+}
+
+// captureModifiedArea stores the private pages of whole, and leaves the rest
+// to its file or to anonymous memory.
+func (m *memoryCapture) captureModifiedArea(whole Mapping) error {
+	runs, err := findPrivatePages(m.pagemap, whole.Range)
+	if err != nil {
+		return err
+	}
+	next := whole.Start
+	for _, run := range runs {
+		m.addMapping(whole.slice(Range{next, run.Start}))
+		if err := m.storeMapping(whole.slice(run), m.memory, run); err != nil {
+			return err
+		}
+		if whole.Path == "" {
+			m.process.EmulatedAnonymous = append(m.process.EmulatedAnonymous, run)
+		}
+		next = run.End
+	}
+	m.addMapping(whole.slice(Range{next, whole.End}))
+	return nil
+}
+
+func (m Mapping) slice(part Range) Mapping {
+	if m.Path != "" {
+		m.Offset += part.Start - m.Start
+	}
+	m.Range = part
+	return m
+}
+
+// storeMapping adds mapping, with the contents of a range of source.
+func (m *memoryCapture) storeMapping(mapping Mapping, source io.ReaderAt, from Range) (err error) {
+	mappings := m.process.Mappings
+	if last := len(mappings) - 1; last < 0 || mappings[last].DataFile == 0 || mappings[last].End != mapping.Start {
+		m.dataFile = m.dataFile%MaxDataFiles + 1
+	}
+	mapping.Path, mapping.DataFile = "", m.dataFile
+	mapping.Offset, err = m.data.store(m.ctx, m.dataFile, source, from)
+	m.addMapping(mapping)
+	return err
+}
+
+func (m *memoryCapture) addMapping(mapping Mapping) {
+	mappings := m.process.Mappings
+	if last := len(mappings) - 1; last >= 0 && mappings[last].canAbsorb(mapping) {
+		mappings[last].End = mapping.End
+		mappings[last].Protection |= mapping.Protection
+	} else if mapping.Length() > 0 {
+		m.process.Mappings = append(mappings, mapping)
+	}
+}
+
+// canAbsorb reports whether one mmap call can create both m and next. The
+// read-only segments of a library join its code, as older linkers lay them out.
+func (m Mapping) canAbsorb(next Mapping) bool {
+	isAnonymous := m.Path == "" && m.DataFile == 0
+	isReadOnly := func(protection uint64) bool { return protection&^unix.PROT_EXEC == unix.PROT_READ }
+	return m.End == next.Start && next.Length() > 0 && m.Flags == next.Flags && m.Advice == next.Advice &&
+		m.Path == next.Path && m.DataFile == next.DataFile && (isAnonymous || m.Offset+m.Length() == next.Offset) &&
+		(m.Protection == next.Protection || (m.Path != "" && isReadOnly(m.Protection) && isReadOnly(next.Protection)))
+}
+
+func (m *memoryCapture) captureVDSO(mapping Mapping) error {
+	_, image, err := ReadVDSO(m.target.PID)
+	if err != nil {
+		return err
+	}
+	if err := stub.RedirectVDSO(image); err != nil {
+		return err
+	}
+	return m.storeMapping(mapping, bytes.NewReader(image), Range{0, mapping.Length()})
+}
+
+// captureStack stores the live part of the main stack for an eager copy,
+// because only anonymous memory can grow downwards.
+func (m *memoryCapture) captureStack(mapping Mapping) error {
+	mapping.Flags |= unix.MAP_GROWSDOWN
+	m.addMapping(mapping)
+	live := mapping.Range
+	if top := m.process.Threads[0].Registers.Rsp - redZoneBytes; top > live.Start && top < live.End {
+		live.Start = top &^ (stub.PageSize - 1)
+	} else if runs, err := findPrivatePages(m.pagemap, live); err != nil {
+		return err
+	} else if len(runs) > 0 {
+		live.Start = runs[0].Start
+	}
+	offset, err := m.data.store(m.ctx, 1, m.memory, live)
+	m.process.Stack = Extent{Position: live.Start, Length: live.Length(), Offset: offset}
+	return err
+}

@@ -1,0 +1,147 @@
+package checkpoint
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxSocketMessageBytes = 1 << 20
+
+var restoredSocketOptions = []SocketOption{
+	{Level: unix.SOL_SOCKET, Name: unix.SO_REUSEADDR},
+	{Level: unix.SOL_SOCKET, Name: unix.SO_REUSEPORT},
+	{Level: unix.SOL_SOCKET, Name: unix.SO_KEEPALIVE},
+	{Level: unix.SOL_SOCKET, Name: unix.SO_BROADCAST},
+	{Level: unix.SOL_TCP, Name: unix.TCP_NODELAY},
+	{Level: unix.SOL_IPV6, Name: unix.IPV6_V6ONLY},
+}
+
+func getSocketOption(file *openFile, name int) uint64 {
+	value, _ := unix.GetsockoptInt(file.local, unix.SOL_SOCKET, name)
+	return uint64(value)
+}
+
+func (c *capture) isRuntimeAPI(file *openFile) bool {
+	address, _ := unix.Getsockname(file.local)
+	var ip net.IP
+	var port int
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		ip, port = address.Addr[:], address.Port
+	case *unix.SockaddrInet6:
+		ip, port = address.Addr[:], address.Port
+	}
+	client := c.target.RuntimeAPIClient
+	return port == client.Port && ip.Equal(client.IP) && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
+}
+
+// hasPeer reports whether a socket is connected, is connecting or was connected.
+func hasPeer(file *openFile) bool {
+	if getSocketOption(file, unix.SO_DOMAIN) == unix.AF_NETLINK {
+		return false
+	}
+	if info, err := unix.GetsockoptTCPInfo(file.local, unix.SOL_TCP, unix.TCP_INFO); err == nil {
+		return info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_out > 0)
+	}
+	_, err := unix.Getpeername(file.local)
+	return err == nil
+}
+
+func describeSocket(file *openFile, saved *File) error {
+	socket := &Socket{
+		Domain: getSocketOption(file, unix.SO_DOMAIN), Type: getSocketOption(file, unix.SO_TYPE),
+		Protocol: getSocketOption(file, unix.SO_PROTOCOL), IsListening: getSocketOption(file, unix.SO_ACCEPTCONN) != 0,
+	}
+	if socket.Domain == unix.AF_NETLINK {
+		return file.newUnsupportedError("netlink sockets are not supported")
+	}
+	for _, option := range restoredSocketOptions {
+		if option.Value, _ = unix.GetsockoptInt(file.local, option.Level, option.Name); option.Value != 0 {
+			socket.Options = append(socket.Options, option)
+		}
+	}
+	address, length := make([]byte, unix.SizeofSockaddrAny), uint32(unix.SizeofSockaddrAny)
+	_, _, errno := unix.Syscall(unix.SYS_GETSOCKNAME, uintptr(file.local), uintptr(unsafe.Pointer(&address[0])), uintptr(unsafe.Pointer(&length)))
+	if errno != 0 {
+		return fmt.Errorf("read the address of socket %d: %w", file.number, errno)
+	}
+	const familyBytes = 2
+	if !isZero(address[familyBytes:length]) {
+		socket.Address = address[:length]
+	}
+	saved.Kind, saved.Socket = KindSocket, socket
+	return nil
+}
+
+// captureConnectedSockets keeps Unix sockets whose peer is in the process. Every
+// other connection becomes a socket whose peer has closed, so reads see the end
+// of the stream and writes fail with EPIPE.
+func (c *capture) captureConnectedSockets(sockets []*openFile) error {
+	var local []*openFile
+	for _, socket := range sockets {
+		if getSocketOption(socket, unix.SO_DOMAIN) != unix.AF_UNIX {
+			c.addSocketPair(unix.SOCK_STREAM, socket.End, End{})
+			continue
+		}
+		if isHalfClosed(socket) {
+			return socket.newUnsupportedError("half-closed Unix sockets are not supported")
+		}
+		if err := drainSocket(socket); err != nil {
+			return err
+		}
+		local = append(local, socket)
+	}
+	for len(local) > 0 {
+		socket, peer := local[0], End{}
+		local = local[1:]
+		if index := findPeer(socket, local); index >= 0 {
+			peer, local = local[index].End, slices.Delete(local, index, index+1)
+		}
+		c.addSocketPair(getSocketOption(socket, unix.SO_TYPE), socket.End, peer)
+	}
+	return nil
+}
+
+func (c *capture) addSocketPair(socketType uint64, first, second End) {
+	if socketType == unix.SOCK_DGRAM {
+		socketType = unix.SOCK_SEQPACKET
+	}
+	c.process.Files = append(c.process.Files, File{Kind: KindSocketPair, Value: socketType, Ends: []End{first, second}})
+}
+
+func isHalfClosed(socket *openFile) bool {
+	state := []unix.PollFd{{Fd: int32(socket.local), Events: unix.POLLRDHUP}}
+	_, _ = unix.Poll(state, 0)
+	return state[0].Revents&(unix.POLLRDHUP|unix.POLLHUP) == unix.POLLRDHUP
+}
+
+func drainSocket(socket *openFile) error {
+	buffer := make([]byte, maxSocketMessageBytes)
+	for {
+		byteCount, _, flags, _, err := unix.Recvmsg(socket.local, buffer, nil, unix.MSG_DONTWAIT)
+		if err != nil || byteCount == 0 {
+			return nil
+		}
+		if flags&(unix.MSG_CTRUNC|unix.MSG_TRUNC) != 0 {
+			return socket.newUnsupportedError("it holds unread descriptors, credentials or an oversized message")
+		}
+		socket.Unread = append(socket.Unread, slices.Clone(buffer[:byteCount]))
+	}
+}
+
+// findPeer returns the index of the drained candidate that receives what socket
+// sends, or -1.
+func findPeer(socket *openFile, candidates []*openFile) int {
+	probe := []byte{0}
+	if unix.Sendto(socket.local, probe, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, nil) != nil {
+		return -1
+	}
+	return slices.IndexFunc(candidates, func(candidate *openFile) bool {
+		byteCount, _, _ := unix.Recvfrom(candidate.local, probe, unix.MSG_DONTWAIT)
+		return byteCount == 1
+	})
+}

@@ -1,0 +1,105 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+)
+
+type fileID struct{ device, inode uint64 }
+
+func getFileID(stat *unix.Stat_t) fileID { return fileID{stat.Dev, stat.Ino} }
+
+// captureTemporaryDirectory stores /tmp, the only writable file system. The walk
+// follows no link, and no process is running that could replace an entry.
+func (c *capture) captureTemporaryDirectory() error {
+	root := c.procPath("root")
+	return filepath.WalkDir(root+"/tmp", func(source string, _ fs.DirEntry, err error) error {
+		path := strings.TrimPrefix(source, root)
+		if err != nil || path == "/tmp" {
+			return err
+		}
+		var stat unix.Stat_t
+		if err := unix.Lstat(source, &stat); err != nil {
+			return fmt.Errorf("stat %s: %w", path, err)
+		}
+		return c.captureTemporaryFile(source, TemporaryFile{Path: path}, &stat)
+	})
+}
+
+func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *unix.Stat_t) (err error) {
+	file.Mode, file.ModifiedAt = stat.Mode, stat.Mtim
+	switch firstPath, isHardLink := c.temporaryPaths[getFileID(stat)]; {
+	case isHardLink:
+		file.Mode, file.Target = 0, firstPath
+	case stat.Mode&unix.S_IFMT == unix.S_IFSOCK:
+		return nil // the bind of a listening socket creates it again
+	case stat.Mode&unix.S_IFMT == unix.S_IFLNK:
+		file.Target, err = os.Readlink(source)
+	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
+		file.Size = uint64(stat.Size)
+		file.Extents, err = c.storeExtents(source)
+	}
+	if !utf8.ValidString(file.Path + file.Target) {
+		return newUnsupportedError("file %q, whose name is not UTF-8", file.Path)
+	}
+	c.temporaryPaths[getFileID(stat)] = file.Path
+	c.process.TemporaryFiles = append(c.process.TemporaryFiles, file)
+	return err
+}
+
+func (c *capture) storeExtents(source string) ([]Extent, error) {
+	file, err := os.Open(source)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var extents []Extent
+	for end := int64(0); ; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return extents, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if end, err = file.Seek(start, unix.SEEK_HOLE); err != nil {
+			return nil, err
+		}
+		offset, err := c.data.store(c.ctx, 1, file, Range{uint64(start), uint64(end)})
+		if err != nil {
+			return nil, err
+		}
+		extents = append(extents, Extent{Position: uint64(start), Length: uint64(end - start), Offset: offset})
+	}
+}
+
+// resolvePath returns the path at which a copy can open the file behind a procfs
+// link. Deleted files, memfds and shared anonymous memory get a temporary name.
+func (c *capture) resolvePath(link string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(link, &stat); err != nil {
+		return "", fmt.Errorf("stat %s: %w", link, err)
+	}
+	if path, isTemporary := c.temporaryPaths[getFileID(&stat)]; isTemporary {
+		return path, nil
+	}
+	path, err := os.Readlink(link)
+	switch fileType := stat.Mode & unix.S_IFMT; {
+	case err != nil:
+		return "", err
+	case !strings.HasPrefix(path, "/") || !utf8.ValidString(path):
+		return "", newUnsupportedError("file %q", path)
+	case !strings.HasSuffix(path, " (deleted)"):
+		return path, nil
+	case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
+		return "", newUnsupportedError("special file %q", path)
+	}
+	file := TemporaryFile{Path: fmt.Sprintf("/tmp/.burst-unlinked-%d", len(c.process.TemporaryFiles)), IsUnlinked: true}
+	return file.Path, c.captureTemporaryFile(link, file, &stat)
+}

@@ -1,0 +1,130 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+)
+
+const (
+	archSetCPUID = 0x1012
+
+	minStopPollInterval = 10 * time.Microsecond
+	maxStopPollInterval = time.Millisecond
+)
+
+var cpuidInstruction = []byte{0x0f, 0xa2}
+
+// CPUMask shows a process only some of the CPU's features until its checkpoint,
+// by making CPUID fault and emulating it. A copy sees the real CPU, because it
+// never moves again.
+type CPUMask struct {
+	tracer   *tracee.Tracer
+	pid      int
+	features cpufeature.Set
+}
+
+// NewCPUMask attaches to pid, which has one thread. The mask takes effect when
+// the process executes a program.
+func NewCPUMask(tracer *tracee.Tracer, pid int, features cpufeature.Set) (*CPUMask, error) {
+	const options = unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
+	_, err := tracer.Seize(pid, options)
+	return &CPUMask{tracer, pid, features & cpufeature.Detect()}, err
+}
+
+// GetVisibleFeatures returns the features that the process has been shown. They
+// are all of the CPU's if the machine cannot make CPUID fault.
+func (m *CPUMask) GetVisibleFeatures() cpufeature.Set { return m.features }
+
+// Run serves the process until ctx ends or the process exits.
+func (m *CPUMask) Run(ctx context.Context) error {
+	for interval := minStopPollInterval; ctx.Err() == nil; {
+		stop, err := m.tracer.PollStop()
+		switch {
+		case errors.Is(err, tracee.ErrExited):
+			return nil
+		case err != nil:
+			return err
+		case stop.Thread == nil:
+			duration := unix.NsecToTimespec(int64(interval))
+			_ = unix.Nanosleep(&duration, nil)
+			interval = min(2*interval, maxStopPollInterval)
+		default:
+			if err := m.handleStop(stop); err != nil && !errors.Is(err, tracee.ErrExited) {
+				return err
+			}
+			interval = minStopPollInterval
+		}
+	}
+	return nil
+}
+
+func (m *CPUMask) handleStop(stop tracee.Stop) error {
+	thread := stop.Thread
+	switch {
+	case stop.Event == unix.PTRACE_EVENT_EXEC: // execve has enabled CPUID again
+		if err := thread.StepToSyscallStop(); err != nil {
+			return err
+		}
+		if err := m.setCPUIDEnabled(thread, 0); err != nil {
+			return err
+		}
+	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
+		// A new subprocess is not part of the checkpoint.
+		return errors.Join(m.setCPUIDEnabled(thread, 1), thread.Detach(0))
+	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
+		return m.emulateCPUID(thread)
+	case stop.Event == 0:
+		return thread.Continue(stop.Signal)
+	}
+	return thread.Continue(0)
+}
+
+func (m *CPUMask) setCPUIDEnabled(thread *tracee.Thread, isEnabled uint64) error {
+	address, err := findSyscallInstruction(thread.ID)
+	if err != nil {
+		return errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
+	}
+	err = thread.Borrow(func(*unix.PtraceRegs) error {
+		_, err := thread.Syscall(address, unix.SYS_ARCH_PRCTL, archSetCPUID, isEnabled)
+		return err
+	})
+	if errors.Is(err, unix.ENODEV) {
+		m.features = cpufeature.Detect()
+		return nil
+	}
+	return err
+}
+
+func (m *CPUMask) emulateCPUID(thread *tracee.Thread) error {
+	r, err := thread.GetRegisters()
+	if err != nil {
+		return err
+	}
+	code := make([]byte, len(cpuidInstruction))
+	if _, err := unix.PtracePeekText(thread.ID, uintptr(r.Rip), code); err != nil || !bytes.Equal(code, cpuidInstruction) {
+		return thread.Continue(unix.SIGSEGV)
+	}
+	leaf, subleaf := uint32(r.Rax), uint32(r.Rcx)
+	result := m.features.MaskCPUID(leaf, subleaf, cpufeature.CPUID(leaf, subleaf))
+	r.Rax, r.Rbx, r.Rcx, r.Rdx = uint64(result[0]), uint64(result[1]), uint64(result[2]), uint64(result[3])
+	r.Rip += uint64(len(code))
+	return errors.Join(thread.SetRegisters(r), thread.Continue(0))
+}
+
+// findSyscallInstruction returns the address of a SYSCALL instruction in the vDSO.
+func findSyscallInstruction(pid int) (uint64, error) {
+	vdso, image, err := ReadVDSO(pid)
+	offset := bytes.Index(image, syscallInstruction)
+	if err == nil && offset < 0 {
+		err = fmt.Errorf("the vDSO of process %d has no SYSCALL instruction", pid)
+	}
+	return vdso.Start + uint64(offset), err
+}

@@ -1,0 +1,92 @@
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+)
+
+func (c *capture) procPath(elements ...string) string {
+	return filepath.Join(append([]string{"/proc", strconv.Itoa(c.target.PID)}, elements...)...)
+}
+
+// query makes thread run a system call that writes to the scratch page, and
+// decodes that page into result.
+func (c *capture) query(thread *tracee.Thread, result any, number int, args ...uint64) error {
+	if _, err := thread.Syscall(c.syscallAddress, number, args...); err != nil {
+		return fmt.Errorf("inject system call %d: %w", number, err)
+	}
+	return c.readValue(c.scratchAddress, result)
+}
+
+// readValue decodes the process's memory at address into result.
+func (c *capture) readValue(address uint64, result any) error {
+	section := io.NewSectionReader(c.memory, int64(address), int64(binary.Size(result)))
+	return binary.Read(section, binary.LittleEndian, result)
+}
+
+// fields are the "name: value" lines of a procfs file. A name may repeat.
+type fields map[string][]string
+
+func readFields(path string) (fields, error) {
+	text, err := os.ReadFile(path)
+	parsed := fields{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(line, ":")
+		parsed[name] = append(parsed[name], strings.TrimSpace(value))
+	}
+	return parsed, err
+}
+
+func (f fields) get(name string) string {
+	if len(f[name]) == 0 {
+		return ""
+	}
+	return f[name][0]
+}
+
+func (f fields) getNumber(name string, base int) uint64 {
+	number, _ := strconv.ParseUint(f.get(name), base, 64)
+	return number
+}
+
+// getLastNumber returns the last of a field's tab-separated decimal numbers.
+func (f fields) getLastNumber(name string) int {
+	value := f.get(name)
+	number, _ := strconv.Atoi(value[strings.LastIndexByte(value, '\t')+1:])
+	return number
+}
+
+// readStat returns the fields of a stat file, indexed by their numbers in
+// proc_pid_stat(5), from 3 on.
+func readStat(path string) ([]string, error) {
+	const lastFieldUsed = 51
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	stat := append(make([]string, 3), strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))...)
+	if len(stat) <= lastFieldUsed {
+		return nil, fmt.Errorf("%s has only %d fields", path, len(stat)-1)
+	}
+	return stat, nil
+}
+
+// listNumbers returns the entries of a directory whose names are all numbers.
+func listNumbers(directory string) ([]int, error) {
+	entries, err := os.ReadDir(directory)
+	numbers := make([]int, len(entries))
+	for i, entry := range entries {
+		numbers[i], _ = strconv.Atoi(entry.Name())
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}

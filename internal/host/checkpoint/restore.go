@@ -1,0 +1,143 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+// Environment is the state in which a restore program starts. The process has
+// its final root and namespaces, and every capability in its user namespace.
+// All its descriptors are between 3 and ReservedDescriptors.
+type Environment struct {
+	Report, RuntimeAPI, Log uint64
+	FirstDataFile           uint64 // the other data files follow it
+	// Finish adds the last calls that may fail with a report, and closes report.
+	Finish func(report uint64)
+	// DropCapabilities adds calls that every thread runs before it resumes.
+	DropCapabilities func()
+}
+
+// ReservedDescriptors bounds the descriptors of an Environment.
+const ReservedDescriptors = 32
+
+// restorer builds the restore program of one process.
+type restorer struct {
+	*stub.Program
+	process     *Process
+	environment Environment
+}
+
+// AppendRestore adds to program the calls that turn the running process into a
+// copy of p.
+func (p *Process) AppendRestore(program *stub.Program, environment Environment) {
+	r := &restorer{program, p, environment}
+	r.Call(unix.SYS_UMASK, 0)
+	r.createTemporaryFiles()
+	r.restoreMemory()
+	r.restoreLayout()
+	r.Call(unix.SYS_CHDIR, r.String(p.WorkingDirectory))
+	r.Call(unix.SYS_UMASK, p.Umask)
+	r.restoreFiles()
+	r.finishTemporaryFiles()
+	r.restoreSignalActions()
+	r.restoreLimits()
+	r.restoreThreads()
+}
+
+func (r *restorer) getDataFile(number int) uint64 {
+	return r.environment.FirstDataFile + uint64(number-1)
+}
+
+func (r *restorer) restoreMemory() {
+	// A mapped file is open as descriptor 0 from one of its mappings to the next.
+	var openPath string
+	var openFlags uint64
+	for _, mapping := range r.process.Mappings {
+		flags, descriptor := mapping.Flags|unix.MAP_FIXED_NOREPLACE|unix.MAP_NORESERVE, uint64(0)
+		switch accessMode := mapping.getAccessMode(); {
+		case mapping.DataFile != 0:
+			descriptor = r.getDataFile(mapping.DataFile)
+		case mapping.Path == "":
+			flags, descriptor = flags|unix.MAP_ANONYMOUS, stub.NoDescriptor
+		case mapping.Path != openPath || accessMode != openFlags:
+			r.Call(unix.SYS_CLOSE, 0).IgnoreFailure()
+			r.Open(mapping.Path, accessMode)
+			openPath, openFlags = mapping.Path, accessMode
+		}
+		r.Call(unix.SYS_MMAP, mapping.Start, mapping.Length(), mapping.Protection, flags, descriptor, mapping.Offset)
+		if mapping.Advice != 0 {
+			r.CallPrivileged(unix.SYS_MADVISE, mapping.Start, mapping.Length(), mapping.Advice)
+		}
+	}
+	r.Call(unix.SYS_CLOSE, 0).IgnoreFailure()
+	stack := r.process.Stack
+	r.Call(unix.SYS_PREAD64, r.getDataFile(1), stack.Position, stack.Length, stack.Offset).RequireResult(2)
+	for _, seed := range r.process.RandomSeeds {
+		r.Call(unix.SYS_GETRANDOM, seed.Start, seed.Length(), 0)
+	}
+}
+
+func (m Mapping) getAccessMode() uint64 {
+	if m.Flags&unix.MAP_SHARED != 0 && isTemporary(m.Path) {
+		return unix.O_RDWR
+	}
+	return unix.O_RDONLY
+}
+
+// restoreLayout sets the program break, /proc/self/exe and /proc/self/cmdline.
+func (r *restorer) restoreLayout() {
+	r.Open(r.process.Executable, unix.O_RDONLY)
+	layout := struct {
+		Layout
+		auxAddress           uint64
+		auxBytes, executable uint32
+	}{r.process.Layout, r.Data(r.process.AuxVector), uint32(len(r.process.AuxVector)), 0}
+	r.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, r.Value(layout), uint64(binary.Size(layout)))
+	r.Call(unix.SYS_CLOSE, 0)
+}
+
+// restoreSignalActions leaves every signal blocked until the threads resume.
+func (r *restorer) restoreSignalActions() {
+	r.Call(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, r.Words(1<<64-1), 0, 8)
+	for _, signal := range slices.Sorted(maps.Keys(r.process.SignalActions)) {
+		r.Call(unix.SYS_RT_SIGACTION, uint64(signal), r.Value(r.process.SignalActions[signal]), 0, 8)
+	}
+}
+
+func (r *restorer) restoreLimits() {
+	for _, resource := range slices.Sorted(maps.Keys(r.process.Limits)) {
+		call := r.Call(unix.SYS_SETRLIMIT, uint64(resource), r.Value(r.process.Limits[resource]))
+		if resource != unix.RLIMIT_NOFILE {
+			call.IgnoreFailure() // this host's hard limit may be lower
+		}
+	}
+}
+
+// restoreTimers follows the creation of the threads that timers may signal.
+func (r *restorer) restoreTimers() {
+	for _, which := range slices.Sorted(maps.Keys(r.process.IntervalTimers)) {
+		r.Call(unix.SYS_SETITIMER, uint64(which), r.Value(r.process.IntervalTimers[which]), 0)
+	}
+	nextID := 0
+	for _, timer := range r.process.Timers {
+		result := r.Words(0)
+		// The kernel numbers a process's timers consecutively.
+		for ; nextID < timer.ID; nextID++ {
+			r.Call(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, 0, result)
+			r.Call(unix.SYS_TIMER_DELETE, uint64(nextID))
+		}
+		nextID++
+		event := struct {
+			value                    uint64
+			signal, notify, threadID int32
+			_                        [44]byte
+		}{value: timer.SignalValue, signal: timer.Signal, notify: timer.Notify, threadID: timer.ThreadID}
+		r.Call(unix.SYS_TIMER_CREATE, uint64(timer.Clock), r.Value(event), result)
+		r.Call(unix.SYS_TIMER_SETTIME, uint64(timer.ID), 0, r.Value(timer.Setting), 0)
+	}
+}

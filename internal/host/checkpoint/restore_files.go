@@ -1,0 +1,184 @@
+package checkpoint
+
+import (
+	"io"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+const (
+	defaultPipeBytes = 64 << 10
+	// creationFlags were consumed by the original open.
+	creationFlags = unix.O_TMPFILE | unix.O_NOFOLLOW | unix.O_DIRECT
+	// settableFlags can be changed with F_SETFL.
+	settableFlags = unix.O_NONBLOCK | unix.O_APPEND
+)
+
+// fileRestorer rebuilds the descriptor table. Each file is created as
+// descriptor 0, or 0 and 1, and duplicated to its final numbers. Until the end,
+// descriptors above the final ones hold the Environment's and stand in for 0 and 1.
+type fileRestorer struct {
+	*restorer
+	firstSpare uint64
+}
+
+// Offsets from firstSpare.
+const (
+	spareRuntimeAPI = 2 + iota // after the substitutes for 0 and 1
+	spareLog
+	spareReport
+)
+
+func (r *restorer) restoreFiles() {
+	f := fileRestorer{r, ReservedDescriptors}
+	f.forEachDescriptor(func(descriptor Descriptor) { f.firstSpare = max(f.firstSpare, descriptor.Number+1) })
+	r.Call(unix.SYS_DUP2, r.environment.RuntimeAPI, f.firstSpare+spareRuntimeAPI)
+	r.Call(unix.SYS_DUP2, r.environment.Log, f.firstSpare+spareLog)
+	r.Call(unix.SYS_DUP2, r.environment.Report, f.firstSpare+spareReport)
+	r.environment.Report = f.firstSpare + spareReport
+	r.SetReportDescriptor(r.environment.Report)
+	r.Call(unix.SYS_CLOSE_RANGE, 0, f.firstSpare-1)
+
+	for _, file := range r.process.Files {
+		f.createFile(file)
+		for index, end := range file.Ends {
+			f.installEnd(file.Kind, uint64(index), end)
+		}
+		r.Call(unix.SYS_CLOSE_RANGE, 0, 1)
+	}
+	f.forEachDescriptor(func(descriptor Descriptor) {
+		if descriptor.Number < 2 {
+			f.duplicate(f.firstSpare+descriptor.Number, descriptor)
+		}
+	})
+	r.Call(unix.SYS_CLOSE_RANGE, f.firstSpare, r.environment.Report-1)
+	// Watches name final descriptors, and any close releases a file's POSIX locks.
+	for _, file := range r.process.Files {
+		if file.Kind == KindEpoll || file.Kind == KindPath {
+			f.restoreWatchesAndLocks(file)
+		}
+	}
+}
+
+func (f fileRestorer) forEachDescriptor(visit func(Descriptor)) {
+	for _, file := range f.process.Files {
+		for _, end := range file.Ends {
+			for _, descriptor := range end.Descriptors {
+				visit(descriptor)
+			}
+		}
+	}
+}
+
+func (f fileRestorer) createFile(file File) {
+	switch file.Kind {
+	case KindRuntimeAPI:
+		f.Call(unix.SYS_DUP, f.firstSpare+spareRuntimeAPI)
+	case KindLog:
+		f.Call(unix.SYS_DUP, f.firstSpare+spareLog)
+	case KindPath:
+		f.Open(file.Path, file.Ends[0].Flags&^creationFlags)
+		if file.Value != 0 {
+			f.Call(unix.SYS_LSEEK, 0, file.Value, io.SeekStart)
+		}
+	case KindPipe:
+		f.Call(unix.SYS_PIPE, f.Words(0))
+		if file.Value != defaultPipeBytes {
+			f.Call(unix.SYS_FCNTL, 0, unix.F_SETPIPE_SZ, file.Value)
+		}
+		f.writeUnread(file)
+	case KindSocketPair:
+		f.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, file.Value, 0, f.Words(0))
+		f.writeUnread(file)
+	case KindSocket:
+		f.createSocket(file.Socket)
+	case KindEventFD:
+		f.Call(unix.SYS_EVENTFD2, 0, file.Options)
+		if file.Value != 0 {
+			f.Call(unix.SYS_WRITE, 0, f.Words(file.Value), 8)
+		}
+	case KindTimerFD:
+		f.Call(unix.SYS_TIMERFD_CREATE, file.Value, 0)
+		f.Call(unix.SYS_TIMERFD_SETTIME, 0, 0, f.Value(file.Timer), 0)
+	case KindSignalFD:
+		f.Call(unix.SYS_SIGNALFD4, stub.NoDescriptor, f.Words(file.Value), 8, 0)
+	case KindEpoll:
+		f.Call(unix.SYS_EPOLL_CREATE1, 0)
+	}
+}
+
+// writeUnread writes each end's unread data to the other end, without blocking.
+func (f fileRestorer) writeUnread(file File) {
+	for index, end := range file.Ends {
+		if len(end.Unread) == 0 {
+			continue
+		}
+		peer := uint64(1 - index)
+		f.Call(unix.SYS_FCNTL, peer, unix.F_SETFL, unix.O_NONBLOCK)
+		for _, message := range end.Unread {
+			f.Call(unix.SYS_WRITE, peer, f.Data(message), uint64(len(message))).RequireResult(2)
+		}
+		f.Call(unix.SYS_FCNTL, peer, unix.F_SETFL, 0)
+	}
+}
+
+func (f fileRestorer) createSocket(socket *Socket) {
+	f.Call(unix.SYS_SOCKET, socket.Domain, socket.Type, socket.Protocol)
+	for _, option := range socket.Options {
+		f.Call(unix.SYS_SETSOCKOPT, 0, uint64(option.Level), uint64(option.Name), f.Value(int32(option.Value)), 4)
+	}
+	if socket.Address != nil {
+		f.Call(unix.SYS_BIND, 0, f.Data(socket.Address), uint64(len(socket.Address)))
+	}
+	if socket.IsListening {
+		f.Call(unix.SYS_LISTEN, 0, unix.SOMAXCONN)
+	}
+}
+
+func (f fileRestorer) installEnd(kind FileKind, source uint64, end End) {
+	if flags := end.Flags & settableFlags; flags != 0 && kind != KindPath {
+		f.Call(unix.SYS_FCNTL, source, unix.F_SETFL, flags)
+	}
+	for _, descriptor := range end.Descriptors {
+		if descriptor.Number < 2 {
+			descriptor.Number += f.firstSpare
+		}
+		f.duplicate(source, descriptor)
+	}
+}
+
+func (f fileRestorer) duplicate(source uint64, target Descriptor) {
+	var flags uint64
+	if target.CloseOnExec {
+		flags = unix.O_CLOEXEC
+	}
+	f.Call(unix.SYS_DUP3, source, target.Number, flags)
+}
+
+func (f fileRestorer) restoreWatchesAndLocks(file File) {
+	descriptor := file.Ends[0].Descriptors[0].Number
+	for _, watch := range file.Watches {
+		event := struct {
+			events uint32
+			data   uint64
+		}{watch.Events, watch.Data}
+		f.Call(unix.SYS_EPOLL_CTL, descriptor, unix.EPOLL_CTL_ADD, watch.Descriptor, f.Value(event))
+	}
+	for _, lock := range file.Locks {
+		operation, lockType := uint64(unix.LOCK_SH), int16(unix.F_RDLCK)
+		if lock.IsExclusive {
+			operation, lockType = unix.LOCK_EX, unix.F_WRLCK
+		}
+		// Copies share the files of the root, where one's lock would block another's.
+		if !isTemporary(file.Path) {
+			continue
+		}
+		if lock.Command == 0 {
+			f.Call(unix.SYS_FLOCK, descriptor, operation|unix.LOCK_NB)
+		} else {
+			f.Call(unix.SYS_FCNTL, descriptor, lock.Command, f.Value(unix.Flock_t{Type: lockType, Start: lock.Start, Len: lock.Length}))
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package checkpoint
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+const (
+	threadCloneFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD |
+		unix.CLONE_SYSVSEM | unix.CLONE_SETTLS | unix.CLONE_CHILD_CLEARTID
+	cloneArgumentBytes = 80 // struct clone_args, up to set_tid_size
+
+	archSetGS = 0x1001
+	archSetFS = 0x1002
+
+	contextFlags = 7 // UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS
+)
+
+// restoreThreads creates each thread with its old ID, which C libraries and the
+// Go runtime cache. No thread resumes before all have dropped their privileges,
+// because the function's code can write to this program.
+func (r *restorer) restoreThreads() {
+	main, others := r.process.Threads[0], r.process.Threads[1:]
+	barrier := r.Words(uint64(len(r.process.Threads)))
+	r.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, r.String(main.Name))
+	clones := make([]stub.Instruction, len(others))
+	for i, thread := range others {
+		arguments := r.Words(threadCloneFlags, 0, thread.ClearTIDAddress, 0, 0, 0, 0, thread.Registers.Fs_base, r.Words(uint64(thread.ID)), 1)
+		clones[i] = r.CallPrivileged(unix.SYS_CLONE3, arguments, cloneArgumentBytes)
+	}
+	r.Call(unix.SYS_ARCH_PRCTL, archSetFS, main.Registers.Fs_base)
+	r.Call(unix.SYS_SET_TID_ADDRESS, main.ClearTIDAddress)
+	r.restoreTimers()
+	forEachSignal(r.process.PendingSignals, func(signal uint64) { r.Call(unix.SYS_KILL, uint64(main.ID), signal) })
+	r.restoreThreadState(main)
+	r.environment.Finish(r.environment.Report)
+	r.resumeThread(main, barrier)
+
+	for i, thread := range others {
+		clones[i].BranchIfZero(r.Nop().Address())
+		if thread.Name != main.Name {
+			r.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, r.String(thread.Name))
+		}
+		r.restoreThreadState(thread)
+		r.resumeThread(thread, barrier)
+	}
+}
+
+func (r *restorer) restoreThreadState(thread Thread) {
+	if thread.Registers.Gs_base != 0 {
+		r.Call(unix.SYS_ARCH_PRCTL, archSetGS, thread.Registers.Gs_base)
+	}
+	if thread.RobustList.Start != 0 {
+		r.Call(unix.SYS_SET_ROBUST_LIST, thread.RobustList.Start, thread.RobustList.Length())
+	}
+	if thread.Rseq.Start != 0 {
+		r.Call(unix.SYS_RSEQ, thread.Rseq.Start, thread.Rseq.Length(), 0, thread.RseqSignature)
+	}
+	forEachSignal(thread.PendingSignals, func(signal uint64) { r.Call(unix.SYS_TKILL, uint64(thread.ID), signal) })
+	r.environment.DropCapabilities()
+}
+
+func forEachSignal(set uint64, visit func(signal uint64)) {
+	for bit := range uint64(maxSignal) {
+		if set&(1<<bit) != 0 {
+			visit(bit + 1)
+		}
+	}
+}
+
+// resumeThread sets the registers, signal mask and signal stack in one step, by
+// returning from a signal that never arrived.
+func (r *restorer) resumeThread(thread Thread, barrier uint64) {
+	g := thread.Registers
+	xsave := r.AlignedData(joinXSave(thread.FloatingPoint, thread.VectorState), xsaveAlignment)
+	context := r.Words(
+		contextFlags, 0, thread.SignalStack[0], thread.SignalStack[1], thread.SignalStack[2],
+		g.R8, g.R9, g.R10, g.R11, g.R12, g.R13, g.R14, g.R15, g.Rdi, g.Rsi, g.Rbp, g.Rbx, g.Rdx, g.Rax, g.Rcx, g.Rsp,
+		g.Rip, g.Eflags, g.Cs|g.Ss<<48, 0, 0, 0, 0, xsave, 0, 0, 0, 0, 0, 0, 0, 0,
+		thread.SignalMask)
+	r.Barrier(barrier)
+	r.Resume(context)
+}

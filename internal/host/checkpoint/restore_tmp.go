@@ -1,0 +1,56 @@
+package checkpoint
+
+import (
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+func isTemporary(path string) bool { return strings.HasPrefix(path, "/tmp/") }
+
+// createTemporaryFiles fills /tmp with entries that their owner can open in any way.
+func (r *restorer) createTemporaryFiles() {
+	for _, file := range r.process.TemporaryFiles {
+		path := r.String(file.Path)
+		switch file.Mode & unix.S_IFMT {
+		case 0:
+			r.Call(unix.SYS_LINK, r.String(file.Target), path)
+		case unix.S_IFLNK:
+			r.Call(unix.SYS_SYMLINK, r.String(file.Target), path)
+		case unix.S_IFDIR:
+			r.Call(unix.SYS_MKDIR, path, 0o700)
+		case unix.S_IFREG:
+			r.Call(unix.SYS_CREAT, path, 0o700)
+			r.Call(unix.SYS_FTRUNCATE, 0, file.Size)
+			for _, extent := range file.Extents {
+				r.Call(unix.SYS_LSEEK, 0, extent.Position, io.SeekStart)
+				r.Call(unix.SYS_SENDFILE, 0, r.getDataFile(1), r.Words(extent.Offset), extent.Length).RequireResult(3)
+			}
+			r.Call(unix.SYS_CLOSE, 0)
+		default:
+			r.Call(unix.SYS_MKNOD, path, uint64(file.Mode), 0)
+		}
+	}
+}
+
+// finishTemporaryFiles runs once the files are open and mapped. It visits
+// children before their directory, whose mode may deny access to them.
+func (r *restorer) finishTemporaryFiles() {
+	for _, file := range slices.Backward(r.process.TemporaryFiles) {
+		path, fileType := r.String(file.Path), file.Mode&unix.S_IFMT
+		if fileType != 0 && fileType != unix.S_IFLNK {
+			r.Call(unix.SYS_CHMOD, path, uint64(file.Mode&^unix.S_IFMT))
+		}
+		times := r.Value([2]unix.Timespec{file.ModifiedAt, file.ModifiedAt})
+		r.Call(unix.SYS_UTIMENSAT, stub.CurrentDirectory, path, times, unix.AT_SYMLINK_NOFOLLOW)
+		if file.IsUnlinked && fileType == unix.S_IFDIR {
+			r.Call(unix.SYS_RMDIR, path)
+		} else if file.IsUnlinked {
+			r.Call(unix.SYS_UNLINK, path)
+		}
+	}
+}

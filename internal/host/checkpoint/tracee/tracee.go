@@ -1,0 +1,300 @@
+// Package tracee stops threads with ptrace and makes system calls on their behalf.
+package tracee
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/osthread"
+)
+
+// ErrExited reports that the traced process or thread has exited.
+var ErrExited = errors.New("traced process exited")
+
+const syscallStopSignal = unix.SIGTRAP | 0x80
+
+// Tracer traces threads of one process group. It is valid only inside Trace.
+type Tracer struct {
+	processGroup int
+	childPID     int
+	deferred     []Stop // reported while waiting for another thread
+}
+
+// Stop describes why a thread is in a ptrace stop.
+type Stop struct {
+	Thread *Thread
+	Signal syscall.Signal
+	Event  int // a PTRACE_EVENT constant, or 0
+}
+
+// Trace calls function with a Tracer for processGroup, and then detaches from
+// every thread. It never reaps childPID, whose status belongs to its parent.
+func Trace(processGroup, childPID int, function func(*Tracer) error) error {
+	return osthread.RunDisposable(func() error { return function(&Tracer{processGroup: processGroup, childPID: childPID}) })
+}
+
+// Seize attaches to the thread tid, with PTRACE_O options, and leaves it running.
+func (t *Tracer) Seize(tid, options int) (*Thread, error) {
+	thread := &Thread{ID: tid, tracer: t}
+	return thread, thread.request(unix.PTRACE_SEIZE, 0, uintptr(options|unix.PTRACE_O_TRACESYSGOOD))
+}
+
+// Interrupt asks the thread tid to stop, and attaches to it first if necessary.
+// WaitInterrupted must follow.
+func (t *Tracer) Interrupt(tid int) (*Thread, error) {
+	thread := &Thread{ID: tid, tracer: t}
+	if thread.Interrupt() == nil {
+		return thread, nil
+	}
+	if _, err := t.Seize(tid, 0); err != nil {
+		return nil, err
+	}
+	return thread, thread.Interrupt()
+}
+
+// PollStop returns a stop of any traced thread, or one without a Thread if none
+// is waiting. It returns ErrExited once the child process has exited.
+func (t *Tracer) PollStop() (Stop, error) {
+	if len(t.deferred) > 0 {
+		stop := t.deferred[0]
+		t.deferred = t.deferred[1:]
+		return stop, nil
+	}
+	for {
+		if stop, hasExited, err := t.wait(unix.WNOHANG); err != nil || !hasExited {
+			return stop, err
+		}
+	}
+}
+
+// childInfo is the SIGCHLD variant of siginfo_t.
+type childInfo struct {
+	_      [2]int32
+	code   int32
+	_      int32
+	pid    int32
+	_      uint32
+	status int32
+	_      [100]byte
+}
+
+const codeTrapped = 4 // CLD_TRAPPED
+
+// wait returns the next stop or exit. It waits on the whole group because a
+// process's leader is not reported until its other threads have been reaped.
+func (t *Tracer) wait(options int) (stop Stop, hasExited bool, err error) {
+	var info childInfo
+	if err := waitID(unix.P_PGID, t.processGroup, &info, options|unix.WNOWAIT); err != nil || info.pid == 0 {
+		return Stop{}, false, err
+	}
+	stop = Stop{&Thread{ID: int(info.pid), tracer: t}, syscall.Signal(info.status & 0xff), int(info.status >> 8)}
+	hasExited = info.code != codeTrapped
+	if !hasExited {
+		// Without WEXITED, this cannot reap a thread that has just been killed.
+		return stop, false, unix.Waitid(unix.P_PID, stop.Thread.ID, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
+	}
+	if stop.Thread.ID == t.childPID {
+		return Stop{}, true, ErrExited
+	}
+	return stop, true, waitID(unix.P_PID, stop.Thread.ID, &info, 0)
+}
+
+func waitID(idType, id int, info *childInfo, options int) error {
+	for {
+		err := unix.Waitid(idType, id, (*unix.Siginfo)(unsafe.Pointer(info)), options|unix.WEXITED|unix.WALL|unix.WNOTHREAD, nil)
+		switch {
+		case errors.Is(err, unix.ECHILD):
+			return ErrExited
+		case !errors.Is(err, unix.EINTR):
+			return err
+		}
+	}
+}
+
+// Thread is a traced thread. Except for Interrupt and WaitInterrupted, its
+// methods need it to be stopped.
+type Thread struct {
+	ID     int
+	tracer *Tracer
+}
+
+// Interrupt asks the thread to stop. WaitInterrupted must follow.
+func (t *Thread) Interrupt() error { return t.request(unix.PTRACE_INTERRUPT, 0, 0) }
+
+// WaitInterrupted waits for the stop that Interrupt requested, and delivers any
+// signal that comes first.
+func (t *Thread) WaitInterrupted() error {
+	for {
+		stop, err := t.waitForStop()
+		if err != nil || stop.Event == unix.PTRACE_EVENT_STOP {
+			return err
+		}
+		if stop.Event != 0 || stop.Signal == unix.SIGSEGV {
+			stop.Signal = 0 // a fault recurs when the thread next runs
+		}
+		if err := errors.Join(t.Interrupt(), t.Continue(stop.Signal)); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Thread) waitForStop() (Stop, error) {
+	deferred := &t.tracer.deferred
+	if i := slices.IndexFunc(*deferred, func(stop Stop) bool { return stop.Thread.ID == t.ID }); i >= 0 {
+		stop := (*deferred)[i]
+		*deferred = slices.Delete(*deferred, i, i+1)
+		return stop, nil
+	}
+	for {
+		stop, hasExited, err := t.tracer.wait(0)
+		switch {
+		case err != nil:
+			return Stop{}, err
+		case stop.Thread.ID != t.ID:
+			if !hasExited {
+				*deferred = append(*deferred, stop)
+			}
+		case hasExited:
+			return Stop{}, ErrExited
+		default:
+			return stop, nil
+		}
+	}
+}
+
+// Continue resumes the thread and delivers signal, unless that is 0.
+func (t *Thread) Continue(signal syscall.Signal) error {
+	return t.request(unix.PTRACE_CONT, 0, uintptr(signal))
+}
+
+// Detach ends tracing and delivers signal, unless that is 0.
+func (t *Thread) Detach(signal syscall.Signal) error {
+	return t.request(unix.PTRACE_DETACH, 0, uintptr(signal))
+}
+
+// GetRegisters returns the general registers.
+func (t *Thread) GetRegisters() (registers unix.PtraceRegs, err error) {
+	err = t.Request(unix.PTRACE_GETREGS, 0, unsafe.Pointer(&registers))
+	return registers, err
+}
+
+// SetRegisters replaces the general registers.
+func (t *Thread) SetRegisters(registers unix.PtraceRegs) error {
+	return t.Request(unix.PTRACE_SETREGS, 0, unsafe.Pointer(&registers))
+}
+
+// SwapSignalMask replaces the set of blocked signals and returns the old one.
+func (t *Thread) SwapSignalMask(mask uint64) (previous uint64, err error) {
+	if err := t.Request(unix.PTRACE_GETSIGMASK, 8, unsafe.Pointer(&previous)); err != nil {
+		return 0, err
+	}
+	return previous, t.Request(unix.PTRACE_SETSIGMASK, 8, unsafe.Pointer(&mask))
+}
+
+// Borrow calls function, which may inject system calls, with signals blocked,
+// and then sets the registers to saved. An interrupted system call is not restarted.
+func (t *Thread) Borrow(function func(saved *unix.PtraceRegs) error) error {
+	saved, err := t.GetRegisters()
+	if err != nil {
+		return err
+	}
+	mask, err := t.SwapSignalMask(AllSignals)
+	if err != nil {
+		return err
+	}
+	saved.Orig_rax = NoSyscall
+	err = function(&saved)
+	_, maskErr := t.SwapSignalMask(mask)
+	return errors.Join(err, maskErr, t.SetRegisters(saved))
+}
+
+// AllSignals is the full signal mask.
+const AllSignals = 1<<64 - 1
+
+// Syscall makes a system call through the instruction at address. It
+// overwrites the registers, and needs signals to be blocked. A failed call
+// returns a bare syscall.Errno.
+func (t *Thread) Syscall(address uint64, number int, args ...uint64) (uint64, error) {
+	var a [6]uint64
+	copy(a[:], args)
+	return t.RunToSyscall(func(r *unix.PtraceRegs) {
+		r.Rip, r.Rax, r.Rcx = address, uint64(number), 0
+		r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = a[0], a[1], a[2], a[3], a[4], a[5]
+	})
+}
+
+// RunToSyscall runs the thread, with the registers that prepare sets, to the
+// end of its next system call, and returns that call's result.
+func (t *Thread) RunToSyscall(prepare func(*unix.PtraceRegs)) (uint64, error) {
+	registers, err := t.GetRegisters()
+	if err != nil {
+		return 0, err
+	}
+	registers.Orig_rax = NoSyscall
+	prepare(&registers)
+	if err := t.SetRegisters(registers); err != nil {
+		return 0, err
+	}
+	for range 2 { // entry, then exit
+		if err := t.StepToSyscallStop(); err != nil {
+			return 0, err
+		}
+	}
+	if registers, err = t.GetRegisters(); err != nil {
+		return 0, err
+	}
+	if errno := -registers.Rax; errno > 0 && errno < 4096 {
+		return 0, syscall.Errno(errno)
+	}
+	return registers.Rax, nil
+}
+
+// NoSyscall is the value of Orig_rax that disables system call restart.
+const NoSyscall = 1<<64 - 1
+
+// StepToSyscallStop runs the thread to the next entry to or exit from a system call.
+func (t *Thread) StepToSyscallStop() error {
+	var signal syscall.Signal
+	for {
+		if err := t.request(unix.PTRACE_SYSCALL, 0, uintptr(signal)); err != nil {
+			return err
+		}
+		stop, err := t.waitForStop()
+		switch {
+		case err != nil || stop.Signal == syscallStopSignal:
+			return err
+		case stop.Event != 0:
+			signal = 0
+		case stop.Signal == unix.SIGSTOP: // cannot be blocked; takes effect at detach
+			signal = stop.Signal
+		default:
+			return fmt.Errorf("thread %d received %s in an injected system call", t.ID, unix.SignalName(stop.Signal))
+		}
+	}
+}
+
+// Request makes a ptrace request whose data argument is a pointer.
+func (t *Thread) Request(request int, address uintptr, data unsafe.Pointer) error {
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(t.ID), address, uintptr(data), 0, 0)
+	return t.convertErrno(request, errno)
+}
+
+func (t *Thread) request(request int, address, data uintptr) error {
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(t.ID), address, data, 0, 0)
+	return t.convertErrno(request, errno)
+}
+
+func (t *Thread) convertErrno(request int, errno syscall.Errno) error {
+	switch errno {
+	case 0:
+		return nil
+	case unix.ESRCH:
+		return ErrExited
+	}
+	return fmt.Errorf("ptrace request %#x on thread %d: %w", request, t.ID, errno)
+}

@@ -1,0 +1,100 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/network"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+)
+
+// metadata is what a snapshot records beside the state of its process.
+type metadata struct {
+	Endpoint    runtimeapi.Endpoint
+	MemoryMB    int
+	AllowEgress []string
+	CPUFeatures cpufeature.Set
+}
+
+// Image is a snapshot from which copies can be restored. It is safe for
+// concurrent use.
+type Image struct {
+	manager           *Manager
+	metadata          metadata
+	allowlist         network.Allowlist
+	entry             *launcher.Entry
+	emulatedAnonymous []checkpoint.Range
+
+	cause error // why it has no more copies; guarded by manager.mu
+}
+
+// OpenImage prepares to restore the snapshot in directory. files must show the
+// same tree: this process reads only through files, and only in this call.
+func (m *Manager) OpenImage(directory string, files fs.FS) (*Image, error) {
+	image, err := m.openImage(directory, files)
+	if err != nil {
+		return nil, fmt.Errorf("open snapshot %s: %w", directory, err)
+	}
+	return image, nil
+}
+
+func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
+	description, err := fs.ReadFile(files, checkpoint.DescriptionFile)
+	if err != nil {
+		return nil, err
+	}
+	process, err := checkpoint.Parse(description)
+	if err != nil {
+		return nil, err
+	}
+	if directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
+	image := &Image{manager: m, entry: newRestoreEntry(directory, process), emulatedAnonymous: process.EmulatedAnonymous}
+	if size := image.entry.Size(); size > launcher.MaxProgramBytes {
+		return nil, fmt.Errorf("restore program has %d bytes, and the limit is %d", size, launcher.MaxProgramBytes)
+	}
+	if err := json.Unmarshal(process.Metadata, &image.metadata); err != nil {
+		return nil, fmt.Errorf("parse metadata: %w", err)
+	}
+	if missing := cpufeature.Detect().Missing(image.metadata.CPUFeatures); missing != 0 {
+		return nil, fmt.Errorf("this CPU lacks %s", missing)
+	}
+	image.allowlist, err = network.ParseAllowlist(image.metadata.AllowEgress)
+	return image, err
+}
+
+func newRestoreEntry(directory string, process *checkpoint.Process) *launcher.Entry {
+	return launcher.NewRestoreEntry(filepath.Join(directory, RootDirectory), directory, process)
+}
+
+// Restore starts a copy. It returns before the copy runs, so that an event can
+// be written early; a later failure is returned by WaitIdle or Invoke. ctx
+// bounds only this call.
+func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
+	s, err := i.manager.newSandbox(ctx, i, i.metadata.MemoryMB, i.allowlist)
+	if err != nil {
+		return nil, fmt.Errorf("restore: %w", err)
+	}
+	s.start(i.entry)
+	s.session.Resume(s.process.RuntimeAPI, i.metadata.Endpoint)
+	return s, nil
+}
+
+// Fail kills every copy, and refuses new ones, because the snapshot cannot be
+// read. It does not wait for them to exit, but accepts no result from them once
+// it has returned.
+func (i *Image) Fail(cause error) {
+	for _, s := range i.manager.failImage(i, cause) {
+		s.fail(cause)
+	}
+}
+
+// Close kills any remaining copies and does not wait for them.
+func (i *Image) Close() { i.Fail(ErrClosed) }

@@ -1,0 +1,149 @@
+package launcher
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+// Entry is a program that moves a prepared process into its sandbox, and then
+// starts a function there. It is immutable, and serves any number of processes.
+type Entry struct {
+	program      *stub.Program
+	clockOffsets uint64             // address of the text for timens_offsets
+	clocks       *checkpoint.Clocks // nil keeps the host's clocks
+}
+
+// NewBootEntry returns an entry that executes argv in the root file system
+// rootDirectory, with workingDirectory inside it.
+func NewBootEntry(rootDirectory, workingDirectory string, argv, env []string) *Entry {
+	entry := newEntry(rootDirectory, nil)
+	p := entry.program
+	p.Open("/dev/null", unix.O_RDONLY)
+	p.Call(unix.SYS_DUP, fdLog)
+	p.Call(unix.SYS_DUP, fdLog)
+	p.Call(unix.SYS_CLOSE_RANGE, fdControl, stub.LastDescriptor, unix.CLOSE_RANGE_CLOEXEC)
+	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, p.Words(checkpoint.MaxDescriptors, checkpoint.MaxDescriptors))
+	p.Call(unix.SYS_UMASK, 0o022)
+	p.Call(unix.SYS_CHDIR, p.String(workingDirectory))
+	appendDropCapabilities(p)
+	appendStartedMessage(p, fdControl)
+	p.Call(unix.SYS_EXECVE, p.String(argv[0]), p.Strings(argv), p.Strings(env))
+	return entry
+}
+
+// NewRestoreEntry returns an entry that restores process, whose data files are
+// in dataDirectory, in the root file system rootDirectory.
+func NewRestoreEntry(rootDirectory, dataDirectory string, process *checkpoint.Process) *Entry {
+	var dataFiles []string
+	for index := range process.DataFileCount {
+		dataFiles = append(dataFiles, filepath.Join(dataDirectory, checkpoint.DataFileName(index+1)))
+	}
+	entry := newEntry(rootDirectory, dataFiles)
+	entry.clocks = &process.Clocks
+	p := entry.program
+	process.AppendRestore(p, checkpoint.Environment{
+		Report: fdControl, RuntimeAPI: fdRuntimeAPI, Log: fdLog, FirstDataFile: fdFirstFile,
+		DropCapabilities: func() { appendDropCapabilities(p) },
+		Finish: func(report uint64) {
+			appendStartedMessage(p, report)
+			p.Call(unix.SYS_CLOSE, report)
+		},
+	})
+	return entry
+}
+
+// Size returns the length of the program, which must not exceed MaxProgramBytes.
+func (e *Entry) Size() int { return len(e.program.Bytes()) }
+
+// instantiate returns the program for a process that starts now. A restored
+// process's clocks continue from its checkpoint, so that no timer fires early.
+func (e *Entry) instantiate() []byte {
+	offsets := getHostClockOffsets()
+	if e.clocks != nil {
+		offsets.Monotonic += e.clocks.Monotonic - readClock(unix.CLOCK_MONOTONIC)
+		offsets.BootTime += e.clocks.BootTime - readClock(unix.CLOCK_BOOTTIME)
+	}
+	return e.program.Patch(e.clockOffsets, formatClockOffsets(offsets))
+}
+
+func newEntry(rootDirectory string, files []string) *Entry {
+	p := stub.NewProgram(stub.ProgramAddress)
+	for index, path := range files {
+		p.Open(path, unix.O_RDONLY)
+		p.MoveDescriptor(0, uint64(fdFirstFile+index))
+	}
+	appendRootChange(p, rootDirectory)
+
+	offsets := formatClockOffsets(checkpoint.Clocks{})
+	entry := &Entry{program: p, clockOffsets: p.Data(offsets)}
+	p.Call(unix.SYS_WRITE, fdClockOffsets, entry.clockOffsets, uint64(len(offsets)))
+	p.CallPrivileged(unix.SYS_SETNS, fdTimeNamespace, unix.CLONE_NEWTIME)
+
+	// The capabilities that remain apply only inside the user namespace.
+	p.CallPrivileged(unix.SYS_SETNS, fdInit, unix.CLONE_NEWUSER|unix.CLONE_NEWIPC)
+	p.Call(unix.SYS_SETRESGID, UserID, UserID, UserID)
+	p.Call(unix.SYS_SETRESUID, UserID, UserID, UserID)
+	p.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1) // so that the process owns /proc/self
+	return entry
+}
+
+// appendRootChange mounts rootDirectory over the sandbox's base root. It uses
+// chroot because pivot_root visits every thread of the machine, and because
+// the mounts underneath are empty.
+func appendRootChange(p *stub.Program, rootDirectory string) {
+	const root = 0
+	empty := p.String("")
+	p.CallPrivileged(unix.SYS_OPEN_TREE, stub.CurrentDirectory, p.String(rootDirectory), unix.OPEN_TREE_CLONE)
+	attributes := unix.MountAttr{
+		Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV, Propagation: unix.MS_PRIVATE,
+	}
+	p.CallPrivileged(unix.SYS_MOUNT_SETATTR, root, empty, unix.AT_EMPTY_PATH, p.Value(attributes), unix.MOUNT_ATTR_SIZE_VER0)
+	p.CallPrivileged(unix.SYS_SETNS, fdSandboxMounts, unix.CLONE_NEWNS)
+	p.CallPrivileged(unix.SYS_MOVE_MOUNT, root, empty, stub.CurrentDirectory, p.String("/"), unix.MOVE_MOUNT_F_EMPTY_PATH)
+	for _, name := range mountPoints {
+		path := p.String(name)
+		p.CallPrivileged(unix.SYS_MOVE_MOUNT, stub.CurrentDirectory, path, root, path, 0)
+	}
+	p.Call(unix.SYS_FCHDIR, root)
+	p.CallPrivileged(unix.SYS_CHROOT, p.String("."))
+	p.Call(unix.SYS_CLOSE, root)
+}
+
+func appendDropCapabilities(p *stub.Program) {
+	p.Call(unix.SYS_CAPSET, p.Value(unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}), p.Value([2]unix.CapUserData{}))
+}
+
+func appendStartedMessage(p *stub.Program, control uint64) {
+	p.Call(unix.SYS_WRITE, control, stub.CodeAddress, 1)
+}
+
+// formatClockOffsets returns text of the same length for any offsets.
+func formatClockOffsets(offsets checkpoint.Clocks) []byte {
+	monotonic, bootTime := unix.NsecToTimespec(int64(offsets.Monotonic)), unix.NsecToTimespec(int64(offsets.BootTime))
+	return fmt.Appendf(nil, "monotonic %12d %9d\nboottime %12d %9d\n", monotonic.Sec, monotonic.Nsec, bootTime.Sec, bootTime.Nsec)
+}
+
+// getHostClockOffsets returns the offsets of this process's time namespace.
+// Offsets are relative to the machine's clocks, not to the parent namespace's.
+var getHostClockOffsets = sync.OnceValue(func() checkpoint.Clocks {
+	text, _ := os.ReadFile("/proc/self/timens_offsets")
+	var name string
+	var monotonic, bootTime unix.Timespec
+	_, _ = fmt.Fscan(strings.NewReader(string(text)), &name, &monotonic.Sec, &monotonic.Nsec, &name, &bootTime.Sec, &bootTime.Nsec)
+	return checkpoint.Clocks{Monotonic: time.Duration(monotonic.Nano()), BootTime: time.Duration(bootTime.Nano())}
+})
+
+func readClock(clock int32) time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(clock, &now) // cannot fail for these clocks
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,134 @@
+package launcher
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+// Process is the function's process in a sandbox. Its owner must call Wait or
+// Discard, once.
+type Process struct {
+	PID        int
+	HostUserID uint32
+	// RuntimeAPI and Log are the host's ends of the process's connection and
+	// output. Unless the process is discarded, its owner closes them.
+	RuntimeAPI *net.UnixConn
+	Log        *os.File
+
+	control *os.File
+	initPID int
+
+	mu       sync.Mutex
+	isReaped bool // the PIDs may belong to other processes
+}
+
+// ExecError reports that the function's executable could not be started.
+type ExecError struct{ error }
+
+// Run sends the process its only program.
+func (p *Process) Run(entry *Entry) error { return sendProgram(p.control, entry.instantiate()) }
+
+// WaitStarted waits until entry has handed the process to the function's code.
+func (p *Process) WaitStarted(entry *Entry) error {
+	program := entry.program.Bytes()
+	defer p.control.Close()
+	// An exit with unread data ends the stream with ECONNRESET.
+	switch reply, _ := io.ReadAll(io.LimitReader(p.control, int64(1+stub.ReportBytes))); len(reply) {
+	case 0:
+		return errors.New("the process was killed before it started")
+	case 1:
+		return nil
+	case 1 + stub.ReportBytes:
+		return &ExecError{stub.DecodeFailure(reply[1:], program)}
+	default:
+		return stub.DecodeFailure(reply, program)
+	}
+}
+
+// Kill sends SIGKILL to the sandbox's processes and does not wait.
+func (p *Process) Kill() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isReaped {
+		return
+	}
+	// Init kills the rest only once it is scheduled.
+	if p.PID != 0 {
+		_ = unix.Kill(-p.PID, unix.SIGKILL)
+		_ = unix.Kill(p.PID, unix.SIGKILL)
+	}
+	_ = unix.Kill(p.initPID, unix.SIGKILL)
+}
+
+// Wait passes the function's exit status to onExit, and returns when every
+// process of the sandbox is gone. It occupies no thread while it waits.
+func (p *Process) Wait(onExit func(unix.WaitStatus)) {
+	if p.PID != 0 {
+		waitForExit(p.PID)
+	}
+	p.mu.Lock()
+	p.isReaped = true
+	p.mu.Unlock()
+	_ = unix.Kill(p.initPID, unix.SIGKILL)
+	if p.PID != 0 {
+		onExit(reap(p.PID))
+	}
+	waitForExit(p.initPID)
+	reap(p.initPID)
+}
+
+// Discard kills a process that has not been given a program, and waits for it.
+func (p *Process) Discard() {
+	p.Kill()
+	p.control.Close()
+	p.Log.Close()
+	if p.RuntimeAPI != nil {
+		p.RuntimeAPI.Close()
+	}
+	p.Wait(func(unix.WaitStatus) {})
+}
+
+// waitForExit waits until a child can be reaped.
+func waitForExit(pid int) {
+	for !hasExitedAfterPoll(pid) {
+		time.Sleep(descriptorRetryInterval)
+	}
+}
+
+const descriptorRetryInterval = 100 * time.Millisecond
+
+// hasExitedAfterPoll returns false only if this process is out of descriptors.
+func hasExitedAfterPoll(pid int) bool {
+	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return errors.Is(err, unix.ESRCH)
+	}
+	file := os.NewFile(uintptr(descriptor), "pidfd")
+	defer file.Close()
+	raw, err := file.SyscallConn()
+	return err == nil && raw.Read(func(fd uintptr) bool {
+		for {
+			// waitid would also consume the ptrace stops of a tracer in this process.
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			if !errors.Is(err, unix.EINTR) {
+				return readyCount > 0
+			}
+		}
+	}) == nil
+}
+
+func reap(pid int) (status unix.WaitStatus) {
+	for {
+		if _, err := unix.Wait4(pid, &status, unix.WALL, nil); !errors.Is(err, unix.EINTR) {
+			return status
+		}
+	}
+}

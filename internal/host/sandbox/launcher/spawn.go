@@ -1,0 +1,149 @@
+package launcher
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+)
+
+const (
+	// UserID is the function's user and group inside the sandbox.
+	UserID = 1000
+	// firstHostUserID plus the PID of a sandbox's init is its user outside. No
+	// two sandboxes of a machine share a user, or its kernel resource counters.
+	firstHostUserID = 0x70000000
+
+	// MaxProcesses bounds a sandbox's processes and threads.
+	MaxProcesses = 1024
+
+	temporaryMountOptions = "size=512m,nr_inodes=65536,mode=1777"
+)
+
+// Descriptors that the launcher creates for a sandbox, in order.
+const (
+	fdHostControl = fdFirstFree + iota
+	fdSandboxControl
+	fdHostRuntimeAPI
+	fdRuntimeAPI
+	fdHostLog
+	fdLog
+	fdInit
+	fdFirstFile // files opened by an Entry
+)
+
+// Descriptors that a prepared process opens in place of the launcher's.
+const (
+	fdSandboxMounts = fdHostAlive + iota
+	fdClockOffsets
+	fdTimeNamespace
+)
+
+var mountPoints = []string{"tmp", "proc", "dev"}
+
+// Spawn creates the processes of a sandbox. The second one joins cgroups by
+// writing "0" to each of cgroupPaths. After an error, close the launcher.
+func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
+	reply, descriptors, err := l.call(buildSpawnProgram(cgroupPaths), 3)
+	if reply == nil {
+		return nil, fmt.Errorf("spawn sandbox: %w", err)
+	}
+	process := &Process{initPID: int(binary.LittleEndian.Uint32(reply)), PID: int(binary.LittleEndian.Uint32(reply[4:]))}
+	process.HostUserID = uint32(firstHostUserID + process.initPID)
+	if err == nil {
+		err = process.adopt(descriptors)
+	}
+	if err != nil {
+		process.Discard()
+		return nil, fmt.Errorf("spawn sandbox: %w", err)
+	}
+	return process, nil
+}
+
+func (p *Process) adopt(descriptors []int) (err error) {
+	p.control, p.Log = newNonblockingFile(descriptors[0], "control"), newNonblockingFile(descriptors[2], "log")
+	if p.RuntimeAPI, err = newConn(descriptors[1]); err != nil {
+		return err
+	}
+	if p.PID == 0 {
+		return errors.New("fork failed: check kernel.pid_max, kernel.threads-max and free memory")
+	}
+	mapping := fmt.Appendf(nil, "%d %d 1", UserID, p.HostUserID)
+	for _, name := range []string{"uid_map", "gid_map"} {
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", p.initPID, name), mapping, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildSpawnProgram(cgroupPaths []string) *stub.Program {
+	p := stub.NewProgram(stub.ProgramAddress)
+	unused, pids := p.Words(0), p.Words(0)
+	// Sockets made by the host would belong to the host's network namespace.
+	p.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM, 0, unused)
+	p.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM, 0, unused)
+	p.Call(unix.SYS_PIPE, unused)
+
+	const initFlags = unix.CLONE_PARENT | unix.CLONE_VM | unix.CLONE_PIDFD | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWIPC
+	cloneInit := p.CallPrivileged(unix.SYS_CLONE, initFlags, 0, unused)
+	cloneInit.StoreResult(pids)
+	cloneInit.BranchIfZero(resident.init)
+
+	// The second process stays privileged until it has mounted its root.
+	p.CallPrivileged(unix.SYS_SETNS, fdInit, unix.CLONE_NEWPID)
+	fork := p.CallPrivileged(unix.SYS_CLONE, unix.CLONE_PARENT)
+	fork.StoreResult(pids + 4)
+	fork.IgnoreFailure()
+	p.CallPrivileged(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWPID)
+	appendReply(p, pids, fdHostControl, fdHostRuntimeAPI, fdHostLog)
+
+	fork.BranchIfZero(p.Nop().Address())
+	appendPreparation(p, cgroupPaths)
+	return p
+}
+
+// appendPreparation does all the isolation that does not depend on the function.
+func appendPreparation(p *stub.Program, cgroupPaths []string) {
+	p.MoveDescriptor(fdSandboxControl, fdControl)
+	for _, descriptor := range []uint64{fdHostControl, fdHostRuntimeAPI, fdHostLog} {
+		p.Call(unix.SYS_CLOSE, descriptor)
+	}
+	p.Call(unix.SYS_CLOSE_RANGE, 0, 2)
+	for _, path := range cgroupPaths {
+		appendWriteFile(p, path, "0")
+	}
+	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")
+	p.Call(unix.SYS_SETSID)
+	p.Call(unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), p.Value(checkpoint.SignalAction{}), 0, 8)
+	p.Call(unix.SYS_FCHMOD, fdLog, 0o622) // so that /dev/stdout opens
+	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, p.Words(0, 0))
+	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NPROC, p.Words(MaxProcesses, MaxProcesses))
+
+	p.CallPrivileged(unix.SYS_SETNS, fdBaseMounts, unix.CLONE_NEWNS)
+	p.CallPrivileged(unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWTIME)
+	const flags = unix.MS_NOSUID | unix.MS_NODEV
+	p.CallPrivileged(unix.SYS_MOUNT, p.String("tmp"), p.String("/tmp"), p.String("tmpfs"), flags, p.String(temporaryMountOptions))
+	p.CallPrivileged(unix.SYS_MOUNT, p.String("proc"), p.String("/proc"), p.String("proc"), flags|unix.MS_NOEXEC, p.String("hidepid=2"))
+	p.Open("/proc/self/ns/mnt", unix.O_RDONLY)
+	p.MoveDescriptor(0, fdSandboxMounts)
+	p.Open("/proc/self/timens_offsets", unix.O_WRONLY)
+	p.MoveDescriptor(0, fdClockOffsets)
+	p.Open("/proc/self/ns/time_for_children", unix.O_RDONLY)
+	p.MoveDescriptor(0, fdTimeNamespace)
+
+	// The function's directory is visible only from the host's mount namespace.
+	p.CallPrivileged(unix.SYS_SETNS, fdHostMounts, unix.CLONE_NEWNS)
+	p.Jump(resident.receive)
+}
+
+func appendWriteFile(p *stub.Program, path, text string) {
+	p.Open(path, unix.O_WRONLY)
+	p.Call(unix.SYS_WRITE, 0, p.String(text), uint64(len(text)))
+	p.Call(unix.SYS_CLOSE, 0)
+}

@@ -1,0 +1,167 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
+)
+
+// A copy's anonymous memory is really a private mapping of the snapshot. There,
+// MADV_DONTNEED would bring back the snapshot's bytes instead of zeros, mremap
+// would grow into neighbouring bytes, and MADV_FREE and MADV_WIPEONFORK would
+// fail. Before such a call runs, the host replaces the memory that it names
+// with real anonymous memory.
+
+// getAffectedRange returns the pages whose kind matters to a madvise or mremap
+// call, or an empty range.
+func getAffectedRange(call *seccomp.Notification) checkpoint.Range {
+	start, length := call.Args[0], call.Args[1]
+	isShrinking := call.Number == unix.SYS_MREMAP && call.Args[2] <= length && call.Args[3]&^unix.MREMAP_MAYMOVE == 0
+	if isShrinking || start%stub.PageSize != 0 {
+		return checkpoint.Range{}
+	}
+	return checkpoint.Range{Start: start, End: (start + length + stub.PageSize - 1) &^ (stub.PageSize - 1)}
+}
+
+// intersectSorted returns the parts of target that the ascending ranges cover.
+func intersectSorted(ranges []checkpoint.Range, target checkpoint.Range) (parts []checkpoint.Range) {
+	for _, candidate := range ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].End > target.Start }):] {
+		part, overlaps := candidate.Intersect(target)
+		if !overlaps {
+			break
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+func (s *Sandbox) mayTouchSnapshotMemory(call *seccomp.Notification) bool {
+	return s.image != nil && len(intersectSorted(s.image.emulatedAnonymous, getAffectedRange(call))) > 0
+}
+
+func (s *Sandbox) completeMemoryCall(call *seccomp.Notification) {
+	areas, err := checkpoint.QueryAreas(call.ThreadID, getAffectedRange(call))
+	if err == nil {
+		replaced := s.selectReplacedAreas(call, areas)
+		if len(replaced) == 0 {
+			call.Continue()
+			return
+		}
+		s.manager.metrics.remaps.Inc()
+		err = s.remapAndComplete(call, replaced)
+	}
+	if err != nil && !errors.Is(err, tracee.ErrExited) && (call.IsPending() || errors.Is(err, errRemapIncomplete)) {
+		s.fail(fmt.Errorf("replace snapshot memory: %w", err))
+	}
+}
+
+var errRemapIncomplete = errors.New("thread was left in an unknown state")
+
+// selectReplacedAreas picks from the areas that call affects.
+func (s *Sandbox) selectReplacedAreas(call *seccomp.Notification, areas []checkpoint.Area) (replaced []checkpoint.Area) {
+	for _, area := range areas {
+		if strings.HasSuffix(area.Name, checkpoint.DataFileSuffix) {
+			for _, part := range intersectSorted(s.image.emulatedAnonymous, area.Range) {
+				replaced = append(replaced, checkpoint.Area{Range: part, Protection: area.Protection})
+			}
+		} else if call.Number == unix.SYS_MREMAP && area.HasFile {
+			return nil
+		}
+	}
+	if call.Number != unix.SYS_MREMAP || len(areas) < 2 {
+		return replaced
+	}
+	// mremap needs one area, and a restore may have split the original.
+	whole := areas[0]
+	for _, area := range areas[1:] {
+		if area.Start != whole.End || area.Protection != whole.Protection {
+			return replaced
+		}
+		whole.End = area.End
+	}
+	return []checkpoint.Area{whole}
+}
+
+// remapAndComplete stops the calling thread on its way out of the call, and
+// makes it replace the areas and repeat the call.
+func (s *Sandbox) remapAndComplete(call *seccomp.Notification, areas []checkpoint.Area) error {
+	processGroup, err := unix.Getpgid(call.ThreadID)
+	if err != nil {
+		return err
+	}
+	return tracee.Trace(processGroup, s.process.PID, func(tracer *tracee.Tracer) error {
+		thread, err := tracer.Interrupt(call.ThreadID)
+		if err != nil || !call.IsPending() {
+			return err
+		}
+		call.Fail(unix.EAGAIN)
+		if err = thread.WaitInterrupted(); err == nil {
+			err = thread.Borrow(func(saved *unix.PtraceRegs) error {
+				result, err := repeatOnAnonymousMemory(thread, call, areas)
+				if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // a wrapped errno is a ptrace failure
+					result, err = -uint64(errno), nil
+				}
+				saved.Rax = result
+				return err
+			})
+		}
+		if err != nil {
+			return errors.Join(errRemapIncomplete, err)
+		}
+		return thread.Detach(0)
+	})
+}
+
+func repeatOnAnonymousMemory(thread *tracee.Thread, call *seccomp.Notification, areas []checkpoint.Area) (uint64, error) {
+	keepsContents := call.Number == unix.SYS_MREMAP || uint32(call.Args[2]) == unix.MADV_WIPEONFORK
+	for _, area := range areas {
+		var err error
+		if keepsContents {
+			err = copyToAnonymousMemory(thread, area)
+		} else {
+			_, err = mapAnonymous(thread, area.Start, area.Length(), area.Protection, unix.MAP_FIXED)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	args := call.Args
+	args[5] = seccomp.SkipNotification
+	return thread.Syscall(stub.CopyAndSyscallAddress, call.Number, args[:]...)
+}
+
+func mapAnonymous(thread *tracee.Thread, address, length, protection, flags uint64) (uint64, error) {
+	return thread.Syscall(stub.CopyAndSyscallAddress, unix.SYS_MMAP, address, length, protection,
+		flags|unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, stub.NoDescriptor, 0)
+}
+
+func copyToAnonymousMemory(thread *tracee.Thread, area checkpoint.Area) error {
+	const gadget = stub.CopyAndSyscallAddress
+	length := area.Length()
+	staging, err := mapAnonymous(thread, 0, length, unix.PROT_READ|unix.PROT_WRITE, 0)
+	if err != nil {
+		return err
+	}
+	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, area.Start, length, area.Protection|unix.PROT_READ); err != nil {
+		return err
+	}
+	if _, err := thread.RunToSyscall(func(r *unix.PtraceRegs) {
+		r.Rip, r.Rdi, r.Rsi, r.Rcx, r.Rax = gadget, staging, area.Start, length, unix.SYS_GETPID
+	}); err != nil {
+		return err
+	}
+	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, staging, length, area.Protection); err != nil {
+		return err
+	}
+	_, err = thread.Syscall(gadget, unix.SYS_MREMAP, staging, length, length, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, area.Start, seccomp.SkipNotification)
+	return err
+}

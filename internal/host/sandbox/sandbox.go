@@ -1,0 +1,129 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/network"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+)
+
+// InitError reports that a function failed to initialize, or reached a state
+// that cannot be snapshotted. It is the user's fault.
+type InitError = runtimeapi.InitError
+
+var errKilled = errors.New("the host killed it")
+
+// Sandbox is one running function. It is safe for concurrent use.
+type Sandbox struct {
+	spare
+	manager   *Manager
+	image     *Image // nil for a booted sandbox
+	memoryMB  int
+	session   *runtimeapi.Session
+	network   *network.Network
+	createdAt time.Time
+	done      chan struct{}
+	isKilled  atomic.Bool
+
+	// callMu serializes the system calls that the host completes, so that a
+	// sandbox occupies at most one of its threads.
+	callMu sync.Mutex
+}
+
+// newSandbox takes a spare. The caller must call start.
+func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
+	s := &Sandbox{
+		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
+	}
+	var err error
+	if s.spare, err = m.spares.take(ctx); err != nil {
+		return nil, err
+	}
+	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
+	if err = errors.Join(m.spares.setMemoryLimit(s.spare, memoryMB), m.waitUntilResumed(ctx)); err == nil {
+		err = m.register(s)
+	}
+	if err != nil {
+		s.discard()
+		return nil, err
+	}
+	return s, nil
+}
+
+// start runs entry in the sandbox. A failure ends the session.
+func (s *Sandbox) start(entry *launcher.Entry) {
+	if err := s.process.Run(entry); err != nil {
+		s.process.Kill() // supervise reports why it stopped reading
+	}
+	s.session.ServeLog(s.process.Log)
+	go s.supervise(entry)
+}
+
+func (s *Sandbox) supervise(entry *launcher.Entry) {
+	defer s.manager.running.Done()
+	err := s.process.WaitStarted(entry)
+	if _, isUserError := errors.AsType[*launcher.ExecError](err); isUserError {
+		s.session.ReportExit(err)
+	} else if err != nil {
+		s.manager.metrics.startFailures.Inc()
+		s.fail(fmt.Errorf("start: %w", err))
+	} else if s.image != nil {
+		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+	}
+	s.process.Wait(func(status unix.WaitStatus) {
+		s.session.ReportExit(s.describeExit(status))
+		s.manager.unregister(s)
+	})
+	s.network.Close()
+	s.releaseCgroup()
+	close(s.done)
+}
+
+func (s *Sandbox) describeExit(status unix.WaitStatus) error {
+	switch {
+	case !status.Signaled() && status.ExitStatus() == 0:
+		return nil
+	case !status.Signaled():
+		return fmt.Errorf("exit status %d", status.ExitStatus())
+	case s.cgroup != nil && !s.isKilled.Load() && s.cgroup.WasOOMKilled():
+		return fmt.Errorf("out of memory: the limit is %d MB", s.memoryMB)
+	}
+	return fmt.Errorf("signal: %s", status.Signal())
+}
+
+// WaitIdle waits until the function asks for an event, after any after-restore
+// hooks. A failure of the function is an *InitError.
+func (s *Sandbox) WaitIdle(ctx context.Context) error { return s.session.WaitIdle(ctx) }
+
+// Invoke runs one invocation. Calls must not overlap. An error is a failure of
+// the platform, and the invocation should run elsewhere. After an error, or a
+// result that is not Reusable, the sandbox has been killed.
+func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+	result, err := s.session.Invoke(ctx, invocation)
+	if err != nil || !result.Reusable {
+		s.Kill()
+	}
+	return result, err
+}
+
+// Kill ends the sandbox and does not wait. An invocation in progress returns an error.
+func (s *Sandbox) Kill() { s.fail(errKilled) }
+
+// Done is closed when the sandbox's processes are gone and its resources are free.
+func (s *Sandbox) Done() <-chan struct{} { return s.done }
+
+// fail ends the session before the process, so that its death is not taken for
+// the function's fault.
+func (s *Sandbox) fail(cause error) {
+	s.isKilled.Store(true)
+	s.session.Fail(cause)
+	s.process.Kill()
+}

@@ -1,0 +1,144 @@
+package seccomp
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// InstallFlags are the flags with which to install the filter.
+const InstallFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+
+// Notification is a system call that waits for the host. Exactly one of
+// Continue, Fail and ReturnDescriptor must be called. They have no effect if
+// the thread has been killed.
+type Notification struct {
+	ThreadID int
+	Number   int
+	Args     [6]uint64
+
+	id       uint64
+	listener syscall.RawConn
+}
+
+// The ioctl arguments of linux/seccomp.h.
+type (
+	notificationMessage struct {
+		id     uint64
+		pid    uint32
+		_      uint32
+		number int32
+		_      [12]byte
+		args   [6]uint64
+	}
+	responseMessage struct {
+		id    uint64
+		_     int64
+		errno int32
+		flags uint32
+	}
+	addDescriptorMessage struct {
+		id          uint64
+		flags       uint32
+		source      uint32
+		_           uint32
+		targetFlags uint32
+	}
+)
+
+// Serve passes each notification of the filter's listener to handle, until no
+// process uses the filter. It owns listener, which must be non-blocking.
+func Serve(listener *os.File, handle func(*Notification)) error {
+	defer listener.Close()
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var receiveErr error
+	err = raw.Read(func(fd uintptr) (isDone bool) {
+		for {
+			// The receive ioctl ignores O_NONBLOCK.
+			ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+			if _, err := unix.Poll(ready, 0); errors.Is(err, unix.EINTR) || ready[0].Revents&unix.POLLERR != 0 {
+				continue // a signal interrupted the wait for the listener's lock
+			}
+			if ready[0].Revents&unix.POLLIN == 0 {
+				return ready[0].Revents&unix.POLLHUP != 0
+			}
+			var message notificationMessage
+			switch errno := ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&message)); errno {
+			case 0:
+				handle(&Notification{int(message.pid), int(message.number), message.args, message.id, raw})
+			case unix.ENOENT, unix.EINTR:
+			default:
+				receiveErr = fmt.Errorf("receive seccomp notification: %w", errno)
+				return true
+			}
+		}
+	})
+	return errors.Join(err, receiveErr)
+}
+
+// IsPending reports that the thread still waits, and so that ThreadID has not
+// been reused.
+func (n *Notification) IsPending() bool {
+	return n.call(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&n.id)) == 0
+}
+
+// Continue lets the kernel run the system call.
+func (n *Notification) Continue() {
+	n.respond(responseMessage{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+}
+
+// Fail makes the system call return errno.
+func (n *Notification) Fail(errno syscall.Errno) {
+	n.respond(responseMessage{id: n.id, errno: -int32(errno)})
+}
+
+// ReturnDescriptor makes the system call return a duplicate of descriptor.
+func (n *Notification) ReturnDescriptor(descriptor int, closeOnExec bool) {
+	message := addDescriptorMessage{id: n.id, flags: unix.SECCOMP_ADDFD_FLAG_SEND, source: uint32(descriptor)}
+	if closeOnExec {
+		message.targetFlags = unix.O_CLOEXEC
+	}
+	// If a signal interrupts this ioctl, the kernel has already marked the
+	// notification as answered, and the system call returns 0.
+	if errno := callWithSignalsBlocked(func() syscall.Errno {
+		return n.call(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&message))
+	}); errno != 0 {
+		n.Fail(errno)
+	}
+}
+
+func (n *Notification) respond(message responseMessage) {
+	_ = n.call(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&message))
+}
+
+func (n *Notification) call(request uintptr, argument unsafe.Pointer) syscall.Errno {
+	errno := unix.EINTR
+	for errno == unix.EINTR {
+		if n.listener.Control(func(fd uintptr) { errno = ioctl(fd, request, argument) }) != nil {
+			return unix.ENOENT
+		}
+	}
+	return errno
+}
+
+func callWithSignalsBlocked(function func() syscall.Errno) syscall.Errno {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var previous unix.Sigset_t
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &unix.Sigset_t{Val: [16]uint64{1<<64 - 1}}, &previous)
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil) }()
+	return function()
+}
+
+func ioctl(fd, request uintptr, argument unsafe.Pointer) syscall.Errno {
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(argument))
+	return errno
+}

@@ -1,0 +1,84 @@
+// Command gofunction is a multi-threaded function whose event names an operation.
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"fmt"
+	legacyrand "math/rand"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-lambda-go/lambda"
+	"golang.org/x/sys/cpu"
+)
+
+var (
+	garbage     [][]byte
+	initialized = time.Now()
+	seeded      = *rand.NewChaCha8([32]byte{1})
+)
+
+func main() {
+	for range 64 {
+		garbage = append(garbage, slices.Repeat([]byte{0xa5}, 512<<10))
+	}
+	drawOnManyThreads()
+	seeded.Uint64()
+	go func() {
+		for { // keeps a thread in user code and in the vDSO
+			for start := time.Now(); time.Since(start) < 50*time.Microsecond; {
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	lambda.Start(handle)
+}
+
+func handle(operation string) (any, error) {
+	switch operation {
+	case "random":
+		return drawOnManyThreads(), nil
+	case "seeded":
+		return fmt.Sprint(seeded.Uint64()), nil
+	case "reuse-memory":
+		return countNonzeroInFreshMemory(), nil
+	case "has-avx2":
+		return cpu.X86.HasAVX2, nil
+	case "elapsed":
+		return time.Since(initialized).Seconds(), nil
+	}
+	return operation, nil
+}
+
+func drawOnManyThreads() []string {
+	draws := make([][]string, 8)
+	var group sync.WaitGroup
+	for i := range draws {
+		group.Go(func() {
+			draws[i] = []string{fmt.Sprint(rand.Uint64()), fmt.Sprint(legacyrand.Int63()), cryptorand.Text()}
+			time.Sleep(time.Millisecond)
+		})
+	}
+	group.Wait()
+	return slices.Concat(draws...)
+}
+
+func countNonzeroInFreshMemory() (count int) {
+	garbage = nil
+	runtime.GC()
+	debug.FreeOSMemory()
+	for range 64 {
+		block := make([]byte, 512<<10)
+		garbage = append(garbage, block)
+		for _, value := range block {
+			if value != 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
