@@ -99,7 +99,8 @@ func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 		socket, peer := local[0], End{}
 		local = local[1:]
 		if index := findPeer(socket, local); index >= 0 {
-			peer, local = local[index].End, slices.Delete(local, index, index+1)
+			peer = local[index].End
+			local = slices.Delete(local, index, index+1)
 		}
 		c.addSocketPair(getSocketOption(socket, unix.SO_TYPE), socket.End, peer)
 	}

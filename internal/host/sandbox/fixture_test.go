@@ -35,7 +35,7 @@ func runTests(m *testing.M) int {
 		panic(err)
 	}
 	defer os.RemoveAll(scratchDirectory)
-	if sharedManager, err = NewManager(Config{UseCgroups: true}); err != nil {
+	if sharedManager, err = NewManager(Config{UseCgroups: os.Getenv(childSnapshotVariable) == ""}); err != nil {
 		panic(err)
 	}
 	defer sharedManager.Close()
@@ -134,4 +134,11 @@ func invoke[T any](t testing.TB, s *Sandbox, event string) (decoded T) {
 	require.Empty(t, result.FunctionError, "%s\n%s", result.Body, result.LogTail)
 	require.NoError(t, json.Unmarshal(result.Body, &decoded), "%s", result.Body)
 	return decoded
+}
+
+func (f runtimeFixture) boot(t testing.TB) *Sandbox {
+	s, err := sharedManager.Boot(t.Context(), f.newDirectory(t), f.spec)
+	require.NoError(t, err)
+	t.Cleanup(func() { s.Kill(); <-s.Done() })
+	return s
 }

@@ -1,4 +1,5 @@
 """Runs the INIT variable at initialization, and each event as the handler's body."""
+
 import os
 import textwrap
 
@@ -6,5 +7,7 @@ exec(os.environ.get("INIT", ""))
 
 
 def handler(event, context):
+    if not event:
+        return None
     exec("def run(context):\n" + textwrap.indent(event, " "), globals())
-    return run(context)
+    return globals()["run"](context)

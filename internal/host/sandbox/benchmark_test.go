@@ -1,0 +1,85 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func forEachRuntime(b *testing.B, run func(b *testing.B, image *Image, event string)) {
+	for _, test := range []struct {
+		fixture runtimeFixture
+		event   string
+	}{
+		{python.withInit("import json, sqlite3, ssl; table = os.urandom(300 << 20)"), ""},
+		{golang, "echo"},
+		{node.withInit("globalThis.table = Array.from({length: 1e6}, (_, i) => ({i, name: 'seat' + i}))"), "return 1"},
+	} {
+		b.Run(test.fixture.spec.Runtime, func(b *testing.B) {
+			image := test.fixture.openImage(b)
+			b.ResetTimer()
+			run(b, image, test.event)
+		})
+	}
+}
+
+func restoreAndInvoke(b *testing.B, image *Image, event string) *Sandbox {
+	s, err := image.Restore(b.Context())
+	require.NoError(b, err)
+	invoke[any](b, s, event)
+	return s
+}
+
+// BenchmarkRestoreLatency times a restore and its first response, one at a time.
+func BenchmarkRestoreLatency(b *testing.B) {
+	forEachRuntime(b, func(b *testing.B, image *Image, event string) {
+		var latencies []time.Duration
+		var memory map[string]float64
+		for b.Loop() {
+			start := time.Now()
+			s := restoreAndInvoke(b, image, event)
+			latencies = append(latencies, time.Since(start))
+			if len(latencies) == 2 {
+				memory = readKilobytes(b, s, "status")
+			}
+			s.Kill()
+			<-s.Done()
+		}
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
+		b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
+		b.ReportMetric(memory["RssAnon:"], "private-KiB")
+		b.ReportMetric(memory["VmPTE:"], "pagetable-KiB")
+	})
+}
+
+// BenchmarkRestoreThroughput restores, invokes and kills copies on every core.
+func BenchmarkRestoreThroughput(b *testing.B) {
+	forEachRuntime(b, func(b *testing.B, image *Image, event string) {
+		b.RunParallel(func(iterations *testing.PB) {
+			for iterations.Next() {
+				restoreAndInvoke(b, image, event).Kill()
+			}
+		})
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "restores/s")
+	})
+}
+
+func readKilobytes(b *testing.B, s *Sandbox, file string) map[string]float64 {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", s.process.PID, file))
+	require.NoError(b, err)
+	values := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		var name string
+		var value float64
+		if _, err := fmt.Sscanf(line, "%s %f kB", &name, &value); err == nil {
+			values[name] = value
+		}
+	}
+	return values
+}

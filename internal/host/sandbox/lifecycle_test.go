@@ -1,0 +1,143 @@
+package sandbox
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+)
+
+func TestPrerequisitesAreMet(t *testing.T) {
+	require.NoError(t, CheckPrerequisites())
+}
+
+func TestExitIsTheFunctionsFault(t *testing.T) {
+	t.Parallel()
+	image := python.withInit(pythonPrelude).openImage(t)
+	for event, expectedMessage := range map[string]string{
+		"os._exit(3)": "exit status 3",
+		"os.abort()":  "aborted",
+		"os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)": "terminated",
+	} {
+		s := restore(t, image)
+		result, err := tryInvoke(t.Context(), s, event)
+		require.NoError(t, err)
+		require.Equal(t, runtimeapi.ErrorTypeExit, result.FunctionError)
+		require.Contains(t, string(result.Body), expectedMessage)
+		<-s.Done()
+	}
+}
+
+func TestFailedRestoreIsThePlatformsFault(t *testing.T) {
+	t.Parallel()
+	directory := python.snapshot(t)
+	image := openImage(t, sharedManager, directory)
+	dataFile := filepath.Join(directory, checkpoint.DataFileName(1))
+
+	require.NoError(t, os.Truncate(dataFile, 0))
+	_, err := tryInvoke(t.Context(), restore(t, image), "")
+	require.ErrorContains(t, err, "input/output error")
+
+	require.NoError(t, os.Remove(dataFile))
+	_, err = tryInvoke(t.Context(), restore(t, image), "")
+	require.ErrorContains(t, err, dataFile+": no such file")
+}
+
+func TestFailedImageEndsItsInvocations(t *testing.T) {
+	t.Parallel()
+	image, cause := python.withInit(pythonPrelude).openImage(t), errors.New("chunk is unavailable")
+	s := restore(t, image)
+	require.NoError(t, s.WaitIdle(t.Context()))
+	time.AfterFunc(20*time.Millisecond, func() { image.Fail(cause) })
+	_, err := tryInvoke(t.Context(), s, "time.sleep(600)")
+	require.ErrorIs(t, err, cause)
+	_, err = image.Restore(t.Context())
+	require.ErrorIs(t, err, cause)
+}
+
+// getProcessState returns the state letter of a process, or "Z" if it is gone.
+func getProcessState(pid string) string {
+	stat, err := os.ReadFile("/proc/" + pid + "/stat")
+	if err != nil {
+		return "Z"
+	}
+	return strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))[0]
+}
+
+func waitForState(t *testing.T, state string, pids []string) {
+	for _, pid := range pids {
+		require.Eventually(t, func() bool { return getProcessState(pid) == state }, testTimeout, time.Millisecond, "process %s", pid)
+	}
+}
+
+// startDaemon returns the host's PIDs of s and of a subprocess in a new session.
+func startDaemon(t *testing.T, s *Sandbox) []string {
+	invoke[any](t, s, `
+global daemon
+daemon = subprocess.Popen(["/bin/sh"], stdin=subprocess.PIPE, start_new_session=True)`)
+	entries, err := os.ReadDir("/proc")
+	require.NoError(t, err)
+	var pids []string
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Uid == s.process.HostUserID {
+			pids = append(pids, entry.Name())
+		}
+	}
+	require.Len(t, pids, 2)
+	return pids
+}
+
+func TestSuspendResumeAndCloseCoverSubprocesses(t *testing.T) {
+	t.Parallel()
+	manager, err := NewManager(Config{})
+	require.NoError(t, err)
+	defer manager.Close()
+	image := openImage(t, manager, python.withInit(pythonPrelude).snapshot(t))
+	s := restore(t, image)
+	pids := startDaemon(t, s)
+	for range 2 {
+		manager.Suspend()
+		waitForState(t, "T", pids)
+		manager.Resume()
+		waitForState(t, "S", pids)
+		require.Equal(t, 1, invoke[int](t, s, "return 1"))
+		require.Equal(t, 1, invoke[int](t, restore(t, image), "return 1"))
+	}
+	manager.Close()
+	require.Equal(t, []string{"Z", "Z"}, []string{getProcessState(pids[0]), getProcessState(pids[1])})
+	_, err = image.Restore(t.Context())
+	require.ErrorIs(t, err, ErrClosed)
+}
+
+func TestSandboxesDieWithTheirHost(t *testing.T) {
+	t.Parallel()
+	if directory := os.Getenv(childSnapshotVariable); directory != "" {
+		fmt.Println(strings.Join(startDaemon(t, restore(t, openImage(t, sharedManager, directory))), " "))
+		time.Sleep(testTimeout)
+		return
+	}
+	host := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	host.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), childSnapshotVariable+"="+python.withInit(pythonPrelude).snapshot(t))
+	output, err := host.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, host.Start())
+	line, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	pids := strings.Fields(line)
+	waitForState(t, "S", pids)
+
+	require.NoError(t, host.Process.Kill())
+	require.Error(t, host.Wait())
+	waitForState(t, "Z", pids)
+}
