@@ -1,0 +1,201 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"crypto/sha3"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+const faultMetric = "burst_image_fault_seconds"
+
+// tableSource hashes the range of an incompressible table that the event names.
+const tableSource = `
+import hashlib, os
+table = memoryview(hashlib.shake_128(b"table").digest(int(os.environ["TABLE_BYTES"])))
+def handler(event, context):
+    print("hashing", event)
+    digest = hashlib.sha256()
+    for start, end in event:
+        digest.update(table[start:end])
+    return digest.hexdigest()
+`
+
+// tableFunction is a deployed tableSource, with the same table computed here.
+type tableFunction struct {
+	api.Version
+	table []byte
+}
+
+func (c *testCluster) deployTable(t *testing.T, tableBytes int) tableFunction {
+	deployment := newPythonDeployment(t, "table", tableSource)
+	deployment.Env, deployment.NoReuse = map[string]string{"TABLE_BYTES": fmt.Sprint(tableBytes)}, true
+	return tableFunction{c.deploy(t, deployment), sha3.SumSHAKE128([]byte("table"), tableBytes)}
+}
+
+// getCase returns an event for the given [start, end) ranges, and its expected result.
+func (f tableFunction) getCase(ranges ...[2]int) (event, expected string) {
+	digest, separator := sha256.New(), "["
+	for _, bounds := range ranges {
+		digest.Write(f.table[bounds[0]:bounds[1]])
+		event, separator = event+fmt.Sprintf("%s[%d,%d]", separator, bounds[0], bounds[1]), ","
+	}
+	return event + "]", fmt.Sprintf(`"%x"`, digest.Sum(nil))
+}
+
+// getHostCounts returns each host's sample count of a histogram.
+func (c *testCluster) getHostCounts(t require.TestingT, histogram string) map[string]int {
+	counts := map[string]int{}
+	for _, name := range c.NodeNames(api.RoleHost) {
+		node, err := c.GetNode(name)
+		require.NoError(t, err)
+		response, err := http.Get(node.MetricsURL)
+		require.NoError(t, err)
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		counts[name] = int(families[histogram].GetMetric()[0].GetHistogram().GetSampleCount())
+	}
+	return counts
+}
+
+// startFaulting submits event and returns its ID and a host that is serving its page faults.
+func (c *testCluster) startFaulting(t *testing.T, event string) (id string, host localcluster.Node) {
+	require.NoError(t, c.DropCaches(newContext(t)))
+	initialCounts := c.getHostCounts(t, faultMetric)
+	invocation, err := c.client.Enqueue(newContext(t), client.Request{Function: "table", Event: []byte(event)})
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for name, count := range c.getHostCounts(collect, faultMetric) {
+			if count > initialCounts[name]+100 {
+				host, err = c.GetNode(name)
+				return
+			}
+		}
+		collect.Errorf("no host serves faults yet")
+	}, waitTimeout, pollInterval)
+	require.NoError(t, err)
+	return invocation.ID, host
+}
+
+func TestPageServerFailureNeverSavesWrongHash(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 3, LinkMbit: 400})
+	function := cluster.deployTable(t, 100<<20)
+	event, expected := function.getCase([2]int{0, len(function.table)})
+
+	// The signal goes to the host process alone, so its sandbox blocks on the next missing page.
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		id, host := cluster.startFaulting(t, event)
+		require.NoError(t, syscall.Kill(host.PID, signal))
+		invocation := cluster.invoke(t, "table", id, event)
+		require.Empty(t, invocation.FunctionError)
+		require.Equal(t, expected, string(invocation.Body), "after signal %q", signal)
+
+		require.NoError(t, cluster.Restart(newContext(t), host.Name))
+		cluster.waitFullyReplicated(t)
+		require.Equal(t, expected, string(cluster.invoke(t, "table", id, event).Body))
+	}
+}
+
+func TestEvictionNeverFailsASandbox(t *testing.T) {
+	const cacheBytes = 8 << 20
+	cluster := startCluster(t, localcluster.Options{Hosts: 2, CacheBytes: cacheBytes})
+	function := cluster.deployTable(t, 32<<20)
+	var callers sync.WaitGroup
+	for caller := range 4 {
+		callers.Go(func() {
+			for round := range 8 {
+				start := (caller*8 + round) % 29 << 20
+				event, expected := function.getCase([2]int{start, start + 3<<20})
+				invocation, err := cluster.client.Invoke(newContext(t), client.Request{Function: "table", Event: []byte(event)})
+				if assert.NoError(t, err) {
+					assert.Equal(t, expected, string(invocation.Body))
+				}
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() { callers.Wait(); close(done) }()
+	for isDone := false; !isDone; {
+		assert.NoError(t, cluster.DropCaches(newContext(t)))
+		select {
+		case <-done:
+			isDone = true
+		case <-time.After(pollInterval):
+		}
+	}
+	for _, name := range cluster.NodeNames(api.RoleHost) {
+		log, err := os.ReadFile(cluster.LogPath(name))
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "page cannot be fetched")
+	}
+}
+
+func TestHostWithFullDiskRunsFunctionsAndDeclinesBuilds(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 2})
+	hosts := cluster.NodeNames(api.RoleHost)
+	directory := cluster.DataDirectory(hosts[0])
+	require.NoError(t, cluster.Kill(newContext(t), hosts[0]))
+	require.NoError(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=1m"))
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "ballast"), make([]byte, 2<<20), 0o600), syscall.ENOSPC)
+	require.NoError(t, cluster.Restart(newContext(t), hosts[0]))
+	cluster.waitFullyReplicated(t)
+
+	// A deploy picks a host at random, and moves on from the one without space.
+	var function tableFunction
+	for range 3 {
+		function = cluster.deployTable(t, 4<<20)
+	}
+	require.NoError(t, cluster.Kill(newContext(t), hosts[1]))
+	event, expected := function.getCase([2]int{0, len(function.table)})
+	invocation := cluster.invoke(t, "table", "", event)
+	require.Equal(t, expected, string(invocation.Body))
+	require.Equal(t, hosts[0], invocation.Host)
+
+	logs, err := cluster.client.GetLogs(newContext(t), "table", invocation.ID)
+	require.NoError(t, err)
+	require.Contains(t, string(logs), "hashing [[0, 4194304]]")
+}
+
+func TestWorkingSetIsLearnedWithoutKeyedPages(t *testing.T) {
+	const commonBytes, keyedBytes = 2 << 20, 8 << 20
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	function := cluster.deployTable(t, 64<<20)
+	var learnedBytes uint64
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		// A pause between samples ends an attempt to learn. Dropping the caches starts another.
+		require.NoError(collect, cluster.DropCaches(t.Context()))
+		for key := range 5 {
+			start := (key + 1) * (keyedBytes + 2<<20)
+			event, expected := function.getCase([2]int{0, commonBytes}, [2]int{start, start + keyedBytes})
+			invocation, err := cluster.client.Invoke(t.Context(), client.Request{Function: "table", Event: []byte(event)})
+			require.NoError(collect, err)
+			assert.Equal(t, expected, string(invocation.Body))
+		}
+		require.EventuallyWithT(collect, func(collect *assert.CollectT) {
+			version, err := cluster.client.GetVersion(t.Context(), "table", function.Version.Version)
+			require.NoError(collect, err)
+			learnedBytes = version.WorkingSetBytes - function.WorkingSetBytes
+			require.Positive(collect, learnedBytes)
+		}, 10*time.Second, pollInterval)
+	}, waitTimeout, pollInterval)
+	require.Greater(t, learnedBytes, uint64(commonBytes))
+	require.Less(t, learnedBytes, uint64(keyedBytes))
+}
