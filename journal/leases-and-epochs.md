@@ -1,0 +1,42 @@
+# Leases and epochs
+
+## Problem
+
+An invocation must be run again within 300 ms of its host's crash and 3 s of a silent failure, but
+never while the first run can still act, and never because a scheduler or store failed. 2,000 idle
+hosts must cost next to nothing.
+
+## Design
+
+- **Crash.** Every node already holds a stream to the catalog's leader for the member view. Its reset
+  triggers a connection attempt, and only a refused connection ends the epoch. Reports from schedulers
+  were the alternative: they add a hop, and miss a host that dies together with its scheduler. The cost
+  is that a host that crashes during a catalog election is found by lease expiry.
+- **Silence.** The holder counts 2.5 s from when it *sent* a renewal. The leader counts 2.625 s from
+  receipt, and confirms its leadership before it answers. A new leader starts every lease afresh. With
+  the relay's 100 ms window and the 50 ms check, the epoch ends at most 2.8 s after the failure.
+- **Renewals stay out of the log.** Writing them would be 4,000 entries a second at 2,000 hosts, to save
+  only the fresh lease after a failover.
+- **The leader doubts itself.** If its own check ran late, or no renewal from anybody arrived for half a
+  lease, it postpones expiry. Otherwise one stall of a store would rerun the whole fleet's work.
+- **Views are deltas,** sent at once after a quiet period and then in batches. A host's pause grows by
+  0.25 ms a member, so the leader sends at most about 4,000 updates a second whatever the fleet's size.
+
+## Measurements
+
+One 32-core AMD EPYC virtual machine, shared with other work, so these are upper bounds. Percentages
+are of one core, from `/proc/PID/task/*/schedstat` over 3 to 10 s.
+
+| Idle cluster | Host, median | Host RSS, median and most | Scheduler | Store, most |
+| --- | --- | --- | --- | --- |
+| 300 hosts, 2 schedulers, one call per renewal | 0.44% | 36 and 41 MB | 21-22% | 22-26% |
+| 300 hosts, 2 schedulers, renewals on a stream | 0.39% | 36 and 41 MB | 14.6% | 26% |
+| 1,000 hosts, 4 schedulers | 0.33% | 38 and 45 MB | 18% | 31% |
+
+Wrong guess: a renewal was expected to cost the scheduler tens of microseconds. It cost about 700, and
+500 on a stream. The profile is system calls and thread wake-ups, which are slow on this machine; the
+relay's own code is a few percent. It grows linearly and divides among schedulers. The stores' idle cost
+is Raft's heartbeats and barely grows with the fleet.
+
+With 1,000 hosts, two stores were killed and restarted in turn, then a scheduler was killed. The only
+epoch that ended was that scheduler's.

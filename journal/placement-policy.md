@@ -1,0 +1,53 @@
+# Placement policy
+
+## Problem
+
+A sale needs 2,650 restores a second on hosts that mostly lack the 24 MB working set, which takes
+200 ms to receive. The p99 goal of 50 ms is met only if fewer than 1% of starts wait for a delivery.
+Spreading by load makes every host's first start cold; following the cache overloads the few warm hosts.
+
+## Options
+
+All figures are simulated (`internal/scheduler/simulation`, seed 1, 2,000 hosts, 6,000 versions;
+20,000 hosts gave the same picture and are in `docs/scheduling.md`).
+
+| Option | Sale p99 | Sale cold | Refused | Host rejections | Tail cold | Delivered |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load only (`Options.IgnoreCache`) | 210 ms | 9.7% | 0 | 0 | 78.0% | 126 GB |
+| Load only, with delivery ahead | 210 ms | 9.7% | 0 | 0 | 78.0% | 126 GB |
+| Cache-greedy on a shared view, 100 ms old | 211 ms | 11.2% | 0.98% | 37,551 | 9.9% | 101 GB |
+| Start time estimate (`Options.DisableDeliveryAhead`) | 210 ms | 22.9% | 0 | 0 | 16.4% | 48 GB |
+| Start time estimate, with delivery ahead | 5.4 ms | 0.77% | 0 | 0 | 8.9% | 49 GB |
+
+What each part gains alone:
+
+- **One scheduler a cell, counting its own reservations** removes the 37,551 rejections and the refusals
+  that the shared stale view causes with a fifth of the slots still free.
+- **The estimate** cuts delivered bytes by 62% and the tail's cold starts from 78% to 16%. It makes the
+  sale *worse* than load only (22.9% against 9.7% cold), because it sends
+  several starts to a host that is still receiving instead of opening another.
+- **Delivery ahead** takes the sale from 22.9% to 0.77% cold for 3.5% more bytes. With load-only
+  placement it did nothing at all: every arrival already opens a new host, which uses up the allowance
+  of one delivery for two restores. That row was dropped from the benchmark.
+
+The margin is thin: 0.77% against 1%. The simulation does not preseed, which a real deploy does.
+
+## Decisions without a comparison
+
+- **Demand hints.** A cold cell loses every two-choice draw, so it would never see the demand that
+  should warm it. The store sends it each arrival that it lost for that reason. The cell's estimator
+  then needs no second mechanism, and stores need no rate tracking.
+- **Penalties, not exclusions,** for silent and overloaded hosts. An exclusion turns a CPU-starved fleet
+  into refusals while slots are free.
+- **Hedge budget** of one in 16. When all hosts are slow, hedging all reservations doubles the restores.
+- **Probes into a full fleet.** A summary is up to 2 ms and a round trip old. A client that calls a
+  one-slot cluster in sequence would be refused by it, so 1,000 requests a second go through anyway.
+- **Headroom for fairness** instead of per-function queues: nothing may queue before acceptance, and
+  running handlers cannot be preempted, so only free slots can be divided.
+
+## Written and removed
+
+- The placer first named a random host by itself when no scheduler answered in time. The ledger can
+  accept an invocation before it has a slot, which does the same without a cold start.
+- `--max-concurrency` was first split among cells by rendezvous rank. That is soft across a scheduler
+  failover, whereas the ledger's tokens are replicated.
