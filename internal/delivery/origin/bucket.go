@@ -94,7 +94,8 @@ func (b *bucket) run(ctx context.Context) error {
 }
 
 func (b *bucket) read(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	// The read outlives its caller, because the bytes of an abandoned response could not be counted.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bucketTimeout)
 	defer cancel()
 	// Core makes a single GET, and repeats it only before the body has begun.
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getKey(hash), minio.GetObjectOptions{})

@@ -3,7 +3,6 @@ package origin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,11 +24,12 @@ const (
 	uploadBatchBytes  = 1 << 20
 	uploadBatchCount  = 512
 	uploadConcurrency = 24
-	// uploadTimeout bounds all attempts for one batch. The first attempt may take firstAttemptTimeout,
-	// and the timeout doubles after each round of the stores.
-	uploadTimeout       = time.Minute
-	firstAttemptTimeout = 2 * time.Second
-	uploadRetryDelay    = 100 * time.Millisecond
+	// uploadTimeout bounds all attempts for one batch.
+	uploadTimeout = time.Minute
+	// uploadHedgeDelay is how long a call may take before it is repeated on another store. The first
+	// attempt continues, so that a slow bucket or link cannot make every attempt fail.
+	uploadHedgeDelay = 2 * time.Second
+	uploadRetryDelay = 100 * time.Millisecond
 )
 
 // Uploader is a chunk.Sink that stores chunks in the origin. It sends each batch to one store, which
@@ -39,8 +39,8 @@ type Uploader struct {
 	router   StoreLister
 	slots    *semaphore.Weighted
 	newBytes atomic.Int64
-	// failedStores holds the names of stores whose last attempt failed. They are tried last.
-	failedStores sync.Map
+	// slowStores holds the names of stores whose last attempt failed or was hedged.
+	slowStores sync.Map
 
 	mu         sync.Mutex
 	seen       map[chunk.Hash]struct{}
@@ -113,10 +113,9 @@ func (u *Uploader) startBatch(ctx context.Context) {
 func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	var missing *wire.HashList
-	err := u.callAnyStore(ctx, 0, func(ctx context.Context, client wire.OriginClient) (err error) {
-		missing, err = client.Retain(ctx, &wire.HashList{Hashes: chunk.JoinHashes(listHashes(batch))})
-		return err
+	hashes := &wire.HashList{Hashes: chunk.JoinHashes(listHashes(batch))}
+	missing, err := callAnyStore(ctx, u, 0, func(ctx context.Context, client wire.OriginClient) (*wire.HashList, error) {
+		return client.Retain(ctx, hashes)
 	})
 	if err != nil {
 		return err
@@ -127,51 +126,66 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	}
 	message, byteCount := encodeBatch(slices.DeleteFunc(batch, func(queued storedChunk) bool { return !slices.Contains(missingHashes, queued.hash) }))
 	u.newBytes.Add(int64(byteCount))
-	return u.callAnyStore(ctx, byteCount, func(ctx context.Context, client wire.OriginClient) error {
-		_, err := client.Upload(ctx, message)
-		return err
+	_, err = callAnyStore(ctx, u, byteCount, func(ctx context.Context, client wire.OriginClient) (*wire.Empty, error) {
+		return client.Upload(ctx, message)
 	})
+	return err
 }
 
-// callAnyStore repeats a call that sends byteCount bytes on one store after another, until it succeeds
-// or ctx ends.
-func (u *Uploader) callAnyStore(ctx context.Context, byteCount int, call func(context.Context, wire.OriginClient) error) error {
+// callAnyStore makes an idempotent call that sends byteCount bytes, on one store after another, until an
+// attempt succeeds or ctx ends. Each store has at most one attempt open.
+func callAnyStore[Reply any](ctx context.Context, u *Uploader, byteCount int, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
+	type outcome struct {
+		store string
+		reply *Reply
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, isOpen := make(chan outcome), map[string]bool{}
 	var lastErr error
-	for timeout := firstAttemptTimeout; ; timeout = min(2*timeout, uploadTimeout) {
-		for _, store := range u.orderStores() {
-			if byteCount > 0 {
-				if err := u.endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount); err != nil {
-					return errors.Join(err, lastErr)
+	for ctx.Err() == nil {
+		store := u.selectStore(isOpen)
+		if store != nil && (byteCount == 0 || u.endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount) == nil) {
+			isOpen[store.Name] = true
+			go func() {
+				reply, err := call(ctx, newBulkClient(u.endpoint, store))
+				select {
+				case outcomes <- outcome{store.Name, reply, err}:
+				case <-ctx.Done():
 				}
-			}
-			attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-			err := call(attemptCtx, newBulkClient(u.endpoint, store))
-			cancel()
-			if err == nil || status.Code(err) == codes.InvalidArgument {
-				u.failedStores.Delete(store.Name)
-				return err
-			}
-			if ctx.Err() == nil {
-				lastErr = fmt.Errorf("%s: %w", store.Name, err)
-			}
-			u.failedStores.Store(store.Name, struct{}{})
+			}()
 		}
-		if !membership.SleepWithJitter(ctx, uploadRetryDelay) {
-			return cmp.Or(lastErr, errNoStores)
+		select {
+		case ended := <-outcomes:
+			if ended.err == nil || status.Code(ended.err) == codes.InvalidArgument {
+				u.slowStores.Delete(ended.store)
+				return ended.reply, ended.err
+			}
+			delete(isOpen, ended.store)
+			u.slowStores.Store(ended.store, struct{}{})
+			if membership.SleepWithJitter(ctx, uploadRetryDelay) {
+				lastErr = fmt.Errorf("%s: %w", ended.store, ended.err)
+			}
+		case <-time.After(uploadHedgeDelay):
+			u.slowStores.Store(store.GetName(), struct{}{})
+		case <-ctx.Done():
 		}
 	}
+	return nil, cmp.Or(lastErr, fmt.Errorf("no store answered: %w", ctx.Err()))
 }
 
-// orderStores returns the stores in random order, with those that have failed at the end.
-func (u *Uploader) orderStores() []*wire.Store {
-	var working, failed []*wire.Store
+// selectStore returns a random store without an open attempt, or nil. It prefers those not known to be slow.
+func (u *Uploader) selectStore(isOpen map[string]bool) (selected *wire.Store) {
 	stores := u.router.Stores()
 	for _, index := range rand.Perm(len(stores)) {
-		if _, hasFailed := u.failedStores.Load(stores[index].Name); hasFailed {
-			failed = append(failed, stores[index])
-		} else {
-			working = append(working, stores[index])
+		if isOpen[stores[index].Name] {
+			continue
+		}
+		selected = stores[index]
+		if _, isSlow := u.slowStores.Load(selected.Name); !isSlow {
+			break
 		}
 	}
-	return append(working, failed...)
+	return selected
 }

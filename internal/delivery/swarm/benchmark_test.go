@@ -139,13 +139,43 @@ func BenchmarkFault(b *testing.B) {
 		"silent":  func(host *testHost) { host.endpoint.SetIsolated(true) },
 	}
 	for _, name := range []string{"healthy", "killed", "silent"} {
-		b.Run(name, func(b *testing.B) { runFaults(b, failures[name]) })
+		b.Run(name, func(b *testing.B) { runFaults(b, typicalChunkBytes, failures[name]) })
 	}
 }
 
-func runFaults(b *testing.B, fail func(*testHost)) {
+// BenchmarkFaultChunkSize is the healthy case of BenchmarkFault at other chunk sizes.
+func BenchmarkFaultChunkSize(b *testing.B) {
+	for _, rawKibibytes := range []int{16, 64, 256} {
+		b.Run(fmt.Sprintf("%dKiB", rawKibibytes), func(b *testing.B) { runFaults(b, rawKibibytes<<10*2/5, func(*testHost) {}) })
+	}
+}
+
+// BenchmarkLoneSubscriber has one host of an idle fleet fetch 3 MB, as for a rarely invoked version.
+func BenchmarkLoneSubscriber(b *testing.B) {
+	for _, fanout := range []int{2, 4} {
+		b.Run(fmt.Sprintf("fanout=%d", fanout), func(b *testing.B) {
+			f, deployed := startBenchmarkFleet(b, tree.Shape{StripeCount: 16, Fanout: fanout}, 3e6, typicalChunkBytes)
+			var milliseconds []float64
+			for b.Loop() {
+				f.resetCaches()
+				startTime := time.Now()
+				f.runReads(f.hosts[len(milliseconds)%len(f.hosts):][:1], deployed, discardAll)
+				milliseconds = append(milliseconds, time.Since(startTime).Seconds()*1e3)
+			}
+			var servedBytes int64
+			for _, host := range f.hosts {
+				servedBytes += f.getMetric(host, servedBytesMetric)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(getQuantile(milliseconds, 0.5), "median-ms")
+			b.ReportMetric(float64(servedBytes)/float64(deployed.StoredBytes)/float64(b.N), "x-served")
+		})
+	}
+}
+
+func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 	const readerCount, faultCount, faultInterval = 16, 50, 40 * time.Millisecond
-	f, deployed := startBenchmarkFleet(b, tree.DefaultShape, 60e6, typicalChunkBytes)
+	f, deployed := startBenchmarkFleet(b, tree.DefaultShape, 2300*chunkBytes, chunkBytes)
 	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, deployed version) error {
 		return host.FillRoots(ctx, deployed.id, deployed.Hashes)
 	})
