@@ -258,9 +258,9 @@ func (x *ChunkRequest) GetReport() *ReaderReport {
 // ReaderReport tells the origin why the reader has no other source.
 type ReaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Holders that reported a miss, or whose process is gone.
+	// Holders that reported a miss, or that neither answer nor are members.
 	LostHolders []string `protobuf:"bytes,1,rep,name=lost_holders,json=lostHolders,proto3" json:"lost_holders,omitempty"`
-	// Holders that do not answer, and the shortest of their silences.
+	// Holders that do not answer, and the shortest of their silences, discounted for congestion.
 	SilentHolders []string `protobuf:"bytes,2,rep,name=silent_holders,json=silentHolders,proto3" json:"silent_holders,omitempty"`
 	SilenceMs     uint32   `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The reader has asked every possible holder.

@@ -75,14 +75,17 @@ func startPeer(client *Client, address string) *Peer {
 // Address returns the server's address.
 func (p *Peer) Address() string { return p.address }
 
-// GetHealth returns the server's health and, unless it is Healthy, how long it has been silent.
+// GetHealth returns the server's health and, if it is Silent, for how long. That time is divided by the
+// factor by which congestion has raised the probe timeout, so it is equally strong evidence at any load.
 func (p *Peer) GetHealth() (Health, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.health == Healthy {
-		return Healthy, 0
+	if p.health != Silent {
+		return p.health, 0
 	}
-	return p.health, time.Since(p.watchdog.quietSince)
+	now, minimum := time.Now(), p.client.config.MinProbeTimeout
+	slowdown := float64(p.client.config.Congestion.getTimeout(now, minimum)) / float64(minimum)
+	return Silent, time.Duration(float64(now.Sub(p.watchdog.quietSince)) / slowdown)
 }
 
 // GetLastChunkTime returns when the server last delivered a chunk.

@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// A version's second reads are granted at once while they are below this share of its first reads.
-	// A silent holder may only be slow, so it gets a small share. The share for a lost holder covers
-	// the stripe of one crashed root.
+	// A version's second reads are granted at once while they are below a share of its first reads.
+	// A holder that has been silent for less than likelyLossSilence may only be slow, so it gets a small
+	// share. The share for a lost holder covers the stripe of one crashed root.
 	hedgeSharePercent = 3
 	lossSharePercent  = 8
-	// provenSilence is the silence after which a holder justifies a second read beyond that share.
+	likelyLossSilence = 40 * time.Millisecond
+	// provenSilence is the silence after which a holder justifies a second read beyond those shares.
 	provenSilence = 200 * time.Millisecond
 
 	maxHolderCount     = 3
@@ -111,8 +112,9 @@ func judgeClaim(state *chunkState, totals *versionState, report *wire.ReaderRepo
 	hasHolders := len(state.holders) > 0
 	hasLiveHolder := slices.ContainsFunc(state.holders, func(holder string) bool { return !slices.Contains(report.GetSilentHolders(), holder) })
 	isSpent := state.readCount >= budgetedReadCount
+	silence := time.Duration(report.GetSilenceMs()) * time.Millisecond
 	sharePercent := lossSharePercent
-	if hasHolders {
+	if hasHolders && silence < likelyLossSilence {
 		sharePercent = hedgeSharePercent
 	}
 	switch {
@@ -120,7 +122,7 @@ func judgeClaim(state *chunkState, totals *versionState, report *wire.ReaderRepo
 		return redirectToHolders
 	case !isSpent && (totals.repeatedReadCount+1)*100 <= totals.firstReadCount*sharePercent:
 		return grantSecondRead
-	case hasHolders && time.Duration(report.GetSilenceMs())*time.Millisecond < provenSilence:
+	case hasHolders && silence < provenSilence:
 		return redirectToHolders
 	case !report.GetSearched():
 		return searchHolders

@@ -124,8 +124,9 @@ func TestSimulatedReadersStayWithinTheBound(t *testing.T) {
 		limit            float64
 	}{
 		{"no fault", 0, 0, 0, 1},
-		{"half of all probes are late", 0.5, 100, 0, 1.03},
-		{"late probes and a crash", 0.5, 100, 1, 1.1},
+		{"half of all probes are late", 0.5, 30, 0, 1.03},
+		{"half of all probes are very late", 0.5, 100, 0, 1.08},
+		{"late probes and a crash", 0.5, 30, 1, 1.1},
 		{"nearly all probes time out", 0.9, 5000, 0, 2.99},
 		{"timeouts and eight crashes", 0.5, 5000, 8, 2.99},
 	}

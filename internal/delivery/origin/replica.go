@@ -28,7 +28,8 @@ type replica struct {
 	openTime time.Time
 	// generation changes whenever the replica may have lost chunks.
 	generation atomic.Uint64
-	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it.
+	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it, and from moving one
+	// during a listing.
 	sweepMu sync.RWMutex
 }
 
@@ -120,6 +121,8 @@ func (r *replica) sync(hashes []chunk.Hash) error {
 
 // listHashes returns every chunk.
 func (r *replica) listHashes() []chunk.Hash {
+	r.sweepMu.RLock()
+	defer r.sweepMu.RUnlock()
 	var hashes []chunk.Hash
 	for _, segment := range r.log.ListSegments() {
 		for _, record := range r.log.ListRecords(segment.ID) {

@@ -130,16 +130,18 @@ func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderR
 	return report
 }
 
+// inspectHolderLocked finds a holder lost only if it has said so, or has both stopped answering and left
+// the cluster. A member that this host cannot reach may still serve others.
 func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.Time) (silence time.Duration, isLost bool) {
 	if slices.Contains(current.origin.missedHosts, address) {
 		return 0, true
 	}
 	peer := f.hosts.GetPeer(address)
 	health, silence := peer.GetHealth()
-	if index := current.findAttempt(peer); index >= 0 && current.attempts[index].isStalled(now) {
+	if index := current.findAttempt(peer); health == exchange.Disconnected || index >= 0 && current.attempts[index].isStalled(now) {
 		silence = originStallTimeout
 	}
-	return silence, health == exchange.Disconnected || silence > 0 && !f.topology.isMember(address)
+	return silence, silence > 0 && !f.topology.isMember(address)
 }
 
 // handleStoreReplyLocked handles a store's reply that does not carry the chunk.

@@ -3,10 +3,12 @@ package swarm
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -123,6 +125,10 @@ func (n *Node) connectNeighbors() {
 }
 
 func (n *Node) disconnectUnused() {
-	n.fetcher.hosts.RemoveUnusedPeers()
-	n.fetcher.stores.RemoveUnusedPeers()
+	for _, address := range slices.Concat(n.fetcher.hosts.RemoveUnusedPeers(), n.fetcher.stores.RemoveUnusedPeers()) {
+		// A node that is both a host and a store has one connection for the two exchanges.
+		if !n.fetcher.hosts.HasPeer(address) && !n.fetcher.stores.HasPeer(address) {
+			n.config.Endpoint.DisconnectClass(address, transport.ClassFault)
+		}
+	}
 }

@@ -1,0 +1,153 @@
+package exchange
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const waitTimeout = 60 * time.Second
+
+type testService struct {
+	wire.UnimplementedSwarmServer
+	server Server
+}
+
+func (s *testService) Exchange(stream ServerStream) error { return s.server.Serve(stream) }
+
+// startServer serves the stored bytes of chunks under their hashes, and leaves other requests open.
+func startServer(t *testing.T, chunks chunktest.Set) *transport.Endpoint {
+	storedByHash := map[chunk.Hash][]byte{}
+	for index, hash := range chunks.Hashes {
+		storedByHash[hash] = chunks.Stored[index]
+	}
+	endpoint := transporttest.NewEndpoint(t, "server")
+	wire.RegisterSwarmServer(endpoint, &testService{server: Server{Endpoint: endpoint, Handle: func(request Request) {
+		if stored, found := storedByHash[request.Hash]; found {
+			request.Enqueue(func(context.Context) *wire.ChunkReply {
+				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+			})
+		}
+	}}})
+	transporttest.Start(t, endpoint.Serve)
+	return endpoint
+}
+
+func openExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (ClientStream, error) {
+	return wire.NewSwarmClient(conn).Exchange(ctx, options...)
+}
+
+func openRawStream(t *testing.T, server *transport.Endpoint) ClientStream {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(cancel)
+	stream, err := openExchange(ctx, transporttest.NewEndpoint(t, "reader").Conn(server.Address(), transport.ClassFault))
+	require.NoError(t, err)
+	return stream
+}
+
+func TestBulkWaitsForCreditAndFaultsDoNot(t *testing.T) {
+	chunks := chunktest.GenerateSet(1, 5, 1000)
+	stream := openRawStream(t, startServer(t, chunks))
+	version := make([]byte, chunk.HashSize)
+	steps := []struct {
+		name          string
+		message       *wire.ChunkRequests
+		expectedIndex int
+	}{
+		{"credit for one chunk", &wire.ChunkRequests{
+			Requests: []*wire.ChunkRequest{{Version: version, Hashes: chunk.JoinHashes(chunks.Hashes[:4]), Bulk: true}}, BulkCredit: 1000,
+		}, 0},
+		{"fault", &wire.ChunkRequests{Requests: []*wire.ChunkRequest{{Version: version, Hashes: chunks.Hashes[4][:]}}}, 4},
+		{"promotion", &wire.ChunkRequests{PromotedHashes: chunks.Hashes[2][:]}, 2},
+		{"cancellation and more credit", &wire.ChunkRequests{CancelledHashes: chunks.Hashes[1][:], BulkCredit: 5000}, 3},
+	}
+	for _, step := range steps {
+		require.NoError(t, stream.Send(step.message))
+		reply, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, chunks.Hashes[step.expectedIndex][:], reply.Hash, step.name)
+	}
+}
+
+func TestMalformedRequestEndsTheStream(t *testing.T) {
+	stream := openRawStream(t, startServer(t, chunktest.Set{}))
+	require.NoError(t, stream.Send(&wire.ChunkRequests{CancelledHashes: []byte("short")}))
+	_, err := stream.Recv()
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+// recorder is a Listener that queues the status of each reply.
+type recorder chan wire.ChunkStatus
+
+func (r recorder) HandleReply(_ *Peer, _ chunk.Hash, reply *wire.ChunkReply) { r <- reply.Status }
+func (r recorder) HandleSilence(*Peer, []chunk.Hash)                         {}
+
+func startClient(t *testing.T) (*Client, recorder, prometheus.Counter) {
+	statuses, hashFailures := make(recorder, 16), RegisterHashFailures(nil)
+	client := NewClient(ClientConfig{
+		Endpoint: transporttest.NewEndpoint(t, "reader"), Open: openExchange, Listener: statuses,
+		MinProbeTimeout: 10 * time.Millisecond, Congestion: new(Congestion), HashFailures: hashFailures,
+	})
+	t.Cleanup(client.Close)
+	return client, statuses, hashFailures
+}
+
+func TestCorruptReplyBecomesAMiss(t *testing.T) {
+	chunks := chunktest.GenerateSet(1, 2, 100)
+	server := startServer(t, chunktest.Set{Hashes: chunks.Hashes[:1], Stored: chunks.Stored[1:]})
+	client, statuses, hashFailures := startClient(t)
+	require.True(t, client.GetPeer(server.Address()).Send(Query{Hash: chunks.Hashes[0]}))
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_MISS, <-statuses)
+	require.EqualValues(t, 1, testutil.ToFloat64(hashFailures))
+}
+
+func TestHealthFollowsTheServer(t *testing.T) {
+	server := startServer(t, chunktest.Set{})
+	client, statuses, _ := startClient(t)
+	peer := client.GetPeer(server.Address())
+	waitForHealth := func(expected Health) {
+		require.Eventually(t, func() bool {
+			actual, _ := peer.GetHealth()
+			return actual == expected
+		}, waitTimeout, time.Millisecond)
+	}
+	require.True(t, peer.Send(Query{}))
+	server.SetIsolated(true)
+	waitForHealth(Silent)
+	server.SetIsolated(false)
+	waitForHealth(Healthy)
+	require.Empty(t, client.RemoveUnusedPeers())
+
+	server.Close()
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, <-statuses)
+	require.False(t, peer.Send(Query{}))
+	require.Equal(t, []string{server.Address()}, client.RemoveUnusedPeers())
+}
+
+func TestTimeoutFollowsCongestion(t *testing.T) {
+	const minimum = 8 * time.Millisecond
+	var congestion Congestion
+	now := time.Now()
+	congestion.observeSilence(now)
+	require.Equal(t, minimum, congestion.getTimeout(now, minimum), "one silent server is no sign of congestion")
+	congestion.observeRoundTrip(now, time.Minute)
+	require.Equal(t, roundTripFactor*sampleAllowance, congestion.getTimeout(now, minimum), "one late answer has a bounded effect")
+	for range 5 {
+		congestion.observeRoundTrip(now, 200*time.Millisecond)
+	}
+	require.Equal(t, 600*time.Millisecond, congestion.getTimeout(now, minimum))
+	require.Equal(t, minimum, congestion.getTimeout(now.Add(time.Minute), minimum))
+}
