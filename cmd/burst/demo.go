@@ -32,8 +32,7 @@ func newDemoCommand() *cobra.Command {
 			s := &run.settings
 			s.StartCount, s.Duration = demoStartsPerCore*min(coreCount, 2*hostCount), demoDuration
 			s.RunningCount = int(demoRunningFraction * float64(s.StartCount))
-			// The hosts that survive the crash have room for the whole burst.
-			run.target.options.Hosts, run.target.options.Slots = hostCount, bench.CountSlotsPerHost(*s, hostCount-1)
+			run.target.options.Hosts = hostCount
 			run.target.isAlwaysTemporary, run.output.ignoreTiming = true, true
 
 			printNotice("A Python and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.",

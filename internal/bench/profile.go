@@ -21,6 +21,8 @@ import (
 const (
 	// spareSlotFactor sizes a local cluster from the profile's peak concurrency.
 	spareSlotFactor = 1.25
+	// survivorSlotFactor is the least that remains of it after one host has crashed.
+	survivorSlotFactor = 1.1
 	// holdMargin keeps the first sandbox of a ramp running until the last one has started.
 	holdMargin     = time.Second
 	overloadFactor = 10
@@ -125,7 +127,9 @@ func CountSlotsPerHost(s report.Settings, hostCount int) int {
 	case report.ProfileSustained:
 		peakCount = float64(s.StartCount) / s.Duration.Seconds() * (s.Hold + time.Second).Seconds()
 	}
-	return int(math.Ceil((peakCount*spareSlotFactor + float64(s.TailRate)) / float64(hostCount)))
+	peakCount += float64(s.TailRate) * shortHold.Seconds()
+	// In a small fleet, one crashed host would take all of the spare slots.
+	return int(math.Ceil(peakCount * max(spareSlotFactor/float64(hostCount), survivorSlotFactor/float64(max(hostCount-1, 1)))))
 }
 
 // resolveSettings fills in the settings whose default depends on other settings or on the cluster.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -125,5 +126,5 @@ func formatBytes(byteCount float64) string {
 }
 
 func formatNumber(value float64) string {
-	return humanize.FtoaWithDigits(value, 2)
+	return humanize.Ftoa(math.Round(value*1000) / 1000)
 }
