@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -92,6 +94,7 @@ func (n *node) addRoutes() {
 			return nil
 		})
 	}
+	n.addFault("crash", func(context.Context) error { return syscall.Kill(os.Getpid(), syscall.SIGKILL) })
 }
 
 // addFault serves POST /faults/name on a node that allows fault injection.
