@@ -159,6 +159,16 @@ paths:
                   sandboxes: {type: integer}
                   hosts: {type: integer}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      operationId: getBackup
+      summary: Stream a backup of all functions, invocations and results
+      responses:
+        "200":
+          description: The backup. A failure after the first byte aborts the response.
+          content:
+            application/octet-stream: {}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus

@@ -47,7 +47,8 @@ or else use the local cluster that "burst cluster up" started last.`,
 
 	addGroup(root, "Functions", newDeployCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
-	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newCertCommand(), newDoctorCommand())
+	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(),
+		newBackupCommand(), newRestoreCommand(), newCertCommand(), newDoctorCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	return root
 }

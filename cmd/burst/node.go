@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/host"
@@ -35,8 +36,16 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 			return node.Run(command.Context(), config, logger)
 		},
 	}
-	hostname, _ := os.Hostname() // without one, --name is required
 	flags := command.Flags()
+	flags.SortFlags = false
+	flags.AddFlagSet(newNodeFlags(&config))
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	return command
+}
+
+func newNodeFlags(config *node.Config) *pflag.FlagSet {
+	hostname, _ := os.Hostname() // without one, --name is required
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.Roles, "roles", nil, "any of gateway, scheduler, store and host")
 	flags.StringSliceVar(&config.Stores, "stores", nil, "store nodes as NAME=HOST:PORT; the same list on every founding store")
@@ -51,7 +60,6 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 	flags.IntVar(&config.LinkMbit, "link-mbit", 0, "link rate in Mbit/s each way; chunks are paced below it")
 	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
 	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 
 	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is founded (default 12)")
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
@@ -65,7 +73,7 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
 	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory and process limits with cgroups")
-	return command
+	return flags
 }
 
 func readTokens(variable string) []string {

@@ -61,6 +61,7 @@ func Mount(mux *http.ServeMux, config Config) {
 		{"POST /v1/functions/{function}/versions", auth.Administer, g.deploy},
 		{"GET /v1/functions/{function}/versions", auth.Administer, g.listVersions},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Administer, g.getVersion},
+		{"GET /v1/backup", auth.Administer, g.getBackup},
 		{"GET /v1/status", auth.Administer, g.getStatus},
 		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.setDraining},
 	}

@@ -73,7 +73,8 @@ func (c Config) validate() error {
 	return nil
 }
 
-func (c Config) parseStores() ([]*wire.Store, error) {
+// ParseStores returns the entries of Stores.
+func (c Config) ParseStores() ([]*wire.Store, error) {
 	if len(c.Stores) == 0 {
 		return nil, errors.New("--stores must list the store nodes as NAME=HOST:PORT")
 	}

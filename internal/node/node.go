@@ -101,7 +101,7 @@ func (n *node) addTransport() error {
 }
 
 func (n *node) addClusterView() (err error) {
-	if n.stores, err = n.config.parseStores(); err != nil {
+	if n.stores, err = n.config.ParseStores(); err != nil {
 		return err
 	}
 	seeds := make([]string, len(n.stores))

@@ -24,6 +24,8 @@ const (
 	stragglerTimeout = 250 * time.Millisecond
 	// replicaTimeout bounds one call to another store.
 	replicaTimeout = 20 * time.Second
+
+	replicaDirectoryName = "origin"
 )
 
 // disk is the backend that replicates chunks on the stores' own disks.
@@ -34,7 +36,7 @@ type disk struct {
 }
 
 func openDisk(config Config, metrics *metrics) (*disk, error) {
-	local, err := openReplica(filepath.Join(config.DataDirectory, "origin"), metrics)
+	local, err := openReplica(filepath.Join(config.DataDirectory, replicaDirectoryName), metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -69,20 +71,10 @@ func (d *disk) read(_ context.Context, hash chunk.Hash) ([]byte, error) {
 
 // Get implements chunk.Source.
 func (d *disk) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	stored, err := d.replica.read(hash)
-	if err == nil {
+	if stored, err := d.replica.read(hash); err == nil {
 		return stored, nil
 	}
-	for _, store := range tree.RankStores(d.config.Router.Stores(), hash) {
-		callCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
-		batch, callErr := newBulkClient(d.config.Endpoint, store).ReadReplica(callCtx, &wire.HashList{Hashes: hash[:]})
-		cancel()
-		if callErr == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
-			return batch.Stored[0], nil
-		}
-		err = errors.Join(err, callErr)
-	}
-	return nil, err
+	return ReplicaSource{Endpoint: d.config.Endpoint, Router: d.config.Router}.Get(ctx, hash)
 }
 
 func (d *disk) writeReplica(chunks []storedChunk) error {

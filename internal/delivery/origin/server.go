@@ -53,7 +53,7 @@ func parseHashes(joined []byte) ([]chunk.Hash, error) {
 	return hashes, nil
 }
 
-func (s *server) verifyBatch(batch *wire.ChunkBatch) ([]storedChunk, error) {
+func verifyBatch(batch *wire.ChunkBatch, metrics *metrics) ([]storedChunk, error) {
 	hashes, err := parseHashes(batch.Hashes)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (s *server) verifyBatch(batch *wire.ChunkBatch) ([]storedChunk, error) {
 			return nil, status.Errorf(codes.InvalidArgument, "chunk %s has %d bytes, the limit is %d", hashes[index], len(stored), chunk.MaxStoredSize)
 		}
 		if err := chunk.Verify(hashes[index], stored); err != nil {
-			s.service.metrics.hashFailures.Inc()
+			metrics.hashFailures.Inc()
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 		chunks[index] = storedChunk{hash: hashes[index], stored: stored}
@@ -89,7 +89,7 @@ func (s *server) Retain(ctx context.Context, request *wire.HashList) (*wire.Hash
 }
 
 func (s *server) Upload(ctx context.Context, batch *wire.ChunkBatch) (*wire.Empty, error) {
-	chunks, err := s.verifyBatch(batch)
+	chunks, err := verifyBatch(batch, s.service.metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (s *server) WriteReplica(_ context.Context, batch *wire.ChunkBatch) (*wire.
 	if s.disk == nil {
 		return nil, errNoReplica
 	}
-	chunks, err := s.verifyBatch(batch)
+	chunks, err := verifyBatch(batch, s.service.metrics)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -71,7 +72,8 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each founder in config.Stores, with
 // the same backup, and then start them. A founder that is left empty copies its groups from the others.
-func Restore(ctx context.Context, config Config, name string, input io.Reader) (err error) {
+// amend may change the state of each group, and must be deterministic.
+func Restore(ctx context.Context, config Config, name string, input io.Reader, amend func(groupID uint32, state ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {
 		return err
 	}
@@ -86,14 +88,21 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader) (
 	if _, exists := readValue(db, directoryKey); exists {
 		return fmt.Errorf("restore store %q: %s already holds a store", name, config.DataDirectory)
 	}
-	decompressor, err := zstd.NewReader(input)
+	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
 	defer decompressor.Close()
 	header, states, err := importBackup(db, bufio.NewReader(decompressor))
 	if err != nil {
-		return fmt.Errorf("restore store %q: the backup is damaged or incomplete: %w", name, err)
+		return fmt.Errorf("restore store %q: read backup: %w", name, err)
+	}
+	for groupID, state := range states {
+		batch := db.NewIndexedBatch()
+		err := amend(groupID, newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation)))
+		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
+		}
 	}
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
 	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId), getStoreID(name), states)

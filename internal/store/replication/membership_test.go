@@ -110,7 +110,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	restore := func(index int, disk vfs.FS, data []byte) error {
 		config := c.Store(index).Config
 		config.FileSystem = disk
-		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data))
+		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), func(uint32, replication.ReadWriter) error { return nil })
 	}
 	require.ErrorContains(t, restore(0, c.CopyDisk(0), backup.Bytes()), "already holds a store")
 	damaged := bytes.Clone(backup.Bytes())
@@ -119,7 +119,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 		c.Kill(index)
 		disk := vfs.NewCrashableMem()
 		for _, data := range [][]byte{nil, damaged, backup.Bytes()[:backup.Len()-1]} {
-			require.ErrorContains(t, restore(index, disk, data), "damaged or incomplete")
+			require.ErrorContains(t, restore(index, disk, data), "read backup")
 		}
 		if index != 1 { // One founder starts empty.
 			require.NoError(t, restore(index, disk, backup.Bytes()))

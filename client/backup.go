@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// Backup writes the cluster's functions, invocations and results to output, and returns the byte
+// count. After an error, what was written is unusable.
+func (c *Client) Backup(ctx context.Context, output io.Writer) (int64, error) {
+	response, err := c.tryEndpoints(ctx, func() (*http.Response, error) {
+		return c.send(ctx, http.MethodGet, "/v1/backup", nil, nil)
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return 0, readProblem(response)
+	}
+	byteCount, err := io.Copy(output, response.Body)
+	if err != nil {
+		return byteCount, fmt.Errorf("copy backup from %s after %d bytes (a failure in the cluster is in that gateway's log): %w", response.Request.URL.Host, byteCount, err)
+	}
+	return byteCount, nil
+}

@@ -1,0 +1,135 @@
+// Package backup saves a running cluster to one stream, and fills a store's data directory from it.
+//
+// A backup holds the replicated state (functions, accepted invocations, results) and the chunks of
+// every retained version. It is a signature line followed by length-prefixed wire.BackupFrame messages.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	signature = "burst backup, format 1\n"
+
+	listRootsTimeout = 30 * time.Second
+	// A frame holds frameChunkCount chunks, of which readConcurrency are read at once. More would
+	// queue on the stores' links, ahead of commits.
+	frameChunkCount = 32
+	readConcurrency = 4
+)
+
+// writer writes the frames of one backup.
+type writer struct {
+	output io.Writer
+	routes *router.Router
+	source chunk.Source
+	saved  map[chunk.Hash]bool
+}
+
+// Write saves the cluster while it serves. The backup has everything that was acknowledged before the
+// call. If the cluster cannot be reached, Write fails before it writes a byte.
+func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, output io.Writer) error {
+	w := &writer{output: output, routes: routes, source: origin.ReplicaSource{Endpoint: endpoint, Router: routes}, saved: map[chunk.Hash]bool{}}
+	// The state refers to versions that were roots before it was copied or are roots afterwards.
+	versions, err := w.listRoots(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := io.WriteString(output, signature); err != nil {
+		return err
+	}
+	if err := w.writeVersions(ctx, versions); err != nil {
+		return err
+	}
+	if err := replication.Backup(ctx, routes, w); err != nil {
+		return err
+	}
+	if versions, err = w.listRoots(ctx); err != nil {
+		return err
+	}
+	if err := w.writeVersions(ctx, versions); err != nil {
+		return err
+	}
+	return w.writeFrame(&wire.BackupFrame{IsLast: true})
+}
+
+// Write implements io.Writer for the replicated state.
+func (w *writer) Write(state []byte) (int, error) {
+	if err := w.writeFrame(&wire.BackupFrame{State: state}); err != nil {
+		return 0, err
+	}
+	return len(state), nil
+}
+
+func (w *writer) writeFrame(frame *wire.BackupFrame) error {
+	_, err := protodelim.MarshalTo(w.output, frame)
+	return err
+}
+
+func (w *writer) listRoots(ctx context.Context) ([]*wire.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, listRootsTimeout)
+	defer cancel()
+	var roots *wire.Roots
+	err := w.routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		roots, err = wire.NewCatalogClient(conn).ListRoots(ctx, &wire.Empty{})
+		return err
+	})
+	return roots.GetVersions(), err
+}
+
+func (w *writer) writeVersions(ctx context.Context, versions []*wire.Version) error {
+	for _, version := range versions {
+		if err := w.writeVersion(ctx, version); err != nil {
+			return fmt.Errorf("back up version %x of function %q: %w", version.Manifest, version.Function, err)
+		}
+	}
+	return nil
+}
+
+// writeVersion writes the chunks of version that are not in the backup yet.
+func (w *writer) writeVersion(ctx context.Context, version *wire.Version) error {
+	var hashes []chunk.Hash
+	err := manifest.WalkChunks(ctx, w.source, version, func(hash chunk.Hash) {
+		if !w.saved[hash] {
+			w.saved[hash] = true
+			hashes = append(hashes, hash)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(hashes, frameChunkCount) {
+		batch := &wire.ChunkBatch{Hashes: chunk.JoinHashes(part), Stored: make([][]byte, len(part))}
+		reads, ctx := errgroup.WithContext(ctx)
+		reads.SetLimit(readConcurrency)
+		for i, hash := range part {
+			reads.Go(func() (err error) {
+				batch.Stored[i], err = w.source.Get(ctx, hash)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		if err := w.writeFrame(&wire.BackupFrame{Chunks: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

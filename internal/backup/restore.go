@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/store/catalog"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Target describes a founding store of the new cluster, with the values that it will be started with.
+type Target struct {
+	Name          string
+	DataDirectory string
+	Stores        []*wire.Store
+	OriginURL     string
+}
+
+// Restore fills the data directory of a store that has never run. After a failure, it may be repeated.
+func Restore(ctx context.Context, target Target, input io.Reader) (err error) {
+	frames := &reader{ctx: ctx, input: bufio.NewReader(input), target: target}
+	if actual, _ := frames.input.Peek(len(signature)); string(actual) != signature {
+		return fmt.Errorf("not a backup: the file starts with %q, expected %q", actual, signature)
+	}
+	_, _ = frames.input.Discard(len(signature)) // The bytes are buffered.
+	if err := os.MkdirAll(target.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	defer func() {
+		if frames.importer != nil {
+			err = errors.Join(err, frames.importer.Close())
+		}
+	}()
+	config := replication.Config{DataDirectory: target.DataDirectory, Stores: target.Stores}
+	return replication.Restore(ctx, config, target.Name, frames, func(groupID uint32, state replication.ReadWriter) error {
+		if groupID != router.CatalogGroup {
+			return nil
+		}
+		// The shards were copied before the catalog, so they may lack its latest deploys.
+		return catalog.RepeatPropagation(state)
+	})
+}
+
+// reader yields the replicated state of a backup, and imports the chunks that it passes. The state ends
+// only with the last frame, so a store becomes usable only after all chunks are durable.
+type reader struct {
+	ctx    context.Context
+	input  *bufio.Reader
+	target Target
+	// importer is opened by the first read, when the directory is known to hold no running store.
+	importer *origin.Importer
+	frame    wire.BackupFrame
+}
+
+func (r *reader) Read(buffer []byte) (int, error) {
+	for len(r.frame.State) == 0 {
+		if r.frame.IsLast {
+			return 0, io.EOF
+		}
+		if err := r.readFrame(); err != nil {
+			return 0, err
+		}
+	}
+	count := copy(buffer, r.frame.State)
+	r.frame.State = r.frame.State[count:]
+	return count, nil
+}
+
+func (r *reader) readFrame() (err error) {
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	err = protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}.UnmarshalFrom(r.input, &r.frame)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the file ends before its last frame")
+	}
+	if err != nil || r.frame.Chunks == nil {
+		return err
+	}
+	if r.importer == nil {
+		if r.importer, err = origin.NewImporter(origin.Config{DataDirectory: r.target.DataDirectory, URL: r.target.OriginURL}); err != nil {
+			return err
+		}
+	}
+	return r.importer.Import(r.ctx, r.frame.Chunks)
+}
