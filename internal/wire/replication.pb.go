@@ -223,7 +223,7 @@ func (x *StoreDirectory) GetPlacements() map[uint32]*GroupPlacement {
 type Founding struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// Names of the first stores, sorted.
+	// NAME=ADDRESS of the first stores, sorted. The addresses tell apart clusters with the same names.
 	Founders []string `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
 	// Identifies the backup from which the groups start. Zero when they start empty.
 	BackupId uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`

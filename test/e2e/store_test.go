@@ -72,8 +72,9 @@ func (c *testCluster) startExtraStore(t *testing.T, name string) {
 	require.NoError(t, err)
 	host, _, err := net.SplitHostPort(template.HTTPAddress)
 	require.NoError(t, err)
-	anyPort := net.JoinHostPort(host, "0")
-	arguments := slices.Concat(template.Command[1:], []string{"--name", name, "--listen", anyPort, "--http-listen", anyPort, "--data-dir", t.TempDir()})
+	// The cluster has its own loopback address, and its ports start above these.
+	address, httpAddress := net.JoinHostPort(host, "16998"), net.JoinHostPort(host, "16999")
+	arguments := slices.Concat(template.Command[1:], []string{"--name", name, "--listen", address, "--http-listen", httpAddress, "--data-dir", t.TempDir()})
 	command := c.newCommand(t, arguments...)
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())

@@ -76,7 +76,7 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 	founding := &wire.Founding{ShardCount: shardCount, BackupId: backupID}
 	var entries []*wire.StoreEntry
 	for _, store := range stores {
-		founding.Founders = append(founding.Founders, store.Name)
+		founding.Founders = append(founding.Founders, store.Name+"="+store.Address)
 		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, State: wire.StoreState_STORE_STATE_ACTIVE})
 	}
 	slices.Sort(founding.Founders)

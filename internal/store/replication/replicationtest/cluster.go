@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -89,9 +90,16 @@ func StartCluster(t testing.TB, config Config) *Cluster {
 
 func (c *Cluster) allocateStore() *Store {
 	name := fmt.Sprintf("store-%d", len(c.stores))
-	store := &Store{Name: name, Index: len(c.stores), Endpoint: transporttest.NewEndpoint(c.t, name, c.config.EndpointOptions...)}
+	// With a loopback address of its own, a killed store's port cannot go to another test's store.
+	address := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(70), rand.IntN(256), 1+rand.IntN(254))
+	store := c.listen(name, len(c.stores), address)
 	c.stores, c.disks = append(c.stores, store), append(c.disks, vfs.NewCrashableMem())
 	return store
+}
+
+func (c *Cluster) listen(name string, index int, address string) *Store {
+	options := append([]transporttest.Option{transporttest.WithAddress(address)}, c.config.EndpointOptions...)
+	return &Store{Name: name, Index: index, Endpoint: transporttest.NewEndpoint(c.t, name, options...)}
 }
 
 func (c *Cluster) start(store *Store) {
@@ -160,8 +168,7 @@ func (c *Cluster) Kill(index int) {
 // Restart starts a killed store at its old address.
 func (c *Cluster) Restart(index int) {
 	previous := c.stores[index]
-	options := append([]transporttest.Option{transporttest.WithAddress(previous.Endpoint.Address())}, c.config.EndpointOptions...)
-	c.stores[index] = &Store{Name: previous.Name, Index: index, Endpoint: transporttest.NewEndpoint(c.t, previous.Name, options...)}
+	c.stores[index] = c.listen(previous.Name, index, previous.Endpoint.Address())
 	c.start(c.stores[index])
 }
 
