@@ -50,17 +50,18 @@ func (s *fakeStore) GetDirectory(ctx context.Context, _ *wire.Empty) (*wire.Stor
 func startStores(t *testing.T, handlers ...func(context.Context) error) ([]*fakeStore, *router.Router) {
 	var fakes []*fakeStore
 	var stores []*wire.Store
+	var serveFunctions []func(context.Context) error
 	for index, handle := range handlers {
 		endpoint := transporttest.NewEndpoint(t, fmt.Sprint("store-", index))
 		fake := &fakeStore{terms: make(chan map[uint32]uint64), stores: &stores, handle: handle}
 		wire.RegisterStoreRoutingServer(endpoint, fake)
 		wire.RegisterStorePeerServer(endpoint, fake)
 		fakes, stores = append(fakes, fake), append(stores, &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()})
-		defer transporttest.Start(t, endpoint.Serve) // once stores is complete
+		serveFunctions = append(serveFunctions, endpoint.Serve)
 	}
 	routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(t, "client"), Seeds: []string{stores[0].Address}})
 	require.NoError(t, err)
-	transporttest.Start(t, routes.Run)
+	transporttest.Start(t, append(serveFunctions, routes.Run)...)
 	return fakes, routes
 }
 
