@@ -40,3 +40,14 @@ is Raft's heartbeats and barely grows with the fleet.
 
 With 1,000 hosts, two stores were killed and restarted in turn, then a scheduler was killed. The only
 epoch that ended was that scheduler's.
+
+## Collapse under CPU starvation
+
+The first 100-host burst on the shared machine ran at a load average of 4,000. Renewals were late,
+leases expired on live hosts, and 3,375 invocations were run again, which added to the load. The leader's
+self-checks did not fire, because it was running and heard from most members.
+
+A lost machine also makes many leases overdue at once, so the number overdue cannot tell the two cases
+apart. Renewals that arrive *late* can: dead hosts send none. Two members more than half a lease late
+within one lease now postpone all expiry by up to four leases. Granting longer leases instead would be
+unsafe, because the next leader would not know of them.

@@ -51,3 +51,11 @@ The margin is thin: 0.77% against 1%. The simulation does not preseed, which a r
   accept an invocation before it has a slot, which does the same without a cold start.
 - `--max-concurrency` was first split among cells by rendezvous rank. That is soft across a scheduler
   failover, whereas the ledger's tokens are replicated.
+
+## Hedges on a starved machine
+
+With fixed hedge delays (6 ms for hosts, 14 ms for schedulers), a burst of 20,200 on 100 hosts at a load
+average of 3,900 was hedged 1,618 times by schedulers and 3,006 times by stores. Nothing was refused, but
+that is 23% more reservations when CPU was the bottleneck. The budget did not hold the stores back,
+because a scheduler that looks silent is bypassed without it. Both delays now follow twice the 95th
+percentile of the answers.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// hedgeDelay leaves a working scheduler the time to give up on a silent host first.
-	hedgeDelay = policy.AckTimeout + 4*time.Millisecond
+	// minHedgeDelay leaves a working scheduler the time to give up on a silent host first.
+	minHedgeDelay = policy.AckTimeout + 4*time.Millisecond
 	// maxCellsPerCall bounds the probes of one request.
 	maxCellsPerCall = 3
 	// callTimeout bounds a call whose context does not.
@@ -41,7 +41,7 @@ type call struct {
 func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error) {
 	c := &call{placer: p, request: request, done: make(chan struct{})}
 	p.mu.Lock()
-	p.hedges.Earn()
+	hedgeDelay := p.hedger.Delay()
 	c.askNextCellLocked()
 	p.mu.Unlock()
 
@@ -106,7 +106,7 @@ func (c *call) hedge() bool {
 	if other == nil {
 		return true
 	}
-	if isReplaced := slow.session.silent && !other.session.silent; !isReplaced && !p.hedges.Spend() {
+	if isReplaced := slow.session.silent && !other.session.silent; !isReplaced && !p.hedger.Spend() {
 		return false
 	}
 	p.events.WithLabelValues("hedged").Inc()
@@ -154,7 +154,7 @@ func (c *call) abandon(cause error) (*wire.Placement, error) {
 // finishLocked ends the call. A scheduler that has said nothing since it was asked becomes silent.
 func (c *call) finishLocked(placement *wire.Placement, err error) {
 	for _, unanswered := range c.awaited {
-		if time.Since(unanswered.session.heardAt) >= hedgeDelay && !c.queued {
+		if time.Since(unanswered.session.heardAt) >= c.placer.hedger.Delay() && !c.queued {
 			unanswered.session.silent = true
 		}
 	}

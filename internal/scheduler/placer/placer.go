@@ -55,7 +55,7 @@ type Placer struct {
 	sessions map[string]*session // by scheduler address
 	routes   []route
 	fleet    *policy.Fleet
-	hedges   policy.Budget
+	hedger   policy.Hedger
 	// estimates is scratch space for listEstimatesLocked.
 	estimates []*policy.CellEstimate
 }
@@ -74,6 +74,7 @@ func New(config Config) (*Placer, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &Placer{
 		config:   config,
+		hedger:   policy.NewHedger(minHedgeDelay),
 		sessions: make(map[string]*session),
 		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{

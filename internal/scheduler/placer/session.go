@@ -38,8 +38,9 @@ type link struct {
 }
 
 type sentRequest struct {
-	call *call
-	link *link
+	call   *call
+	link   *link
+	sentAt time.Time
 }
 
 func newSession(placer *Placer, address string) *session {
@@ -104,6 +105,9 @@ func (s *session) applyUpdate(update *wire.PlacerUpdate) {
 		default:
 			delete(s.requests, response.ReservationId)
 			sent.link.estimate.RecordResponse(response)
+			if !sent.call.queued {
+				s.placer.hedger.RecordAnswer(s.heardAt.Sub(sent.sentAt))
+			}
 			sent.call.applyResponseLocked(sent.link, response)
 		}
 	}
@@ -139,7 +143,7 @@ func (l *link) sendRequestLocked(c *call) {
 		AvoidEpochs:   c.request.AvoidEpochs,
 		Cell:          l.cell,
 	}
-	l.session.requests[request.ReservationId] = sentRequest{call: c, link: l}
+	l.session.requests[request.ReservationId] = sentRequest{call: c, link: l, sentAt: time.Now()}
 	l.estimate.RecordRequest()
 	l.session.outbox.Add(func(pending *wire.PlacerMessage) { pending.Requests = append(pending.Requests, request) })
 }

@@ -56,7 +56,7 @@ type Cell struct {
 	// unanswered holds the placements that await an acknowledgement, and queued the accepted
 	// invocations that await a slot. Both are in arrival order.
 	unanswered, queued []*placement
-	hedges             Budget
+	hedger             Hedger
 	lastPrefetchID     uint64
 
 	fairness fairness
@@ -141,6 +141,7 @@ func NewCell(name string, options Options) *Cell {
 	return &Cell{
 		name:            name,
 		options:         options,
+		hedger:          NewHedger(HedgeDelay),
 		versions:        make(map[VersionKey]*version),
 		changedVersions: make(map[VersionKey]struct{}),
 		fairness:        fairness{functions: make(map[string]*function)},

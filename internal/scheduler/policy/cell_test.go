@@ -317,3 +317,18 @@ func TestCellInvariants(t *testing.T) {
 		require.Empty(t, f.cell.fairness.functions)
 	})
 }
+
+func TestUniformlySlowHostsAreSoonNoLongerHedged(t *testing.T) {
+	f, version := newFixture(4, 1000), newTestVersion("a")
+	for range 500 {
+		id := f.submit(&wire.PlaceRequest{Version: version})
+		for range 10 {
+			f.advance(2 * time.Millisecond)
+		}
+		require.NotNil(t, f.responses[id][0].Placement)
+		for _, h := range f.hosts {
+			h.acknowledge(true)
+		}
+	}
+	require.Less(t, f.cell.Counters.Hedged, uint64(10))
+}

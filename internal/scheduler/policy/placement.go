@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// HedgeDelay is how long a reservation may go unacknowledged before a second host is asked.
+	// HedgeDelay is the least time for which a reservation goes unacknowledged before a second host is asked.
 	HedgeDelay = 6 * time.Millisecond
 	// AckTimeout is how long a request waits for any acknowledgement. It is then answered with an
 	// unacknowledged host, because a busy host is far more common than a dead one.
@@ -45,7 +45,6 @@ type placement struct {
 // placement or a refusal. Before that it may call reply with a Queued response.
 func (c *Cell) Place(request *wire.PlaceRequest, reply func(*wire.PlaceResponse), now time.Time) {
 	p := &placement{request: request, version: c.resolveVersion(request.Version), reply: reply, startedAt: now}
-	c.hedges.Earn()
 	c.fairness.recordArrival(p.version.function, c.slots, c.freeSlots, now)
 	switch {
 	case !request.Accepted && c.fairness.mustYield(p.version.function, c.slots, c.freeSlots, now):
@@ -72,10 +71,11 @@ func (c *Cell) Tick(now time.Time) {
 	for _, p := range c.unanswered {
 		age := now.Sub(p.startedAt)
 		switch {
-		case p.answered || len(p.awaited) == 0 || age < HedgeDelay:
-		case !p.hedged && c.hedge(p, now):
+		case p.answered || len(p.awaited) == 0:
+		case !p.hedged && age >= c.hedger.Delay() && c.hedge(p, now):
 		case age >= AckTimeout:
 			c.Counters.Unacknowledged++
+			p.markAwaitedSilent()
 			c.grant(p, slices.MaxFunc(p.awaited, func(a, b *Host) int { return a.heardAt.Compare(b.heardAt) }))
 		}
 	}
@@ -118,13 +118,18 @@ func (c *Cell) reserve(p *placement, now time.Time) bool {
 	return true
 }
 
-// hedge marks p's hosts as silent and asks another, within the hedge budget.
-func (c *Cell) hedge(p *placement, now time.Time) bool {
-	p.hedged = true
+// markAwaitedSilent makes later requests avoid the hosts that p still awaits.
+func (p *placement) markAwaitedSilent() {
 	for _, h := range p.awaited {
 		h.silent = true
 	}
-	if !c.hedges.Spend() || !c.reserve(p, now) {
+}
+
+// hedge marks p's hosts as silent and asks another, within the hedge budget.
+func (c *Cell) hedge(p *placement, now time.Time) bool {
+	p.hedged = true
+	p.markAwaitedSilent()
+	if !c.hedger.Spend() || !c.reserve(p, now) {
 		return false
 	}
 	c.Counters.Hedged++
@@ -138,6 +143,7 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 	}
 	c.updateHost(h, func() { delete(h.unacknowledged, ack.ReservationId) })
 	c.updateHolding(h, p.version.key, now, func(held *holding) { held.reservingCount-- })
+	c.hedger.RecordAnswer(now.Sub(p.startedAt))
 	if p.answered {
 		return
 	}

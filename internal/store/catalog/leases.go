@@ -18,6 +18,8 @@ const (
 	marginDivisor = 20
 	// maxSilentLeases is for how many lease durations a leader that hears from nobody suspects itself.
 	maxSilentLeases = 4
+	// While the cluster is congested, expiry waits this many more lease durations.
+	congestedExtraLeases = 4
 
 	firstProbeDelay = 4 * time.Millisecond
 	probeTimeout    = time.Second
@@ -38,6 +40,10 @@ type leaseTable struct {
 	checkedAt, lastRenewal time.Time
 	// graceUntil postpones all expiry after the leader itself was stalled or unreachable.
 	graceUntil time.Time
+	// The cluster counts as congested for a while after late renewals from two different members.
+	// Ending epochs then would add reruns to the load that made the renewals late.
+	lastLateEpoch              uint64
+	lastLateAt, congestedUntil time.Time
 }
 
 func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
@@ -60,6 +66,9 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 	defer t.mu.Unlock()
 	t.lastRenewal = now
 	for _, epoch := range epochs {
+		if deadline, found := t.deadlines[epoch]; found && deadline.Sub(now) < t.duration/2 {
+			t.recordLateRenewalLocked(epoch, now)
+		}
 		if _, isExpired := t.expired[epoch]; isExpired || !isLive(epoch) {
 			ended = append(ended, epoch)
 		} else {
@@ -67,6 +76,13 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 		}
 	}
 	return ended
+}
+
+func (t *leaseTable) recordLateRenewalLocked(epoch uint64, now time.Time) {
+	if epoch != t.lastLateEpoch && now.Sub(t.lastLateAt) < t.duration {
+		t.congestedUntil = now.Add(2 * t.duration)
+	}
+	t.lastLateEpoch, t.lastLateAt = epoch, now
 }
 
 // takeExpired returns the members whose lease has expired. They can no longer be renewed.
@@ -79,11 +95,15 @@ func (t *leaseTable) takeExpired(members []*wire.Member, now time.Time) (expired
 		t.graceUntil = now.Add(t.duration / 2)
 	}
 	t.checkedAt = now
+	cutoff := now
+	if now.Before(t.congestedUntil) {
+		cutoff = now.Add(-congestedExtraLeases * t.duration)
+	}
 	for _, member := range members {
 		deadline, found := t.deadlines[member.Epoch]
 		if !found {
 			t.deadlines[member.Epoch] = t.getDeadline(now)
-		} else if now.After(deadline) && now.After(t.graceUntil) {
+		} else if cutoff.After(deadline) && now.After(t.graceUntil) {
 			t.expired[member.Epoch] = struct{}{}
 			expired = append(expired, member)
 		}

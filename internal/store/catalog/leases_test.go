@@ -61,3 +61,15 @@ func TestLeaderThatHearsNobodySuspectsItselfForABoundedTime(t *testing.T) {
 	require.Greater(t, elapsed, maxSilentLeases*defaultLeaseDuration)
 	require.Less(t, elapsed, (maxSilentLeases+1)*defaultLeaseDuration)
 }
+
+func TestLateRenewalsFromSeveralMembersPostponeExpiry(t *testing.T) {
+	getExpiryAfterLateRenewals := func(lateEpochs ...uint64) time.Duration {
+		f := newLeaseFixture()
+		f.renew(lateEpochs...)
+		f.runUntilExpiry(2*time.Second, 1, 2)
+		f.renew(lateEpochs...)
+		return f.runUntilExpiry(time.Minute, 2)
+	}
+	require.Less(t, getExpiryAfterLateRenewals(3), 2700*time.Millisecond)
+	require.GreaterOrEqual(t, getExpiryAfterLateRenewals(3, 4), 2*defaultLeaseDuration)
+}
