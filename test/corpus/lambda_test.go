@@ -1,0 +1,169 @@
+package corpus
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+)
+
+// inlineCase is a module named main and the text that its outcome must contain.
+type inlineCase struct {
+	extension, source, expected string
+}
+
+func runInlineCases(t *testing.T, cases map[string]inlineCase, check func(t *testing.T, f *function, expected string)) {
+	t.Parallel()
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := node
+			if c.extension == ".py" {
+				s = python
+			}
+			check(t, s.newInlineFunction(t, c.extension, c.source), c.expected)
+		})
+	}
+}
+
+func TestHandlerResults(t *testing.T) {
+	runInlineCases(t, map[string]inlineCase{
+		"python context": {".py", `
+def handler(event, c):
+    return [event, c.aws_request_id, c.function_name, c.memory_limit_in_mb, c.invoked_function_arn,
+            c.client_context.custom, 1000 < c.get_remaining_time_in_millis() <= 180000]`,
+			`["é", "a/\"b", "corpus", "1024", "arn", {"k": 1}, true]`},
+		"python decimal":         {".py", "import decimal\ndef handler(e, c): return decimal.Decimal('1.5')", `1.5`},
+		"python none":            {".py", "\uFEFFdef handler(e, c):\r\n    pass\r\n", `null`},
+		"python default timeout": {".py", "import socket\nsocket.setdefaulttimeout(0)\ndef handler(e, c): return 1", `1`},
+		"python hooks": {".py", `
+from snapshot_restore_py import register_after_restore, register_before_snapshot
+calls = []
+for index in range(2):
+    register_before_snapshot(calls.append, f"before {index}")
+    register_after_restore(calls.append, f"after {index}")
+def handler(event, context): return calls`,
+			`["before 1", "before 0", "after 0", "after 1"]`},
+		"node context": {".js", `exports.handler = async (event, c) => [event, c.awsRequestId, c.functionName,
+			c.memoryLimitInMB, c.invokedFunctionArn, c.clientContext.custom, c.getRemainingTimeInMillis() > 1000];`,
+			`["é", "a/\"b", "corpus", "1024", "arn", {"k": 1}, true]`},
+		"node undefined":   {".cjs", "\uFEFFexports.handler = async () => {};\r\n", `null`},
+		"node synchronous": {".js", `exports.handler = () => 1;`, `1`},
+		"node callback waits for the event loop": {".js", `exports.handler = (e, c, callback) => {
+			const result = []; callback(null, result); setTimeout(() => result.push("drained"), 10); };`, `["drained"]`},
+		"node callback does not wait": {".js", `setInterval(() => {}, 1000);
+			exports.handler = (e, c, callback) => { c.callbackWaitsForEmptyEventLoop = false; callback(null, 1); };`, `1`},
+		"node hooks": {".mjs", `
+			import { createRequire } from "node:module";
+			const calls = [];
+			for (const index of [0, 1]) {
+				createRequire(import.meta.url)("snapshot-restore").registerBeforeSnapshot(() => calls.push("before " + index));
+				snapshotRestore.registerAfterRestore(async () => { await new Promise(setImmediate); calls.push("after " + index); });
+			}
+			export const handler = async () => calls;`,
+			`["before 1", "before 0", "after 0", "after 1"]`},
+	}, func(t *testing.T, f *function, expected string) {
+		restored := f.takeSnapshot()()
+		for range 2 {
+			result, err := restored.Invoke(t.Context(), runtimeapi.Invocation{
+				ID: `a/"b`, Event: []byte(`"é"`), Timeout: waitTimeout, FunctionARN: "arn", ClientContext: `{"custom":{"k":1}}`,
+			})
+			require.NoError(t, err)
+			assert.JSONEq(t, expected, string(result.Body))
+			assert.True(t, result.Reusable)
+		}
+	})
+}
+
+func TestHandlerErrors(t *testing.T) {
+	const pythonHook = "import snapshot_restore_py as s\ns.register_after_restore(lambda: 1 / 0)\ndef handler(e, c): pass"
+	runInlineCases(t, map[string]inlineCase{
+		"python raises":      {".py", "def handler(e, c): {}[1]", "KeyError"},
+		"python exits":       {".py", "def handler(e, c): exit(3)", runtimeapi.ErrorTypeExit},
+		"python unencodable": {".py", "def handler(e, c): return {1}", "Runtime.MarshalError"},
+		"python oversized":   {".py", "def handler(e, c): return 'x' * (7 << 20)", runtimeapi.ErrorTypeResponseTooLarge},
+		"python hook":        {".py", pythonHook, "Runtime.AfterRestoreError"},
+		"node rejects":       {".js", `exports.handler = async () => null.property;`, "TypeError"},
+		"node callback":      {".js", `exports.handler = (e, c, callback) => callback("text");`, "string"},
+		"node exits":         {".js", `exports.handler = async () => process.exit(3);`, runtimeapi.ErrorTypeExit},
+		"node unencodable":   {".js", `exports.handler = async () => 1n;`, "Runtime.MarshalError"},
+		"node oversized":     {".js", `exports.handler = async () => "x".repeat(7 << 20);`, runtimeapi.ErrorTypeResponseTooLarge},
+		"node uncaught":      {".js", `exports.handler = (e, c, callback) => setTimeout(() => { throw new RangeError(); });`, "RangeError"},
+		"node unhandled":     {".js", `exports.handler = async () => { Promise.reject(1); };`, "Runtime.UnhandledPromiseRejection"},
+		"node hook":          {".js", `snapshotRestore.registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
+	}, func(t *testing.T, f *function, expected string) {
+		result := f.takeSnapshot()().invoke("{}")
+		assert.Equal(t, expected, result.FunctionError, "%s", result.Body)
+		assert.Equal(t, expected, decodeJSON[map[string]any](t, string(result.Body))["errorType"])
+	})
+}
+
+func TestInitializationErrors(t *testing.T) {
+	const pythonHook = "import snapshot_restore_py as s\ns.register_before_snapshot(lambda: 1 / 0)\ndef handler(e, c): pass"
+	runInlineCases(t, map[string]inlineCase{
+		"python import":  {".py", "import absent", "Runtime.ImportModuleError: .*'absent'"},
+		"python syntax":  {".py", "def", "Runtime.UserCodeSyntaxError: .*main.py, line 1"},
+		"python raises":  {".py", "\n1 / 0", `(?s)ZeroDivisionError: .*main.py", line 2`},
+		"python handler": {".py", "", "Runtime.HandlerNotFound"},
+		"python exits":   {".py", "exit('reason')", "(?s)Runtime.ExitError.*reason"},
+		"python hook":    {".py", pythonHook, "Runtime.BeforeSnapshotError"},
+		"node import":    {".mjs", `import "absent";`, "Runtime.ImportModuleError: .*'absent'"},
+		"node syntax":    {".js", "}", "(?s)Runtime.UserCodeSyntaxError: .*main.js:1"},
+		"node handler":   {".js", "exports.handler = 1;", "Runtime.HandlerNotFound"},
+		"node hook":      {".js", "snapshotRestore.registerBeforeSnapshot(() => null.x); exports.handler = () => 1;", "Runtime.BeforeSnapshotError"},
+	}, func(t *testing.T, f *function, expected string) {
+		_, err := manager.Snapshot(t.Context(), f.directory, f.spec)
+		var initError *sandbox.InitError
+		require.ErrorAs(t, err, &initError)
+		assert.Regexp(t, expected, err.Error())
+	})
+}
+
+func TestLogsSurviveATimeout(t *testing.T) {
+	runInlineCases(t, map[string]inlineCase{
+		"python": {".py", `
+import logging, time
+def handler(event, context):
+    print("printed"); logging.warning("logged"); time.sleep(event)`, `printed\n\[WARNING\]\t\S+Z\tid-1\tlogged\n$`},
+		"node": {".js", `exports.handler = async (event) => { console.warn("logged %d", 1); while (event); };`, `Z\tid-1\tWARN\tlogged 1\n$`},
+	}, func(t *testing.T, f *function, expected string) {
+		restored := f.takeSnapshot()()
+		assert.Regexp(t, expected, string(restored.invoke("0").LogTail))
+		result, err := restored.Invoke(t.Context(), runtimeapi.Invocation{ID: "id-1", Event: []byte("3600"), Timeout: 3 * time.Second})
+		require.NoError(t, err)
+		assert.Equal(t, runtimeapi.ErrorTypeTimeout, result.FunctionError)
+		assert.Regexp(t, expected, string(result.LogTail))
+	})
+}
+
+func TestEventsOfEverySize(t *testing.T) {
+	runInlineCases(t, map[string]inlineCase{
+		"python": {extension: ".py", source: "def handler(event, context): return event"},
+		"node":   {extension: ".js", source: "exports.handler = async (event) => event;"},
+	}, func(t *testing.T, f *function, _ string) {
+		restored := f.takeSnapshot()()
+		assert.Equal(t, "{}", restored.call(""))
+		assert.Equal(t, "1", restored.call("\uFEFF1\r\n"))
+		assert.Equal(t, "Runtime.UnmarshalError", restored.invoke("{").FunctionError)
+		for _, byteCount := range []int{0, 1900, 2 << 10, 16 << 10, 6<<20 - 2, 1} {
+			event := strconv.Quote(strings.Repeat("x", byteCount))
+			assert.True(t, event == restored.call(event), "event of %d bytes", byteCount)
+		}
+		event := strconv.Quote(strings.Repeat("é", 2<<20))
+		assert.True(t, decodeJSON[string](t, event) == decodeJSON[string](t, restored.call(event)))
+	})
+}
+
+func TestProvidedRuntimeChoosesItsSnapshotPoint(t *testing.T) {
+	t.Parallel()
+	restore := golang.newFunction(t, "hooks").takeSnapshot()
+	first, second := decodeJSON[[2]string](t, restore().call("0")), decodeJSON[[2]string](t, restore().call("0"))
+	assert.Equal(t, "before", first[0])
+	assert.NotEqual(t, first[1], second[1])
+}

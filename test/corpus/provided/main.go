@@ -1,0 +1,44 @@
+// Command provided holds the Go programs of the corpus. _HANDLER selects one.
+package main
+
+import (
+	"os"
+
+	"github.com/aws/aws-lambda-go/lambda"
+)
+
+// handler returns a value that depends only on the steps so far.
+type handler = func(step int) any
+
+// programs initialize their state and return their handlers.
+var programs = map[string]func() handler{
+	"garbage_collection": newGarbageCollection,
+	"scavenger":          newScavenger,
+	"cache":              newCache,
+	"goroutines":         newGoroutines,
+	"preemption":         newPreemption,
+	"descriptors":        newDescriptors,
+	"subprocesses":       newSubprocesses,
+	"loopback":           newLoopback,
+	"zstd":               newZstd,
+	"pebble":             newPebble,
+	"random":             newRandom,
+	"hooks":              newHooks,
+	"egress":             newEgress,
+}
+
+func main() {
+	handle := programs[os.Getenv("_HANDLER")]()
+	lambda.Start(func(step int) (any, error) { return handle(step), nil })
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
