@@ -24,7 +24,8 @@ HOLD_SECONDS = 600
 REDIS_TIMEOUT_SECONDS = 5
 REDIS_HOST, _, REDIS_PORT = os.environ["REDIS_ADDRESS"].rpartition(":")
 # Resolving the name now also loads the resolver into the snapshot.
-REDIS_FAMILY, *_, REDIS_ADDRESS = socket.getaddrinfo(REDIS_HOST.strip("[]"), REDIS_PORT, type=socket.SOCK_STREAM)[0]
+REDIS_ENDPOINT = socket.getaddrinfo(REDIS_HOST.strip("[]"), REDIS_PORT, type=socket.SOCK_STREAM)[0]
+REDIS_FAMILY, REDIS_ADDRESS = REDIS_ENDPOINT[0], REDIS_ENDPOINT[4]
 
 # Returns the 1-based index of a seat that another invocation holds, or 0.
 HOLD_SCRIPT = """

@@ -63,11 +63,11 @@ func TestZipPackages(t *testing.T) {
 			"node_modules/a":                        ".pnpm/a@1/node_modules/a",
 			"node_modules/.pnpm/a@1/node_modules/b": "../../b@1/node_modules/b",
 		}
-		c.deploy(t, newZipDeployment(t, api.RuntimeNode, "index.handler", files, links))
+		c.deploy(t, newZipDeployment(t, api.RuntimeNodeJS, "index.handler", files, links))
 		requireAnswer(t, "{}", "linked")
 
 		links["outward"] = "../../file"
-		_, err := c.client.Deploy(newContext(t), newZipDeployment(t, api.RuntimeNode, "index.handler", files, links))
+		_, err := c.client.Deploy(newContext(t), newZipDeployment(t, api.RuntimeNodeJS, "index.handler", files, links))
 		assert.ErrorContains(t, err, `"outward"`)
 		requireAnswer(t, "{}", "linked")
 	})

@@ -51,7 +51,12 @@ def convert_decimal(value: object) -> float:
     raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
 
 
-encode_json = json.JSONEncoder(default=convert_decimal).encode
+_format_json = json.JSONEncoder(ensure_ascii=False, default=convert_decimal).encode
+
+
+def encode_json(value: object) -> bytes:
+    """Return value as UTF-8 JSON, with any lone surrogate as an escape."""
+    return _format_json(value).encode("utf-8", "backslashreplace")
 
 
 def report_error(error: BaseException, default_type: str = "") -> bytes:
@@ -68,7 +73,7 @@ def report_error(error: BaseException, default_type: str = "") -> bytes:
     heading = "Traceback (most recent call last):\n" if stack else ""
     sys.stderr.write(f"[ERROR] {error_type}: {error}\n{heading}{''.join(stack)}")
     fields = {"errorMessage": str(error), "errorType": error_type, "requestId": _request_id, "stackTrace": stack}
-    return encode_json(fields).encode()
+    return encode_json(fields)
 
 
 def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoReturn:
@@ -131,7 +136,7 @@ def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
     if isinstance(result, bytes):
         return result
     try:
-        return encode_json(result).encode()
+        return encode_json(result)
     except (TypeError, ValueError) as error:
         raise PlatformError("Runtime.MarshalError", f"Unable to marshal response: {error}") from None
 
