@@ -70,7 +70,24 @@ func (r *libraryResolver) addMachineProgram(name, filePath string) error {
 	for index, directory := range parsed.searchPath {
 		parsed.searchPath[index] = origin.Replace(directory)
 	}
+	if strings.HasPrefix(path.Base(name), "libcrypto.so") {
+		if err := r.addOpenSSLModules(filepath.Dir(filePath)); err != nil {
+			return err
+		}
+	}
 	return r.addNeeds(parsed)
+}
+
+// addOpenSSLModules keeps the machine's path, which is compiled into libcrypto.
+// The cryptography package, for one, loads the legacy module at import.
+func (r *libraryResolver) addOpenSSLModules(libcryptoDirectory string) error {
+	modules, _ := filepath.Glob(filepath.Join(libcryptoDirectory, "ossl-modules", "*.so"))
+	var errs []error
+	for _, module := range modules {
+		name, _ := r.root.resolve(module[1:])
+		errs = append(errs, r.addMachineProgram(name, module))
+	}
+	return errors.Join(errs...)
 }
 
 func (r *libraryResolver) addRuntimeLoadedLibraries() error {

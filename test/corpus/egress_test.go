@@ -67,6 +67,14 @@ handler(None, None)`)
 export const handler = async () => (await fetch(process.env.URL)).text();
 await handler();`)
 		},
+		"node agent": func(t *testing.T) *function {
+			return node.newInlineFunction(t, ".mjs", `
+import { once } from "node:events";
+import { get } from "node:https";
+import { text } from "node:stream/consumers";
+export const handler = async () => text((await once(get(process.env.URL), "response"))[0]);
+await handler();`)
+		},
 		"go": func(t *testing.T) *function { return golang.newFunction(t, "egress") },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,12 +3,17 @@
 package corpus
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
 )
+
+const testExtension = "_testcapi.cpython-311-x86_64-linux-gnu.so"
 
 var (
 	pythonLibraries = newSuite(
@@ -20,7 +25,7 @@ var (
 )
 
 func listPythonLibraries() []string {
-	paths := []string{"testdata/python_libraries/.", "/usr/lib/python3.11/test"}
+	paths := []string{"testdata/python_libraries/.", "/usr/lib/python3.11/test", "/usr/lib/python3.11/lib-dynload/" + testExtension}
 	for _, name := range []string{
 		"numpy", "yaml", "jinja2", "markupsafe", "dateutil", "six.py", "lxml", "PIL",
 		"cryptography", "_cffi_backend.cpython-311-x86_64-linux-gnu.so",
@@ -61,6 +66,10 @@ func TestCPythonRegressionSuite(t *testing.T) {
 			t.Parallel()
 			f := pythonLibraries.newFunction(t, "regression_suite.handler")
 			f.spec.Env["MODULES"] = modules
+			// The tests start isolated interpreters, which search only the standard library.
+			for _, name := range []string{"test", testExtension} {
+				require.NoError(t, os.Symlink(bundle.TaskRoot+"/"+name, filepath.Join(f.directory, "root/var/lang/lib/python3.11", name)))
+			}
 			summary := decodeJSON[struct {
 				RunCount  int               `json:"run_count"`
 				SkipCount int               `json:"skip_count"`

@@ -83,11 +83,31 @@ function serve(handler) {
   startInvocation(client, handler, onSettled);
 }
 
-function waitForRestore() {
+/** Reports whether the function has a socket open besides the Runtime API's. */
+function hasOpenSocket() {
+  const isSocket = (name) => fs.statSync(`/proc/self/fd/${name}`, { throwIfNoEntry: false })?.isSocket();
+  return fs.readdirSync("/proc/self/fd").filter((name) => Number(name) > 2 && isSocket(name)).length > 1;
+}
+
+/** Lets the event loop poll for I/O once and then run the close callbacks. */
+async function runPendingCallbacks() {
+  await new Promise(setImmediate);
+  await new Promise(setImmediate);
+}
+
+async function waitForRestore() {
+  await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
+  await runPendingCallbacks();
+  const hasConnections = hasOpenSocket();
+
   client.send(RESTORE_NEXT);
   client.receiveReply();
   startErrorPath = "/restore/error";
   reseed();
+  if (hasConnections) {
+    await runPendingCallbacks(); // connection pools see that their peers are gone
+  }
+  await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
 }
 
 async function main() {
@@ -100,12 +120,7 @@ async function main() {
 
   await warmUp();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
-  await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
-  await new Promise(setImmediate); // closes the handles that the hooks released
-  waitForRestore();
-  if (hooks.afterRestoreHooks.length > 0) {
-    await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
-  }
+  await waitForRestore();
   serve(handler);
 }
 
