@@ -6,6 +6,9 @@ const (
 	pythonExecutable = languageDirectory + "/bin/python3"
 	nodeExecutable   = languageDirectory + "/bin/node"
 	bootstrapName    = "bootstrap"
+
+	// memoryMBPerCore is the ratio by which Lambda gives a function 2 to 6 cores.
+	memoryMBPerCore = 1769
 )
 
 // Command returns what a sandbox executes in an extracted root, with TaskRoot
@@ -38,14 +41,17 @@ func Command(runtime, handler string, memoryMB int) (argv, env []string, err err
 		env = append(env, "NODE_PATH="+runtimeDirectory+"/node_modules:"+TaskRoot, "UV_USE_IO_URING=0")
 		return getNodeArguments(memoryMB), env, nil
 	default:
+		// Go would start threads for every core of the building host, and
+		// every copy would restore them all.
+		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(max((memoryMB+memoryMBPerCore-1)/memoryMBPerCore, 2), 6)))
 		return []string{TaskRoot + "/" + bootstrapName}, env, nil
 	}
 }
 
 func getNodeArguments(memoryMB int) []string {
 	// Each thread adds to every restore, and flushed bytecode would be compiled
-	// again in every copy.
-	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-flush-bytecode"}
+	// again in every copy. The bootstrap calls gc before the snapshot.
+	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-flush-bytecode", "--expose-gc"}
 	if memoryMB > 0 {
 		// V8 cannot see the limit and would grow past it instead of collecting.
 		semiSpaceMB := min(max(memoryMB/32, 1), 16)

@@ -12,7 +12,7 @@ const { createPlatformError, loadHandler } = require("./loader.js");
 const { reseed } = require("./reseed.js");
 const hooks = require("./node_modules/snapshot-restore.js");
 
-const { setImmediate } = globalThis; // the function may install fake timers
+const { gc, setImmediate } = globalThis; // the function may replace them
 
 const WARM_UP_COUNT = 16;
 const WARM_UP_REPLY =
@@ -99,6 +99,11 @@ async function waitForRestore() {
   await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
   await runPendingCallbacks();
   const hasConnections = hasOpenSocket();
+  // Every copy would have to finish a collection that is in progress now. The
+  // second call finishes the sweeping that the first one leaves.
+  gc();
+  gc();
+  await runPendingCallbacks();
 
   client.send(RESTORE_NEXT);
   client.receiveReply();

@@ -10,8 +10,10 @@ import (
 )
 
 // restoreTimeout bounds the time from Invoke until the process asks for the
-// event, stall time excluded. Lambda allows after-restore hooks as long.
-const restoreTimeout = 10 * time.Second
+// event, stall time excluded. It exists for after-restore hooks that hang. Lambda
+// allows 10 s, but an overloaded machine can hold up a healthy restore for longer,
+// and rerunning it then only adds load.
+const restoreTimeout = time.Minute
 
 var (
 	errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)

@@ -1,6 +1,5 @@
 // Frees buffers that were filled before the snapshot, and checks that new ones are zero.
-require("node:v8").setFlagsFromString("--expose-gc");
-const collect = require("node:vm").runInNewContext("gc");
+const collect = globalThis.gc;
 
 const SIZES = [5_000, 100_000, 3_000_000];
 const buffers = Array.from({ length: 30 }, (_, index) => Buffer.alloc(SIZES[index % 3], index + 1));

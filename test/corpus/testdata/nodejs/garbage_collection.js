@@ -1,6 +1,5 @@
 // Forces scavenges and compactions of a heap that was built before the snapshot.
-require("node:v8").setFlagsFromString("--expose-gc");
-const collect = require("node:vm").runInNewContext("gc");
+const collect = globalThis.gc;
 
 const createRecord = (value) => ({ value, label: `record ${value}`, history: [value] });
 let records = Array.from({ length: 200_000 }, (_, index) => createRecord(index));

@@ -1,0 +1,42 @@
+package corpus
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// BenchmarkFirstInvocation restores a copy and invokes it once. The handlers
+// report the page faults that their process had taken at their entry, which,
+// unlike the time, does not depend on the machine's load.
+func BenchmarkFirstInvocation(b *testing.B) {
+	const pythonHandler = "import resource\ndef handler(event, context): return resource.getrusage(resource.RUSAGE_SELF).ru_minflt\n"
+	const nodeHandler = "process.resourceUsage(); exports.handler = async () => process.resourceUsage().minorPageFault;\n"
+	for _, c := range []struct {
+		name              string
+		suite             *suite
+		extension, source string
+	}{
+		{"python", python, ".py", pythonHandler},
+		{"python-random-ssl", python, ".py", pythonHandler + "import random, ssl"},
+		{"node", node, ".js", nodeHandler},
+		{"node-large-heap", node, ".js", nodeHandler + "exports.table = Array.from({ length: 1e6 }, (_, key) => ({ key }));"},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			restore := c.suite.newInlineFunction(b, c.extension, c.source).takeSnapshot()
+			var durations []time.Duration
+			var faultCount float64
+			for b.Loop() {
+				start := time.Now()
+				restored := restore()
+				faultCount += decodeJSON[float64](b, restored.call("{}"))
+				durations = append(durations, time.Since(start))
+				restored.Kill()
+				<-restored.Done()
+			}
+			slices.Sort(durations)
+			b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "p50-ms")
+			b.ReportMetric(faultCount/float64(len(durations)), "faults/op")
+		})
+	}
+}
