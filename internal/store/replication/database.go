@@ -180,13 +180,17 @@ func readMessage(reader pebble.Reader, key []byte, message proto.Message) bool {
 	return exists
 }
 
+// readValue returns a copy of the value of key. Pebble's Get skips the Bloom filters of the last level,
+// which holds most records, and would read a block for every missing key.
 func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	mustSucceed(err)
+	defer func() { mustSucceed(iterator.Close()) }()
+	if !iterator.SeekPrefixGE(key) {
 		return nil, false
 	}
+	value, err := iterator.ValueAndErr()
 	mustSucceed(err)
-	defer closer.Close()
 	return bytes.Clone(value), true
 }
 

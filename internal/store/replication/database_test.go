@@ -1,0 +1,42 @@
+package replication
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func openTestDatabase(t testing.TB, fileSystem vfs.FS, directory string) *database {
+	db, err := openDatabase(t.Context(), Config{FileSystem: fileSystem, DataDirectory: directory, Logger: slog.Default()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.close()) })
+	return db
+}
+
+// BenchmarkMissingKey looks up new keys among 4 million compacted records, three times the block cache.
+func BenchmarkMissingKey(b *testing.B) {
+	db := openTestDatabase(b, vfs.Default, b.TempDir())
+	const batchCount, batchLength, keyStep = 1000, 4000, 1 << 40
+	prefix, value := makeRecordPrefix(1, 0), make([]byte, 400)
+	random := rand.NewChaCha8([32]byte{})
+	for i := range uint64(batchCount) {
+		db.write(pebble.NoSync, func(batch *pebble.Batch) {
+			for j := range uint64(batchLength) {
+				_, _ = random.Read(value[:100])
+				newRecordWriter(batch, prefix).Set(binary.BigEndian.AppendUint64(nil, (i*batchLength+j)*keyStep), value)
+			}
+		})
+	}
+	require.NoError(b, db.Compact(b.Context(), prefix, makePrefixEnd(prefix), true))
+	reader := &recordReader{source: db, prefix: prefix}
+	for b.Loop() {
+		if _, exists := reader.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
+			b.Fatal("found a key that was never written")
+		}
+	}
+}
