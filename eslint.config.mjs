@@ -12,14 +12,20 @@ const rules = [
   "prefer-const", "use-isnan", "valid-typeof",
 ];
 
+const declareGlobals = (names) => Object.fromEntries(names.map((name) => [name, "readonly"]));
+
 export default [
   {
-    files: ["internal/bundle/**/*.{js,mjs}", "test/**/*.{js,mjs}", "examples/**/*.{js,mjs}"],
-    languageOptions: { globals: Object.fromEntries(globals.map((name) => [name, "readonly"])) },
+    files: ["internal/**/*.{js,mjs}", "test/**/*.{js,mjs}", "examples/**/*.{js,mjs}"],
+    languageOptions: { globals: declareGlobals(globals) },
     rules: Object.fromEntries(rules.map((name) => [name, "error"])),
   },
   {
     files: ["internal/bundle/**/*.js", "test/**/*.js", "examples/**/*.js"],
     languageOptions: { sourceType: "commonjs", globals: { __dirname: "readonly", __filename: "readonly" } },
+  },
+  {
+    files: ["internal/gateway/dashboard/**/*.js"],
+    languageOptions: { globals: declareGlobals(["AbortSignal", "Option", "URLSearchParams", "document", "history", "location", "sessionStorage"]) },
   },
 ];

@@ -179,6 +179,21 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: Sample the cluster's activity for the dashboard
+      parameters:
+        - name: function
+          in: query
+          description: The function whose current version the hosts' snapshot states refer to.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The Overview type of the Go package api. It serves the dashboard and may change with it.
+          content:
+            application/json: {schema: {type: object}}
+        "4XX": {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/draining:
     put:
       operationId: setDraining

@@ -12,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
@@ -63,12 +64,14 @@ func Mount(mux *http.ServeMux, config Config) {
 		{"GET /v1/functions/{function}/versions/{version}", auth.Administer, g.getVersion},
 		{"GET /v1/backup", auth.Administer, g.getBackup},
 		{"GET /v1/status", auth.Administer, g.getStatus},
+		{"GET /v1/overview", auth.Administer, g.getOverview},
 		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.setDraining},
 	}
 	for _, route := range routes {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
+	dashboard.Mount(mux)
 }
 
 func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {

@@ -178,15 +178,22 @@ func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Me
 }
 
 func (s *statusCollector) queryShard(ctx context.Context, shard uint32) error {
-	return s.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		response, err := wire.NewLedgerClient(conn).GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: shard})
-		if err == nil && response.UnfinishedCount > 0 {
-			age := s.Clock.Now().Sub(time.Unix(0, response.OldestArrivalUnixNs))
-			s.update(func() {
-				s.status.UnfinishedCount += response.UnfinishedCount
-				s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
-			})
-		}
+	backlog, age, err := s.getBacklog(ctx, shard)
+	s.update(func() {
+		s.status.UnfinishedCount += backlog.GetUnfinishedCount()
+		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
+	})
+	return err
+}
+
+// getBacklog returns a shard's status and the age of its oldest unfinished invocation.
+func (g *Gateway) getBacklog(ctx context.Context, shard uint32) (backlog *wire.ShardStatus, age time.Duration, err error) {
+	err = g.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		backlog, err = wire.NewLedgerClient(conn).GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: shard})
 		return err
 	})
+	if backlog.GetUnfinishedCount() > 0 {
+		age = g.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs))
+	}
+	return backlog, age, err
 }

@@ -89,7 +89,7 @@ func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, 
 
 func (h schedulerInterface) GetLoad() session.Load {
 	counts := h.slots.GetCounts()
-	return session.Load{BusyCount: counts.Busy(), RestoringCount: counts.Restoring, Exhausted: !h.canRestore()}
+	return session.Load{BusyCount: counts.Busy(), RestoringCount: counts.Restoring, Exhausted: !h.canRestore(), PeerBytes: h.swarm.GetPeerBytes()}
 }
 
 func (h schedulerInterface) GetVersionState(manifest chunk.Hash) session.VersionState {

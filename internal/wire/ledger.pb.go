@@ -531,8 +531,10 @@ type ShardStatus struct {
 	AcceptedCount  uint64 `protobuf:"varint,4,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
 	RefusedCount   uint64 `protobuf:"varint,5,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
 	CompletedCount uint64 `protobuf:"varint,6,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Functions without an unfinished invocation are absent.
+	UnfinishedCounts map[string]uint32 `protobuf:"bytes,7,rep,name=unfinished_counts,json=unfinishedCounts,proto3" json:"unfinished_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -605,6 +607,13 @@ func (x *ShardStatus) GetCompletedCount() uint64 {
 		return x.CompletedCount
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetUnfinishedCounts() map[string]uint32 {
+	if x != nil {
+		return x.UnfinishedCounts
+	}
+	return nil
 }
 
 // TokenHolding is the most invocations of a function that a shard may have unfinished.
@@ -1350,7 +1359,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1371,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1421,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1433,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1484,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1496,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1550,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1562,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1602,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1614,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1655,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1667,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,14 +1738,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x8c\x02\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xab\x03\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
 	"\x10manifests_in_use\x18\x03 \x03(\fR\x0emanifestsInUse\x12%\n" +
 	"\x0eaccepted_count\x18\x04 \x01(\x04R\racceptedCount\x12#\n" +
 	"\rrefused_count\x18\x05 \x01(\x04R\frefusedCount\x12'\n" +
-	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\"j\n" +
+	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\x12X\n" +
+	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x1aC\n" +
+	"\x15UnfinishedCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
 	"\fTokenHolding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1849,7 +1862,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ledger_proto_goTypes = []any{
 	(InvocationStatus)(0),             // 0: burst.v1.InvocationStatus
 	(*SubmitRequest)(nil),             // 1: burst.v1.SubmitRequest
@@ -1869,61 +1882,63 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerMetadata)(nil),            // 15: burst.v1.LedgerMetadata
 	(*LedgerTokenAccount)(nil),        // 16: burst.v1.LedgerTokenAccount
 	(*LedgerCommand)(nil),             // 17: burst.v1.LedgerCommand
-	(*LedgerMetadata_Bucket)(nil),     // 18: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 19: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 20: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 21: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_GrantTokens)(nil), // 22: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 23: burst.v1.LedgerCommand.AdvanceTime
-	(*Result)(nil),                    // 24: burst.v1.Result
-	(*RunID)(nil),                     // 25: burst.v1.RunID
-	(*Version)(nil),                   // 26: burst.v1.Version
-	(*Empty)(nil),                     // 27: burst.v1.Empty
+	nil,                               // 18: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 19: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 20: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 21: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 22: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_GrantTokens)(nil), // 23: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 24: burst.v1.LedgerCommand.AdvanceTime
+	(*Result)(nil),                    // 25: burst.v1.Result
+	(*RunID)(nil),                     // 26: burst.v1.RunID
+	(*Version)(nil),                   // 27: burst.v1.Version
+	(*Empty)(nil),                     // 28: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	24, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	25, // 2: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	24, // 3: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	26, // 4: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	8,  // 5: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	26, // 6: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	12, // 7: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	3,  // 8: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	18, // 9: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	8,  // 10: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	19, // 11: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	20, // 12: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	21, // 13: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	5,  // 14: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	22, // 15: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	23, // 16: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	13, // 17: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	25, // 18: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	12, // 19: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	25, // 20: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	24, // 21: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	9,  // 22: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	8,  // 23: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	1,  // 24: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	2,  // 25: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	4,  // 26: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	5,  // 27: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	6,  // 28: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	9,  // 29: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	11, // 30: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	3,  // 31: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	3,  // 32: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	27, // 33: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	27, // 34: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	7,  // 35: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	10, // 36: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	8,  // 37: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	26, // 2: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	25, // 3: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	27, // 4: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	18, // 5: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	8,  // 6: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	27, // 7: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	12, // 8: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	3,  // 9: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	19, // 10: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	8,  // 11: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	20, // 12: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	21, // 13: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	22, // 14: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	5,  // 15: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	23, // 16: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	24, // 17: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	13, // 18: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	26, // 19: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	12, // 20: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	26, // 21: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	25, // 22: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	9,  // 23: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	8,  // 24: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	1,  // 25: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	2,  // 26: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	4,  // 27: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	5,  // 28: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	6,  // 29: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	9,  // 30: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	11, // 31: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	3,  // 32: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	3,  // 33: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	28, // 34: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	28, // 35: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	7,  // 36: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	10, // 37: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	8,  // 38: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	32, // [32:39] is the sub-list for method output_type
+	25, // [25:32] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1946,7 +1961,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

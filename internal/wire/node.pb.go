@@ -81,6 +81,172 @@ func (x *NodeInfo) GetClusterTimeUnixNs() int64 {
 	return 0
 }
 
+type MetricsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetricsRequest) Reset() {
+	*x = MetricsRequest{}
+	mi := &file_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetricsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetricsRequest) ProtoMessage() {}
+
+func (x *MetricsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetricsRequest.ProtoReflect.Descriptor instead.
+func (*MetricsRequest) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MetricsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// MetricSample is one series of a counter or a histogram.
+type MetricSample struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A counter's value, or a histogram's number of observations.
+	Total            float64   `protobuf:"fixed64,3,opt,name=total,proto3" json:"total,omitempty"`
+	BucketBounds     []float64 `protobuf:"fixed64,4,rep,packed,name=bucket_bounds,json=bucketBounds,proto3" json:"bucket_bounds,omitempty"`
+	CumulativeCounts []uint64  `protobuf:"varint,5,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulative_counts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MetricSample) Reset() {
+	*x = MetricSample{}
+	mi := &file_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetricSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetricSample) ProtoMessage() {}
+
+func (x *MetricSample) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetricSample.ProtoReflect.Descriptor instead.
+func (*MetricSample) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MetricSample) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MetricSample) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *MetricSample) GetTotal() float64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *MetricSample) GetBucketBounds() []float64 {
+	if x != nil {
+		return x.BucketBounds
+	}
+	return nil
+}
+
+func (x *MetricSample) GetCumulativeCounts() []uint64 {
+	if x != nil {
+		return x.CumulativeCounts
+	}
+	return nil
+}
+
+type MetricSamples struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Samples       []*MetricSample        `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetricSamples) Reset() {
+	*x = MetricSamples{}
+	mi := &file_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetricSamples) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetricSamples) ProtoMessage() {}
+
+func (x *MetricSamples) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetricSamples.ProtoReflect.Descriptor instead.
+func (*MetricSamples) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MetricSamples) GetSamples() []*MetricSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 var File_node_proto protoreflect.FileDescriptor
 
 const file_node_proto_rawDesc = "" +
@@ -90,9 +256,24 @@ const file_node_proto_rawDesc = "" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bhttp_url\x18\x02 \x01(\tR\ahttpUrl\x12/\n" +
-	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs2:\n" +
+	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs\"&\n" +
+	"\x0eMetricsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x81\x02\n" +
+	"\fMetricSample\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
+	"\x06labels\x18\x02 \x03(\v2\".burst.v1.MetricSample.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x01R\x05total\x12#\n" +
+	"\rbucket_bounds\x18\x04 \x03(\x01R\fbucketBounds\x12+\n" +
+	"\x11cumulative_counts\x18\x05 \x03(\x04R\x10cumulativeCounts\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
+	"\rMetricSamples\x120\n" +
+	"\asamples\x18\x01 \x03(\v2\x16.burst.v1.MetricSampleR\asamples2{\n" +
 	"\x04Node\x122\n" +
-	"\vGetNodeInfo\x12\x0f.burst.v1.Empty\x1a\x12.burst.v1.NodeInfoB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\vGetNodeInfo\x12\x0f.burst.v1.Empty\x1a\x12.burst.v1.NodeInfo\x12?\n" +
+	"\n" +
+	"GetMetrics\x12\x18.burst.v1.MetricsRequest\x1a\x17.burst.v1.MetricSamplesB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once
@@ -106,19 +287,27 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_node_proto_goTypes = []any{
-	(*NodeInfo)(nil), // 0: burst.v1.NodeInfo
-	(*Empty)(nil),    // 1: burst.v1.Empty
+	(*NodeInfo)(nil),       // 0: burst.v1.NodeInfo
+	(*MetricsRequest)(nil), // 1: burst.v1.MetricsRequest
+	(*MetricSample)(nil),   // 2: burst.v1.MetricSample
+	(*MetricSamples)(nil),  // 3: burst.v1.MetricSamples
+	nil,                    // 4: burst.v1.MetricSample.LabelsEntry
+	(*Empty)(nil),          // 5: burst.v1.Empty
 }
 var file_node_proto_depIdxs = []int32{
-	1, // 0: burst.v1.Node.GetNodeInfo:input_type -> burst.v1.Empty
-	0, // 1: burst.v1.Node.GetNodeInfo:output_type -> burst.v1.NodeInfo
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: burst.v1.MetricSample.labels:type_name -> burst.v1.MetricSample.LabelsEntry
+	2, // 1: burst.v1.MetricSamples.samples:type_name -> burst.v1.MetricSample
+	5, // 2: burst.v1.Node.GetNodeInfo:input_type -> burst.v1.Empty
+	1, // 3: burst.v1.Node.GetMetrics:input_type -> burst.v1.MetricsRequest
+	0, // 4: burst.v1.Node.GetNodeInfo:output_type -> burst.v1.NodeInfo
+	3, // 5: burst.v1.Node.GetMetrics:output_type -> burst.v1.MetricSamples
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -133,7 +322,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

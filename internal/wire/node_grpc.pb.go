@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Node_GetNodeInfo_FullMethodName = "/burst.v1.Node/GetNodeInfo"
+	Node_GetMetrics_FullMethodName  = "/burst.v1.Node/GetMetrics"
 )
 
 // NodeClient is the client API for Node service.
@@ -29,6 +30,8 @@ const (
 // Node is served by every process, whatever its roles.
 type NodeClient interface {
 	GetNodeInfo(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeInfo, error)
+	// GetMetrics returns the series of some of the node's Prometheus metrics.
+	GetMetrics(ctx context.Context, in *MetricsRequest, opts ...grpc.CallOption) (*MetricSamples, error)
 }
 
 type nodeClient struct {
@@ -49,6 +52,16 @@ func (c *nodeClient) GetNodeInfo(ctx context.Context, in *Empty, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *nodeClient) GetMetrics(ctx context.Context, in *MetricsRequest, opts ...grpc.CallOption) (*MetricSamples, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MetricSamples)
+	err := c.cc.Invoke(ctx, Node_GetMetrics_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServer is the server API for Node service.
 // All implementations must embed UnimplementedNodeServer
 // for forward compatibility.
@@ -56,6 +69,8 @@ func (c *nodeClient) GetNodeInfo(ctx context.Context, in *Empty, opts ...grpc.Ca
 // Node is served by every process, whatever its roles.
 type NodeServer interface {
 	GetNodeInfo(context.Context, *Empty) (*NodeInfo, error)
+	// GetMetrics returns the series of some of the node's Prometheus metrics.
+	GetMetrics(context.Context, *MetricsRequest) (*MetricSamples, error)
 	mustEmbedUnimplementedNodeServer()
 }
 
@@ -68,6 +83,9 @@ type UnimplementedNodeServer struct{}
 
 func (UnimplementedNodeServer) GetNodeInfo(context.Context, *Empty) (*NodeInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNodeInfo not implemented")
+}
+func (UnimplementedNodeServer) GetMetrics(context.Context, *MetricsRequest) (*MetricSamples, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMetrics not implemented")
 }
 func (UnimplementedNodeServer) mustEmbedUnimplementedNodeServer() {}
 func (UnimplementedNodeServer) testEmbeddedByValue()              {}
@@ -108,6 +126,24 @@ func _Node_GetNodeInfo_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_GetMetrics_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MetricsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).GetMetrics(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_GetMetrics_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).GetMetrics(ctx, req.(*MetricsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Node_ServiceDesc is the grpc.ServiceDesc for Node service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetNodeInfo",
 			Handler:    _Node_GetNodeInfo_Handler,
+		},
+		{
+			MethodName: "GetMetrics",
+			Handler:    _Node_GetMetrics_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -658,7 +658,9 @@ type HostLoad struct {
 	BusyCount      uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
 	RestoringCount uint32 `protobuf:"varint,2,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
 	// The host takes no reservation, whatever its free slots.
-	Exhausted     bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	Exhausted bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// Chunk bytes that the process has received from other hosts.
+	PeerBytes     uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *HostLoad) GetExhausted() bool {
 		return x.Exhausted
 	}
 	return false
+}
+
+func (x *HostLoad) GetPeerBytes() uint64 {
+	if x != nil {
+		return x.PeerBytes
+	}
+	return 0
 }
 
 // VersionReport replaces what the scheduler knows about one version on one host.
@@ -1374,14 +1383,18 @@ func (x *FleetStatusRequest) GetManifest() []byte {
 }
 
 type HostStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cell          string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Slots         uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	BusyCount     uint32                 `protobuf:"varint,4,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	IdleCount     uint32                 `protobuf:"varint,5,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
-	HasVersion    bool                   `protobuf:"varint,6,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
-	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell       string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Slots      uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	BusyCount  uint32                 `protobuf:"varint,4,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	IdleCount  uint32                 `protobuf:"varint,5,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
+	HasVersion bool                   `protobuf:"varint,6,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	Draining   bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The version's working set is on its way.
+	IsVersionArriving bool `protobuf:"varint,8,opt,name=is_version_arriving,json=isVersionArriving,proto3" json:"is_version_arriving,omitempty"`
+	// As of the host's last report.
+	PeerBytes     uint64 `protobuf:"varint,9,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1476,20 @@ func (x *HostStatus) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *HostStatus) GetIsVersionArriving() bool {
+	if x != nil {
+		return x.IsVersionArriving
+	}
+	return false
+}
+
+func (x *HostStatus) GetPeerBytes() uint64 {
+	if x != nil {
+		return x.PeerBytes
+	}
+	return 0
 }
 
 type FleetStatus struct {
@@ -1565,12 +1592,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"p\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"\x8f\x01\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
 	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12\x1c\n" +
-	"\texhausted\x18\x03 \x01(\bR\texhausted\"\x91\x01\n" +
+	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x1d\n" +
+	"\n" +
+	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\"\x91\x01\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1619,7 +1648,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
 	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xc5\x01\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x94\x02\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1631,7 +1660,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"idle_count\x18\x05 \x01(\rR\tidleCount\x12\x1f\n" +
 	"\vhas_version\x18\x06 \x01(\bR\n" +
 	"hasVersion\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"9\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12.\n" +
+	"\x13is_version_arriving\x18\b \x01(\bR\x11isVersionArriving\x12\x1d\n" +
+	"\n" +
+	"peer_bytes\x18\t \x01(\x04R\tpeerBytes\"9\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*=\n" +
 	"\x06Warmth\x12\x0f\n" +

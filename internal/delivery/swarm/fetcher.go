@@ -202,7 +202,7 @@ func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.
 	}
 	ended, found := current.removeAttempt(peer)
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
-		f.metrics.getReceivedBytes(ended.isStore).Add(float64(len(reply.Stored)))
+		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
 		f.cache.Put(hash, reply.Stored, ended.isStore || f.topology.plan.GetStripe(hash).Root == f.self)
 		f.finishLocked(current, reply.Stored, nil)
 		return

@@ -1,6 +1,8 @@
 package swarm
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,6 +10,8 @@ import (
 type metrics struct {
 	servedBytes, peerBytes, originBytes, silentPeers prometheus.Counter
 	faultSeconds                                     prometheus.Histogram
+	// peerByteCount equals peerBytes, which cannot be read cheaply.
+	peerByteCount atomic.Uint64
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -31,9 +35,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) getReceivedBytes(isStore bool) prometheus.Counter {
+func (m *metrics) addReceivedBytes(isStore bool, byteCount int) {
 	if isStore {
-		return m.originBytes
+		m.originBytes.Add(float64(byteCount))
+		return
 	}
-	return m.peerBytes
+	m.peerBytes.Add(float64(byteCount))
+	m.peerByteCount.Add(uint64(byteCount))
 }
+
+// GetPeerBytes returns the total of chunk bytes that this host has received from other hosts.
+func (n *Node) GetPeerBytes() uint64 { return n.metrics.peerByteCount.Load() }

@@ -74,6 +74,8 @@ type Host struct {
 	heardAt                   time.Time
 	// silent is set when an acknowledgement is overdue, and cleared by the next report.
 	silent bool
+	// peerBytes is only passed on to the dashboard.
+	peerBytes uint64
 
 	holdings             map[VersionKey]*holding
 	unacknowledged       map[uint64]*placement
@@ -200,6 +202,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		h.busyCount = int(report.Load.GetBusyCount())
 		h.restoringCount = int(report.Load.GetRestoringCount())
 		h.exhausted = report.Load.GetExhausted()
+		h.peerBytes = report.Load.GetPeerBytes()
 	})
 	for _, state := range report.Versions {
 		c.updateHolding(h, state.Key, now, func(held *holding) {
@@ -285,12 +288,13 @@ func (c *Cell) DescribeHosts(manifest []byte) []*wire.HostStatus {
 			Slots:     h.member.Slots,
 			BusyCount: uint32(h.busyCount),
 			Draining:  h.draining,
+			PeerBytes: h.peerBytes,
 		}
 		for _, held := range h.holdings {
 			status.IdleCount += uint32(held.idleCount)
 		}
 		if held := h.holdings[KeyOf(manifest)]; held != nil {
-			status.HasVersion = held.cached
+			status.HasVersion, status.IsVersionArriving = held.cached, held.isArriving()
 		}
 		statuses = append(statuses, status)
 	}

@@ -26,6 +26,8 @@ type Load struct {
 	RestoringCount int
 	// Exhausted is set while the host lacks the memory or restore capacity for another reservation.
 	Exhausted bool
+	// PeerBytes is the total of chunk bytes received from other hosts. A change needs no report.
+	PeerBytes uint64
 }
 
 // VersionState is what a host holds of one version. The zero value means nothing.

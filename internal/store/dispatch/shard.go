@@ -82,9 +82,10 @@ func (l *leader) advanceTime() {
 // may not have heard of the latest acceptance yet.
 func (s *shard) describeBacklog() *wire.ShardStatus {
 	records := s.ledger.ListRecords()
-	status := &wire.ShardStatus{UnfinishedCount: uint64(len(records))}
+	status := &wire.ShardStatus{UnfinishedCount: uint64(len(records)), UnfinishedCounts: map[string]uint32{}}
 	isListed := map[string]bool{}
 	for index, record := range records {
+		status.UnfinishedCounts[record.Function]++
 		if index == 0 || record.ArrivalUnixNs < status.OldestArrivalUnixNs {
 			status.OldestArrivalUnixNs = record.ArrivalUnixNs
 		}

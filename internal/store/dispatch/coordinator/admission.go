@@ -188,6 +188,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 			c.acceptedCount++
 			c.metrics.acceptances.Inc()
 			inv.endAdmission()
+			inv.run.isStartUnobserved = true
 			c.startAssignment(inv, outcome.Record)
 			c.announceAcceptance(inv, state.submitter)
 			return

@@ -33,6 +33,8 @@ type runState struct {
 	avoidEpoch uint64
 	// startedUnixNs is the first delivery to a handler that a host has reported.
 	startedUnixNs int64
+	// isStartUnobserved is set from an acceptance in this term until the start latency is recorded.
+	isStartUnobserved bool
 	// failureTime is when the first failure since the last acknowledged release became known.
 	failureTime time.Time
 }
@@ -89,9 +91,21 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 
 func (c *Coordinator) noteRunning(inv *invocation, response *wire.ReleaseResponse) {
 	inv.run.startedUnixNs = cmp.Or(inv.run.startedUnixNs, response.StartedUnixNs)
+	if inv.run.startedUnixNs != 0 {
+		c.observeStartLatency(inv, inv.run.startedUnixNs-inv.record.ArrivalUnixNs)
+	}
 	if !inv.run.failureTime.IsZero() {
 		c.metrics.rerunDelay.Observe(c.env.Now().Sub(inv.run.failureTime).Seconds())
 		inv.run.failureTime = time.Time{}
+	}
+}
+
+// observeStartLatency records an invocation's latency once, as soon as it is known, so that the
+// metric does not lag by the handler's run time.
+func (c *Coordinator) observeStartLatency(inv *invocation, latencyNs int64) {
+	if inv.run.isStartUnobserved {
+		inv.run.isStartUnobserved = false
+		c.metrics.startLatency.Observe(time.Duration(latencyNs).Seconds())
 	}
 }
 

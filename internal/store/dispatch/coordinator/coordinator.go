@@ -159,6 +159,9 @@ func (c *Coordinator) observeOutcome(inv *invocation, outcome ledger.Outcome) {
 	case outcome.Record == nil:
 		c.completedCount++
 		c.metrics.observeCompletion(outcome.Result.GetState())
+		if latencyNs := outcome.Result.GetState().GetStartLatencyNs(); latencyNs > 0 {
+			c.observeStartLatency(inv, latencyNs)
+		}
 		c.finishInvocation(inv, outcome.Result)
 	case outcome.Record.Assignment > inv.record.Assignment:
 		c.startAssignment(inv, outcome.Record)

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,6 +9,9 @@ import (
 
 // LatencyBuckets are histogram bounds in seconds, from 250 µs to 16 s.
 var LatencyBuckets = prometheus.ExponentialBuckets(250e-6, 2, 17)
+
+// startLatencyBuckets are fine enough for percentiles, and have a bound at the promised 300 ms.
+var startLatencyBuckets = []float64{.001, .002, .003, .005, .007, .01, .015, .02, .03, .04, .05, .07, .1, .15, .2, .3, .5, .75, 1, 2, 5, 15, 60}
 
 // Metrics is shared by the coordinators of one node.
 type Metrics struct {
@@ -38,8 +39,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
-	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: LatencyBuckets})
+	newHistogram := func(name, help string, buckets []float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
 	completions := newCounterVector("burst_ledger_completed_total", "Committed results.", "outcome")
 	return &Metrics{
@@ -54,8 +55,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		successes:           completions.WithLabelValues("success"),
 		functionErrors:      completions.WithLabelValues("function_error"),
 		platformErrors:      completions.WithLabelValues("attempts_exhausted"),
-		rerunDelay:          newHistogram("burst_ledger_rerun_delay_seconds", "Time from learning of a failed run until a host runs the invocation again."),
-		startLatency:        newHistogram("burst_ledger_start_latency_seconds", "Time from arrival at a gateway to a handler's entry, observed at completion."),
+		rerunDelay:          newHistogram("burst_ledger_rerun_delay_seconds", "Time from learning of a failed run until a host runs the invocation again.", LatencyBuckets),
+		startLatency:        newHistogram("burst_ledger_start_latency_seconds", "Time from arrival at a gateway to a handler's entry.", startLatencyBuckets),
 	}
 }
 
@@ -67,8 +68,5 @@ func (m *Metrics) observeCompletion(state *wire.InvocationState) {
 		m.platformErrors.Inc()
 	default:
 		m.functionErrors.Inc()
-	}
-	if latency := time.Duration(state.GetStartLatencyNs()); latency > 0 {
-		m.startLatency.Observe(latency.Seconds())
 	}
 }

@@ -1,0 +1,62 @@
+// Turns the totals of successive overviews into intervals.
+
+export const windowSeconds = 60;
+
+const counterNames = ["accepted", "refused", "unconfirmed", "reruns", "origin_bytes", "peer_bytes"];
+
+function createInterval() {
+  return { start_counts: [], ...Object.fromEntries(counterNames.map((name) => [name, 0])) };
+}
+
+// addDifference ignores a counter that has fallen, because its process has restarted.
+function addDifference(sum, current, previous = createInterval()) {
+  for (const name of counterNames) {
+    sum[name] += Math.max(0, (current[name] ?? 0) - (previous[name] ?? 0));
+  }
+  const differences = current.start_counts?.map((count, index) => count - (previous.start_counts[index] ?? 0)) ?? [];
+  if (differences.every((difference) => difference >= 0)) {
+    differences.forEach((difference, index) => {
+      sum.start_counts[index] = (sum.start_counts[index] ?? 0) + difference;
+    });
+  }
+}
+
+export class History {
+  // Each interval has the counters' increases, its end as time and its length as seconds.
+  intervals = [];
+  #previous = null;
+  #latencyBounds = [];
+
+  // add counts only nodes that are in both this overview and the one before.
+  add(overview, time) {
+    const reportedHosts = overview.hosts.filter((host) => host.state !== "unreachable");
+    const sources = new Map([...Object.entries(overview.totals), ...reportedHosts.map((host) => [`host ${host.name}`, host])]);
+    if (this.#previous) {
+      const interval = { ...createInterval(), time, seconds: time - this.#previous.time };
+      for (const [name, totals] of sources) {
+        addDifference(interval, totals, this.#previous.sources.get(name) ?? totals);
+      }
+      this.intervals = [...this.intervals, interval].filter((kept) => kept.time >= time - windowSeconds);
+    }
+    this.#previous = { time, sources };
+    this.#latencyBounds = overview.start_latency_bounds_ms ?? this.#latencyBounds;
+  }
+
+  sumWindow() {
+    const sum = createInterval();
+    this.intervals.forEach((interval) => addDifference(sum, interval));
+    return sum;
+  }
+
+  // estimateLatency interpolates within a bucket. It returns null for an interval without starts.
+  estimateLatency({ start_counts: counts }, quantile) {
+    if (!counts.at(-1)) {
+      return null;
+    }
+    const rank = quantile * counts.at(-1);
+    const index = counts.findIndex((count) => count >= rank);
+    const [lowerBound, lowerCount] = [this.#latencyBounds[index - 1] ?? 0, counts[index - 1] ?? 0];
+    const upperBound = this.#latencyBounds[index] ?? lowerBound;
+    return lowerBound + ((upperBound - lowerBound) * (rank - lowerCount)) / (counts[index] - lowerCount);
+  }
+}

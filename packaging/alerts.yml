@@ -1,0 +1,85 @@
+# Prometheus alerts for burst's five promises. docs/monitoring.md explains each one.
+# They assume one cluster, scraped as the job "burst".
+groups:
+  - name: burst-promises
+    rules:
+      # Promise 1: a decision within 50 ms, and no accepted invocation is lost.
+      - alert: BurstDecisionsSlow
+        expr: |
+          sum(rate(burst_gateway_decision_seconds_bucket{le="0.05"}[1m]))
+            / sum(rate(burst_gateway_decision_seconds_count[1m])) < 0.999
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the decisions take 50 ms or less.
+      - alert: BurstDecisionsUnconfirmed
+        expr: |
+          sum(rate(burst_gateway_decision_seconds_count{decision="unconfirmed"}[1m]))
+            / sum(rate(burst_gateway_decision_seconds_count[1m])) > 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests get 503."
+      - alert: BurstInvocationStuck
+        # No function's timeout exceeds 15 minutes. Lower this to suit yours.
+        expr: max(burst_ledger_backlog_age_seconds) > 20 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: An accepted invocation has had no result for {{ $value | humanizeDuration }}.
+      - alert: BurstAttemptsExhausted
+        expr: sum(increase(burst_ledger_completed_total{outcome="attempts_exhausted"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An invocation ended in a platform error after its last attempt.
+
+      # Promise 2: a result survives the loss of any one machine.
+      - alert: BurstStoreDown
+        expr: up{job="burst"} == 0 and on (instance) last_over_time(burst_raft_led_groups[1d])
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Store {{ $labels.instance }} is down, so the cluster may not survive another failure.
+      - alert: BurstStoreNotReplicating
+        expr: max by (instance) (burst_raft_recovering_replicas > 0 or burst_raft_disk_stalled > 0)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Store {{ $labels.instance }} has replicas that are not current, or a stalled disk.
+
+      # Promise 3: a sandbox runs only verified chunks of one version.
+      - alert: BurstChunkHashFailures
+        expr: sum by (instance) (increase(burst_chunk_hash_failures_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} discarded chunks that did not match their hash. Check its disk and memory."
+
+      # Promise 4: origin reads stay under three times a version's size.
+      - alert: BurstOriginReadBudgetExceeded
+        expr: sum(increase(burst_origin_requests_total{verdict="excess_read"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The origin is sending chunks for a third time, because the hosts have lost every copy.
+
+      # Promise 5: p99 start latency stays under 300 ms.
+      - alert: BurstStartsSlow
+        expr: |
+          sum(rate(burst_ledger_start_latency_seconds_bucket{le="0.3"}[1m]))
+            / sum(rate(burst_ledger_start_latency_seconds_count[1m])) < 0.99
+          and sum(increase(burst_ledger_start_latency_seconds_count[1m])) >= 100
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the starts take 300 ms or less.
+
+  - name: burst-operations
+    rules:
+      - alert: BurstRefusingInvocations
+        expr: sum by (cause) (rate(burst_ledger_refused_total{cause!="max_concurrency"}[1m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Invocations are being refused, with the cause {{ $labels.cause }}.
+      - alert: BurstCertificateExpiring
+        expr: burst_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 60 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within two weeks.

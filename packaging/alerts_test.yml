@@ -1,0 +1,43 @@
+# promtool test rules packaging/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster raises no alert, even with a host down
+    interval: 15s
+    input_series:
+      - {series: 'burst_gateway_decision_seconds_bucket{decision="accepted", le="0.05"}', values: 0+1000x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="accepted"}', values: 0+1000x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="unconfirmed"}', values: 0x40}
+      - {series: 'burst_ledger_start_latency_seconds_bucket{le="0.3"}', values: 0+995x40}
+      - {series: burst_ledger_start_latency_seconds_count, values: 0+1000x40}
+      - {series: burst_ledger_backlog_age_seconds, values: 900x40}
+      - {series: 'burst_ledger_refused_total{cause="max_concurrency"}', values: 0+100x40}
+      - {series: 'burst_origin_requests_total{verdict="second_read"}', values: 0+1x40}
+      - {series: 'burst_raft_recovering_replicas{instance="store-0"}', values: 3x4 0x35}
+      - {series: 'up{job="burst", instance="host-0"}', values: 0x40}
+      - {series: burst_certificate_expiry_timestamp_seconds, values: 31536000x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+
+  - name: every alert fires on its own symptom
+    interval: 15s
+    input_series:
+      - {series: 'burst_gateway_decision_seconds_bucket{decision="accepted", le="0.05"}', values: 0+900x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="accepted"}', values: 0+1000x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="unconfirmed"}', values: 0+50x40}
+      - {series: 'burst_ledger_start_latency_seconds_bucket{le="0.3"}', values: 0+980x40}
+      - {series: burst_ledger_start_latency_seconds_count, values: 0+1000x40}
+      - {series: burst_ledger_backlog_age_seconds, values: 1300x40}
+      - {series: 'burst_ledger_completed_total{outcome="attempts_exhausted"}', values: 0x9 1x30}
+      - {series: 'burst_ledger_refused_total{cause="capacity"}', values: 0+100x40}
+      - {series: 'burst_origin_requests_total{verdict="excess_read"}', values: 0x9 1x30}
+      - {series: 'burst_chunk_hash_failures_total{instance="host-0"}', values: 0x9 1x30}
+      - {series: 'burst_raft_recovering_replicas{instance="store-0"}', values: 0x40}
+      - {series: 'burst_raft_disk_stalled{instance="store-0"}', values: 1x40}
+      - {series: 'burst_raft_led_groups{instance="store-1"}', values: 4 4 stale}
+      - {series: 'up{job="burst", instance="store-1"}', values: 1 1 0x38}
+      - {series: burst_certificate_expiry_timestamp_seconds, values: 86400x40}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 9m
+        exp_samples: [{labels: "{}", value: 11}]
