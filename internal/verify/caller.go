@@ -23,6 +23,7 @@ const (
 	longHold = 6 * time.Second
 	// recentCount is the number of a client's latest invocations that it reads again most often.
 	recentCount = 50
+	fanOutCount = 24
 )
 
 // caller is one sequential client. Its choices depend only on its seed.
@@ -32,7 +33,7 @@ type caller struct {
 	random      *rand.Rand
 	keys        *rand.Zipf
 	invocations []*history.Invocation
-	// exchangesMu guards the exchanges of the invocation that two requests are sent for at once.
+	// exchangesMu guards the exchanges while several requests are in flight.
 	exchangesMu sync.Mutex
 }
 
@@ -41,14 +42,30 @@ func newCaller(s *session, index int) *caller {
 	return &caller{session: s, name: fmt.Sprintf("%s-%d", s.runName, index), random: random, keys: workload.NewKeyGenerator(random)}
 }
 
-// invokeOnce makes one new invocation in one of the ways that real clients do, and may revisit an earlier one.
-func (c *caller) invokeOnce(ctx context.Context) {
+func (c *caller) addInvocation(function string) *history.Invocation {
 	invocation := &history.Invocation{
-		Function: c.functions[c.random.IntN(len(c.functions))].Name,
+		Function: function,
 		ID:       fmt.Sprintf("%s-%d", c.name, len(c.invocations)),
 		Event:    workload.Event{Key: c.keys.Uint64(), HoldMs: c.random.Int64N(20)},
 	}
 	c.invocations = append(c.invocations, invocation)
+	c.invocationCount.Add(1)
+	return invocation
+}
+
+// invokeEverywhere submits new invocations at once, through every gateway and to most shards.
+func (c *caller) invokeEverywhere(ctx context.Context, function string) {
+	var submits sync.WaitGroup
+	for route := range max(fanOutCount, len(c.options.ClientConfig.Endpoints)) {
+		invocation := c.addInvocation(function)
+		submits.Go(func() { c.send(ctx, invocation, history.OperationSubmit, route, 0) })
+	}
+	submits.Wait()
+}
+
+// invokeOnce makes one new invocation in one of the ways that real clients do, and may revisit an earlier one.
+func (c *caller) invokeOnce(ctx context.Context) {
+	invocation := c.addInvocation(c.functions[c.random.IntN(len(c.functions))].Name)
 	route := c.random.IntN(1 << 20)
 	switch percentile := c.random.IntN(100); {
 	case percentile < 55:

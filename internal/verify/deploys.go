@@ -38,6 +38,8 @@ type deployLoop struct {
 	*session
 	deployer *workload.Deployer
 	deploys  []history.Deploy
+	// caller invokes right after each acknowledgement, when a stale version is most likely.
+	caller *caller
 }
 
 // newDeployLoop deploys the first version of each function.
@@ -46,7 +48,7 @@ func newDeployLoop(ctx context.Context, s *session) (*deployLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop := &deployLoop{session: s, deployer: deployer}
+	loop := &deployLoop{session: s, deployer: deployer, caller: newCaller(s, s.options.ClientCount)}
 	for range s.functions {
 		if err := loop.deployNext(ctx); err != nil {
 			deployer.Close()
@@ -75,6 +77,7 @@ func (l *deployLoop) deployNext(ctx context.Context) error {
 	deploy.Return = l.getElapsed()
 	if err == nil {
 		deploy.Version = version.Version
+		l.caller.invokeEverywhere(ctx, function.Name)
 	} else {
 		deploy.Error = err.Error()
 	}

@@ -125,7 +125,6 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 		callers[index] = newCaller(s, index)
 		load.Go(func() {
 			for limiter.Wait(loadCtx) == nil {
-				s.invocationCount.Add(1)
 				callers[index].invokeOnce(ctx)
 			}
 		})
@@ -139,7 +138,7 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 	record.Duration = s.getElapsed()
 
 	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
-	for _, caller := range callers {
+	for _, caller := range append(callers, deploys.caller) {
 		load.Go(func() { caller.readFinalStates(ctx) })
 		record.Invocations = append(record.Invocations, caller.invocations...)
 	}
