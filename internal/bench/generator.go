@@ -64,6 +64,17 @@ type generator struct {
 	evidence   []string
 }
 
+// prepareOracles computes the pages that the answers need, so that checking is cheap under load.
+func (g *generator) prepareOracles() {
+	for _, arrival := range g.arrivals {
+		target := g.targets[arrival.functionIndex]
+		target.oracle.ComputeAnswer("", arrival.event)
+		if target.replacement != nil {
+			target.replacement.ComputeAnswer("", arrival.event)
+		}
+	}
+}
+
 // sendAll returns when every invocation has its outcome.
 func (g *generator) sendAll(ctx context.Context) {
 	g.samples, g.resultCRCs = make([]report.Sample, len(g.arrivals)), make([]uint32, len(g.arrivals))

@@ -67,6 +67,7 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 	if len(g.arrivals) == 0 {
 		return report.Recording{}, fmt.Errorf("part %d of %d has no invocation to send", options.Part, options.PartCount)
 	}
+	g.prepareOracles()
 	if g.pool, err = probe.Open(ctx, options.Gateways, options.Token, min(len(g.arrivals), 2*slotCount/options.PartCount)); err != nil {
 		return report.Recording{}, err
 	}

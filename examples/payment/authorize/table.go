@@ -1,6 +1,7 @@
 package authorize
 
 import (
+	"bytes"
 	"crypto/sha3"
 	"encoding/binary"
 )
@@ -17,15 +18,18 @@ const (
 	pagesPerKey = 16
 )
 
-// FillPage writes the page at pageIndex of the table that seed selects.
+var filler = bytes.Repeat([]byte{'.'}, PageBytes-RandomBytesPerPage)
+
+// FillPage writes the page at pageIndex of the table that seed selects. It does not allocate, because
+// garbage from initialization would be part of the snapshot.
 func FillPage(page []byte, seed uint64, pageIndex int) {
 	var input [16]byte
 	binary.LittleEndian.PutUint64(input[:8], seed)
 	binary.LittleEndian.PutUint64(input[8:], uint64(pageIndex))
-	copy(page, sha3.SumSHAKE128(input[:], RandomBytesPerPage))
-	for offset := RandomBytesPerPage; offset < PageBytes; offset++ {
-		page[offset] = '.'
-	}
+	stream := sha3.NewSHAKE128()
+	_, _ = stream.Write(input[:])
+	_, _ = stream.Read(page[:RandomBytesPerPage])
+	copy(page[RandomBytesPerPage:], filler)
 }
 
 // ComputeChecksum combines the CRC-32 of each page that event selects in a table of pageCount pages.

@@ -10,7 +10,7 @@ import (
 
 // The plot area, in SVG user units.
 const (
-	plotLeft, plotRight = 64.0, 840.0
+	plotLeft, plotRight = 72.0, 836.0
 	plotTop, plotBottom = 64.0, 330.0
 	minPlottedMs        = 0.1
 )

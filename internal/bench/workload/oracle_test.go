@@ -38,6 +38,7 @@ func TestStateCompressesByTwoToThree(t *testing.T) {
 	for pageIndex := range chunk.Size / authorize.PageBytes {
 		authorize.FillPage(raw[pageIndex*authorize.PageBytes:], 1, pageIndex)
 	}
+	require.Zero(t, testing.AllocsPerRun(1, func() { authorize.FillPage(raw, 1, 0) }))
 	_, stored := chunk.Encode(raw)
 	require.InDelta(t, 2.5, float64(len(raw))/float64(len(stored)), 0.5)
 }
