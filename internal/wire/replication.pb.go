@@ -86,9 +86,12 @@ type LeaderAnnouncement struct {
 	Stores           []*Store `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	ShardCount       uint32   `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The term of each group that the announcing store leads, by group ID.
-	Terms         map[uint32]uint64 `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Terms map[uint32]uint64 `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By address, how often another store has connected to the announcing one. A higher count means
+	// that it has returned.
+	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -145,6 +148,13 @@ func (x *LeaderAnnouncement) GetShardCount() uint32 {
 func (x *LeaderAnnouncement) GetTerms() map[uint32]uint64 {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
+	if x != nil {
+		return x.ConnectionCounts
 	}
 	return nil
 }
@@ -1532,17 +1542,21 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\"\x84\x02\n" +
+	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\"\xaa\x03\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12=\n" +
-	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x1a8\n" +
+	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x12_\n" +
+	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
+	"\x15ConnectionCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xad\x02\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\bfounding\x18\x02 \x01(\v2\x12.burst.v1.FoundingR\bfounding\x12.\n" +
@@ -1659,9 +1673,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x12STORE_STATE_ACTIVE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DRAINING\x10\x02\x12\x14\n" +
 	"\x10STORE_STATE_DEAD\x10\x03\x12\x17\n" +
-	"\x13STORE_STATE_REMOVED\x10\x042O\n" +
+	"\x13STORE_STATE_REMOVED\x10\x042y\n" +
 	"\fStoreRouting\x12?\n" +
-	"\fWatchLeaders\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.LeaderAnnouncement0\x012\xb9\x01\n" +
+	"\fWatchLeaders\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
+	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2\xb9\x01\n" +
 	"\tStorePeer\x129\n" +
 	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory\x123\n" +
 	"\tReplicate\x12\x13.burst.v1.PeerFrame\x1a\x0f.burst.v1.Empty(\x01\x12<\n" +
@@ -1685,7 +1700,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),            // 0: burst.v1.StoreState
 	(*LeaderAnnouncement)(nil), // 1: burst.v1.LeaderAnnouncement
@@ -1711,55 +1726,59 @@ var file_replication_proto_goTypes = []any{
 	(*StoreStatus)(nil),        // 21: burst.v1.StoreStatus
 	(*GroupStatus)(nil),        // 22: burst.v1.GroupStatus
 	nil,                        // 23: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                        // 24: burst.v1.StoreDirectory.PlacementsEntry
-	(*Store)(nil),              // 25: burst.v1.Store
-	(*Empty)(nil),              // 26: burst.v1.Empty
+	nil,                        // 24: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                        // 25: burst.v1.StoreDirectory.PlacementsEntry
+	(*Store)(nil),              // 26: burst.v1.Store
+	(*Empty)(nil),              // 27: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	25, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	26, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	23, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	3,  // 2: burst.v1.StoreDirectory.founding:type_name -> burst.v1.Founding
-	4,  // 3: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	24, // 4: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	0,  // 5: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	6,  // 6: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	9,  // 7: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	10, // 8: burst.v1.PeerFrame.pulse:type_name -> burst.v1.PeerPulse
-	2,  // 9: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	13, // 10: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	25, // 11: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 12: burst.v1.PeerHello.founding:type_name -> burst.v1.Founding
-	11, // 13: burst.v1.PeerPulse.report:type_name -> burst.v1.StoreReport
-	12, // 14: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	14, // 15: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	14, // 16: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	6,  // 17: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	16, // 18: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	7,  // 19: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	9,  // 20: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	21, // 21: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	22, // 22: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	4,  // 23: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	5,  // 24: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	26, // 25: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.Empty
-	26, // 26: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	8,  // 27: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	15, // 28: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	26, // 29: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	19, // 30: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	18, // 31: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	1,  // 32: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	2,  // 33: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	26, // 34: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	26, // 35: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	20, // 36: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	26, // 37: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	15, // 38: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	3,  // 3: burst.v1.StoreDirectory.founding:type_name -> burst.v1.Founding
+	4,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	25, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	0,  // 6: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	6,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	9,  // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	10, // 9: burst.v1.PeerFrame.pulse:type_name -> burst.v1.PeerPulse
+	2,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
+	13, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	26, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 13: burst.v1.PeerHello.founding:type_name -> burst.v1.Founding
+	11, // 14: burst.v1.PeerPulse.report:type_name -> burst.v1.StoreReport
+	12, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	14, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	14, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	6,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	16, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	7,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	9,  // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	21, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	22, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	4,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	5,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	27, // 26: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.Empty
+	27, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	27, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	8,  // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	15, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	27, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	19, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	18, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	1,  // 34: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	27, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	2,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	27, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	20, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	27, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	15, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	34, // [34:42] is the sub-list for method output_type
+	26, // [26:34] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1774,7 +1793,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

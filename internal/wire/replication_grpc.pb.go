@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	StoreRouting_WatchLeaders_FullMethodName = "/burst.v1.StoreRouting/WatchLeaders"
+	StoreRouting_Ping_FullMethodName         = "/burst.v1.StoreRouting/Ping"
 )
 
 // StoreRoutingClient is the client API for StoreRouting service.
@@ -31,6 +32,8 @@ type StoreRoutingClient interface {
 	// WatchLeaders sends the store's current announcement, then one per change, and repeats the last
 	// one at least every 5 seconds.
 	WatchLeaders(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LeaderAnnouncement], error)
+	// Ping does nothing. Sending it makes TCP notice a connection whose other end is gone.
+	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type storeRoutingClient struct {
@@ -60,6 +63,16 @@ func (c *storeRoutingClient) WatchLeaders(ctx context.Context, in *Empty, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreRouting_WatchLeadersClient = grpc.ServerStreamingClient[LeaderAnnouncement]
 
+func (c *storeRoutingClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StoreRouting_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreRoutingServer is the server API for StoreRouting service.
 // All implementations must embed UnimplementedStoreRoutingServer
 // for forward compatibility.
@@ -69,6 +82,8 @@ type StoreRoutingServer interface {
 	// WatchLeaders sends the store's current announcement, then one per change, and repeats the last
 	// one at least every 5 seconds.
 	WatchLeaders(*Empty, grpc.ServerStreamingServer[LeaderAnnouncement]) error
+	// Ping does nothing. Sending it makes TCP notice a connection whose other end is gone.
+	Ping(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedStoreRoutingServer()
 }
 
@@ -81,6 +96,9 @@ type UnimplementedStoreRoutingServer struct{}
 
 func (UnimplementedStoreRoutingServer) WatchLeaders(*Empty, grpc.ServerStreamingServer[LeaderAnnouncement]) error {
 	return status.Error(codes.Unimplemented, "method WatchLeaders not implemented")
+}
+func (UnimplementedStoreRoutingServer) Ping(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedStoreRoutingServer) mustEmbedUnimplementedStoreRoutingServer() {}
 func (UnimplementedStoreRoutingServer) testEmbeddedByValue()                      {}
@@ -114,13 +132,36 @@ func _StoreRouting_WatchLeaders_Handler(srv interface{}, stream grpc.ServerStrea
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreRouting_WatchLeadersServer = grpc.ServerStreamingServer[LeaderAnnouncement]
 
+func _StoreRouting_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreRoutingServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreRouting_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreRoutingServer).Ping(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreRouting_ServiceDesc is the grpc.ServiceDesc for StoreRouting service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var StoreRouting_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.StoreRouting",
 	HandlerType: (*StoreRoutingServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Ping",
+			Handler:    _StoreRouting_Ping_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "WatchLeaders",

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ func (a *announcer) publish(announcement *wire.LeaderAnnouncement) {
 
 func (a *announcer) close() { close(a.closed) }
 
+func (*announcer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
+
 func (a *announcer) WatchLeaders(_ *wire.Empty, stream wire.StoreRouting_WatchLeadersServer) error {
 	for {
 		current := a.current.Load()
@@ -61,6 +64,10 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		DirectoryVersion: e.directory.Version,
 		ShardCount:       e.directory.Founding.ShardCount,
 		Terms:            map[uint32]uint64{},
+		ConnectionCounts: map[string]uint32{},
+	}
+	for _, p := range e.peers {
+		announcement.ConnectionCounts[p.link.address] = p.connectionCount
 	}
 	for _, entry := range e.directory.Entries {
 		if isMember(entry) {

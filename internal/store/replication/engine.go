@@ -76,7 +76,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	}
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
-	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics}
+	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
+	e.writer.slowWriteLog.Interval = time.Second
 	e.writer.complete = func(writes []*logWrite) { e.post(func() { e.finishWrites(writes) }) }
 	for _, groupID := range listGroupIDs(directory.Founding.ShardCount) {
 		var machine StateMachine = &directoryMachine{engine: e}

@@ -8,32 +8,27 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// maxLearnedGapTicks separates a slow peer from an outage: longer gaps do not raise the timeout.
-	maxLearnedGapTicks = 50
-	// gapDecayTicks is the period at which the learned gap shrinks by one tick.
-	gapDecayTicks = 25
-	// forgetPeerTicks is the silence after which a store outside the directory is disconnected.
-	forgetPeerTicks = 500
-)
+// forgetPeerTicks is the silence after which a store outside the directory is disconnected.
+const forgetPeerTicks = 500
 
 // peer is the event loop's view of another store, and its failure detector. Every store sends a pulse
-// on every tick. The timeout grows after gaps that ended by themselves, so that starved machines do
-// not keep replacing each other's leaders.
+// on every tick. The timeout grows after repeated gaps, so that starved machines do not keep
+// replacing each other's leaders.
 type peer struct {
 	engine *engine
 	id     uint64
 	name   string
 	link   *peerLink
 	// inbound is the stream whose frames count. Frames of an earlier process must not follow a poll.
-	inbound *inboundStream
+	inbound         *inboundStream
+	connectionCount uint32
 
 	// pulse and report are the last ones of the inbound stream, or nil.
-	pulse           *wire.PeerPulse
-	report          *wire.StoreReport
-	silentTicks     int
-	healthyTicks    int
-	learnedGapTicks int
+	pulse        *wire.PeerPulse
+	report       *wire.StoreReport
+	silentTicks  int
+	healthyTicks int
+	gaps         gapHistory
 }
 
 // connectMembers connects to the stores of the directory. An address in Config.Stores takes
@@ -73,7 +68,7 @@ func (e *engine) connectPeer(name, address string) *peer {
 }
 
 func (p *peer) getTimeoutTicks() int {
-	return max(p.engine.failureTimeoutTicks, p.learnedGapTicks*3/2)
+	return max(p.engine.failureTimeoutTicks, p.gaps.learnedTicks*3/2)
 }
 
 func (p *peer) isLive() bool { return p.pulse != nil && p.silentTicks < p.getTimeoutTicks() }
@@ -104,9 +99,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 	if p.healthyTicks++; !p.isHealthy() || int(p.pulse.StalledTicks) >= e.failureTimeoutTicks {
 		p.healthyTicks = 0
 	}
-	if e.tickCount%gapDecayTicks == 0 && p.learnedGapTicks > 0 {
-		p.learnedGapTicks--
-	}
+	p.gaps.tick()
 	if p.silentTicks > forgetPeerTicks && p.inbound == nil && !isMember(findEntry(e.directory, p.id)) {
 		p.link.cancel()
 		delete(e.peers, p.id)
@@ -131,7 +124,10 @@ func (p *peer) attach(stream *inboundStream) {
 		p.inbound.isSuperseded.Store(true)
 	}
 	p.inbound, p.pulse, p.report, p.healthyTicks = stream, nil, nil, 0
+	p.gaps = gapHistory{}
 	p.link.reconnectNow()
+	p.connectionCount++
+	p.engine.needsAnnouncement = true
 }
 
 // detach handles the end of an inbound stream. If the peer's process is gone, its groups elect new
@@ -168,8 +164,8 @@ func (p *peer) observeExit() {
 }
 
 func (p *peer) receive(frame *receivedFrame) {
-	if p.pulse != nil && p.silentTicks <= maxLearnedGapTicks {
-		p.learnedGapTicks = max(p.learnedGapTicks, p.silentTicks)
+	if p.pulse != nil && p.silentTicks > p.engine.failureTimeoutTicks/2 {
+		p.gaps.observe(p.silentTicks)
 	}
 	p.silentTicks = 0
 	if frame.Directory != nil {

@@ -11,7 +11,8 @@ import (
 )
 
 // stableTicks is how long a store must have been healthy before it is given a leadership for balance.
-const stableTicks = 50
+// It gives every router time to reconnect to the store.
+const stableTicks = 100
 
 func listReplicaIDs(replicas *wire.ReplicaSet) []uint64 {
 	return slices.Concat(replicas.GetVoters(), replicas.GetLearners())

@@ -2,14 +2,19 @@ package replication
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// slowWriteDuration is a write that alone exceeds the time for an admission decision.
+const slowWriteDuration = 50 * time.Millisecond
 
 // logWrite is one group's change to its durable Raft state, with the messages that depend on it.
 type logWrite struct {
@@ -38,9 +43,11 @@ type addressedMessage struct {
 // logWriter makes the writes of all groups durable in order, with one sync for all that are queued.
 // Raft's flow control bounds its queue.
 type logWriter struct {
-	db      *database
-	queue   *mailbox[*logWrite]
-	metrics *metrics
+	db           *database
+	queue        *mailbox[*logWrite]
+	metrics      *metrics
+	logger       *slog.Logger
+	slowWriteLog rate.Sometimes
 	// complete reports durable writes to the event loop.
 	complete func([]*logWrite)
 }
@@ -82,8 +89,12 @@ func (w *logWriter) persist(writes []*logWrite) {
 		return
 	}
 	mustSucceed(batch.Commit(options))
+	duration := time.Since(startTime)
 	if options.Sync {
-		w.metrics.syncDuration.Observe(time.Since(startTime).Seconds())
+		w.metrics.syncDuration.Observe(duration.Seconds())
+	}
+	if duration > slowWriteDuration {
+		w.slowWriteLog.Do(func() { w.logger.Warn("slow log write", "duration", duration, "bytes", batch.Len()) })
 	}
 }
 

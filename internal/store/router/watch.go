@@ -83,6 +83,8 @@ func (r *Router) watchStore(ctx context.Context, address string) {
 }
 
 func (r *Router) receiveAnnouncements(ctx context.Context, address string) error {
+	var pings sync.WaitGroup
+	defer pings.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(streamTimeout, cancel)
@@ -92,6 +94,7 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 	if err != nil {
 		return err
 	}
+	var previous *wire.LeaderAnnouncement
 	for {
 		announcement, err := stream.Recv()
 		if err != nil {
@@ -99,7 +102,23 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 		}
 		timeout.Reset(streamTimeout)
 		r.setAnnouncement(address, announcement)
+		for peerAddress, count := range announcement.ConnectionCounts {
+			if previous != nil && count > previous.ConnectionCounts[peerAddress] {
+				pings.Go(func() { r.refreshConnection(ctx, peerAddress) })
+			}
+		}
+		previous = announcement
 	}
+}
+
+// refreshConnection reconnects to a store that has returned, before it is given groups to lead. The
+// connection may be in its backoff, or may still look open after the store has lost power.
+func (r *Router) refreshConnection(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	conn := r.config.Endpoint.Conn(address, transport.ClassControl)
+	conn.ResetConnectBackoff()
+	_, _ = wire.NewStoreRoutingClient(conn).Ping(ctx, &wire.Empty{}) // A failure closes the dead connection.
 }
 
 // setAnnouncement records the announcement of the store at address; nil withdraws it.
