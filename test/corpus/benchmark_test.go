@@ -7,7 +7,7 @@ import (
 )
 
 // BenchmarkFirstInvocation restores a copy and invokes it once. The handlers
-// report the page faults that their process had taken at their entry, which,
+// report the page faults that their process had taken so far, which,
 // unlike the time, does not depend on the machine's load.
 func BenchmarkFirstInvocation(b *testing.B) {
 	const pythonHandler = "import resource\ndef handler(event, context): return resource.getrusage(resource.RUSAGE_SELF).ru_minflt\n"
@@ -20,6 +20,7 @@ func BenchmarkFirstInvocation(b *testing.B) {
 		{"python", python, ".py", pythonHandler},
 		{"python-random-ssl", python, ".py", pythonHandler + "import random, ssl"},
 		{"node", node, ".js", nodeHandler},
+		{"node-fetch", node, ".js", `exports.handler = async () => { await fetch("data:,"); return process.resourceUsage().minorPageFault; };`},
 		{"node-large-heap", node, ".js", nodeHandler + "exports.table = Array.from({ length: 1e6 }, (_, key) => ({ key }));"},
 	} {
 		b.Run(c.name, func(b *testing.B) {

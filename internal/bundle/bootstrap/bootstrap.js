@@ -14,7 +14,7 @@ const hooks = require("./node_modules/snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
-const WARM_UP_COUNT = 16;
+const WARM_UP_COUNT = 16; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
 
