@@ -125,6 +125,9 @@ async function main() {
 
   await warmUp();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
+  // Node.js loads fetch at its first use, which would cost each copy 100 ms.
+  // It is loaded after the function, which may install its own dispatcher.
+  void globalThis.Headers;
   await waitForRestore();
   serve(handler);
 }

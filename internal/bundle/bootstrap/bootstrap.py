@@ -161,6 +161,7 @@ def warm_up() -> None:
 
     Otherwise every copy would write the same specializations to its own pages.
     """
+    "".encode("idna")  # a copy's first host name lookup would import this codec
     near_end, far_end = socket.socketpair()
     with near_end, far_end:
         client = Client(near_end)
