@@ -136,7 +136,7 @@ func (h *Host) openMachineResources() (err error) {
 	if err != nil {
 		return err
 	}
-	h.sandboxes, err = sandbox.NewManager(sandbox.Config{UseCgroups: config.UseCgroups, Logger: config.Logger, Metrics: config.Metrics})
+	h.sandboxes, err = sandbox.NewManager(sandbox.Config{UseCgroups: config.UseCgroups, GetLease: h.getLease, Logger: config.Logger, Metrics: config.Metrics})
 	if err != nil {
 		return err
 	}
@@ -184,6 +184,11 @@ func (h *Host) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
 	h.slots.EvictIdle(h.config.Slots)
 	h.versions.Drop()
 	return &wire.Empty{}, h.swarm.DropCache()
+}
+
+func (h *Host) getLease() (epoch uint64, isValid bool) {
+	state := h.lease.State()
+	return state.Epoch, state.Valid
 }
 
 func (h *Host) handleLease(state membership.State) {

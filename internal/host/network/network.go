@@ -36,15 +36,27 @@ var runtimeAPIAddress = netip.MustParseAddrPort(runtimeapi.Address)
 
 // Pool keeps unused namespaces. It is safe for concurrent use.
 type Pool struct {
-	logger *slog.Logger
+	logger   *slog.Logger
+	getLease LeaseFunc
 
 	mu       sync.Mutex
 	idle     []*namespace
 	isClosed bool
 }
 
+// LeaseFunc returns the host's epoch and whether its lease is valid at this
+// instant. Egress waits while the lease is invalid, and a connection is reset
+// once its epoch has ended, because its run may have started again elsewhere.
+type LeaseFunc func() (epoch uint64, isValid bool)
+
 // NewPool returns an empty pool. Using it needs CAP_SYS_ADMIN and CAP_NET_ADMIN.
-func NewPool(logger *slog.Logger) *Pool { return &Pool{logger: logger} }
+// A nil getLease is a lease that never expires.
+func NewPool(logger *slog.Logger, getLease LeaseFunc) *Pool {
+	if getLease == nil {
+		getLease = func() (uint64, bool) { return 0, true }
+	}
+	return &Pool{logger: logger, getLease: getLease}
+}
 
 // Close releases the unused namespaces, and the others as their networks close.
 func (p *Pool) Close() {
@@ -163,7 +175,7 @@ func (n *Network) openLocked() error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	forwarder := newForwarder(ctx, n.pool.logger)
+	forwarder := newForwarder(ctx, n.pool)
 	err = private.run(func() error {
 		errs := []error{n.listenLocked(runtimeAPIAddress, n.serveRuntimeAPI)}
 		for _, rule := range n.allowlist.rules {

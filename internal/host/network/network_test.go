@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,7 +17,7 @@ import (
 )
 
 func openPool(t testing.TB) *Pool {
-	pool := NewPool(slog.New(slog.DiscardHandler))
+	pool := NewPool(slog.New(slog.DiscardHandler), nil)
 	t.Cleanup(pool.Close)
 	return pool
 }
@@ -89,6 +90,38 @@ func TestUpstreamResetReachesTheSandbox(t *testing.T) {
 	server := startServer(t, func(conn *net.TCPConn) { _ = conn.SetLinger(0) })
 	_, err := exchange(t, openNetwork(t, openPool(t), server.String()), server, "")
 	assert.ErrorIs(t, err, unix.ECONNRESET)
+}
+
+func TestEgressWaitsForTheLeaseAndEndsWithItsEpoch(t *testing.T) {
+	// The lease is read at the accept, before the dial and before the request is
+	// forwarded. It is invalid for three reads from firstInvalidRead on.
+	for _, firstInvalidRead := range []int64{2, 3} {
+		for _, laterEpoch := range []uint64{1, 2} {
+			var readCount, receivedBytes atomic.Int64
+			pool := openPool(t)
+			pool.getLease = func() (uint64, bool) {
+				count := readCount.Add(1)
+				if count < firstInvalidRead+3 {
+					assert.Zero(t, receivedBytes.Load())
+					return 1, count < firstInvalidRead
+				}
+				return laterEpoch, true
+			}
+			server := startServer(t, func(conn *net.TCPConn) {
+				byteCount, _ := conn.Read(make([]byte, 1))
+				receivedBytes.Add(int64(byteCount))
+			})
+
+			_, err := exchange(t, openNetwork(t, pool, server.String()), server, "x")
+			if laterEpoch == 1 {
+				assert.NoError(t, err)
+				assert.EqualValues(t, 1, receivedBytes.Load())
+			} else {
+				assert.ErrorIs(t, err, unix.ECONNRESET)
+				assert.Zero(t, receivedBytes.Load())
+			}
+		}
+	}
 }
 
 func TestReusedNamespaceKeepsNoRule(t *testing.T) {

@@ -35,8 +35,10 @@ var ErrClosed = errors.New("sandbox manager or image is closed")
 type Config struct {
 	// UseCgroups enforces Spec.MemoryMB. The other limits do not need it.
 	UseCgroups bool
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// GetLease, if set, gates egress.
+	GetLease network.LeaseFunc
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Manager owns the sandboxes of one host. It is safe for concurrent use.
@@ -66,7 +68,7 @@ func NewManager(config Config) (_ *Manager, err error) {
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
 	}
-	m.networks = network.NewPool(m.logger)
+	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)
 	return m, nil
 }
