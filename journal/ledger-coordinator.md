@@ -46,6 +46,19 @@ Always accepting would remove admission control exactly when the cluster is over
 the leader accepts without a slot, up to 256 invocations and only if no scheduler has refused for a second. The late
 placement is then used, at the cost of one more commit.
 
+A fixed half was wrong on separate machines. With a round trip of 2 to 4 ms, placement took 10 to 14 ms and the
+commit 8 to 16 ms with a long tail, and 8.6% of a 20,000-start burst got 503, while only 315 invocations were accepted
+without a slot. The wait now shrinks by a TCP-style bound on recent commit times, down to 2 ms, so the commit overlaps
+the placement. Simulated alone, with log-normal times (medians 11 ms to place, 9 ms to commit) and 20,000 requests:
+
+| Wait for a slot | Undecided after 38 ms | Accepted without a slot | Start p50 | Start p99 |
+| --- | --- | --- | --- | --- |
+| Half of the deadline | 700 | 535 | 25.9 ms | 52.2 ms |
+| Adaptive | 237 | 5,163 | 26.8 ms | 52.0 ms |
+| Either, if placement were instant | 1 | 0 | 14.5 ms | 25.4 ms |
+
+The last row shows that this is only a fallback: the large gain is a slot that is reserved ahead of the request.
+
 ## Waiting for a slot
 
 When a host with 200 runs dies in a full fleet, 200 pollers would load the scheduler just when it is busiest. One

@@ -18,11 +18,6 @@ const (
 	// invocationOverheadBytes is charged in addition to the event, which also bounds the count.
 	invocationOverheadBytes = 4 << 10
 
-	// maxUnplacedCount bounds the invocations that are accepted while their scheduler is silent. None
-	// is accepted within fullFleetInterval of a scheduler's refusal.
-	maxUnplacedCount  = 256
-	fullFleetInterval = time.Second
-
 	defaultDecisionTimeout = 50 * time.Millisecond
 	// A refusal that no scheduler has estimated asks for a retry after one to two times this delay.
 	baseRetryAfterMs = 100
@@ -57,12 +52,10 @@ type admission struct {
 	// version is the function's version at admission. The ledger may choose a later one.
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
-	maxConcurrency uint32
-	isOverBudget   bool
-	// waitTime is how long admission waits for a token and a slot. The rest of the decision timeout
-	// is left for the commit or the confirmation.
-	waitTime  time.Duration
-	stopTimer func() bool
+	maxConcurrency  uint32
+	isOverBudget    bool
+	decisionTimeout time.Duration
+	stopTimer       func() bool
 }
 
 func (inv *invocation) isAtStage(stage admissionStage) bool {
@@ -84,9 +77,9 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	}
 	inv := &invocation{key: caller.Key, callers: []*Caller{caller}}
 	inv.admission = &admission{
-		submitter:    caller,
-		isOverBudget: !c.cacheEvent(inv, request.Event),
-		waitTime:     cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout) / 2,
+		submitter:       caller,
+		isOverBudget:    !c.cacheEvent(inv, request.Event),
+		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		draft: &wire.LedgerRecord{
 			Function:      request.Function,
 			InvocationId:  request.InvocationId,
@@ -134,7 +127,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	case c.isWaitingForCapacity(state.version):
 		c.refuseInvocation(inv, causeBacklog, nil)
 	default:
-		state.stopTimer = c.env.StartTimer(state.waitTime, func() { c.expireAdmission(inv) })
+		c.startAdmissionTimer(inv)
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {
 			c.placeArrival(inv)
 		} else {
@@ -157,24 +150,6 @@ func (c *Coordinator) placeArrival(inv *invocation) {
 	})
 }
 
-// expireAdmission ends the wait for a token or a slot. A slow or failed scheduler is no evidence of
-// a full fleet, so a bounded number of invocations are accepted first and get their slot later.
-func (c *Coordinator) expireAdmission(inv *invocation) {
-	switch {
-	case inv.isAtStage(stageToken):
-		c.refuseTokenWaiter(inv)
-	case !inv.isAtStage(stagePlacement):
-	case c.unplacedCount >= maxUnplacedCount || c.env.Now().Sub(c.lastFullTime) < fullFleetInterval:
-		c.abandonPlacement(inv)
-		c.refuseInvocation(inv, causeScheduler, nil)
-	default:
-		inv.placement.done = nil
-		c.setUnplaced(inv, true)
-		c.metrics.unplacedAcceptances.Inc()
-		c.proposeAcceptance(inv, nil)
-	}
-}
-
 // proposeAcceptance commits the record, with the slot of call unless that is nil.
 func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state := inv.admission
@@ -182,7 +157,11 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state.stopTimer()
 	state.draft.Slot = call.getSlot()
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency}
+	proposalTime := c.env.Now()
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
+		if state.draft.EventBytes <= smallEventBytes {
+			c.commitLatency.addSample(min(c.env.Now().Sub(proposalTime), defaultDecisionTimeout))
+		}
 		c.cancelUnusedSlot(call, outcome)
 		if outcome.Record != nil {
 			c.acceptedCount++
@@ -215,14 +194,4 @@ func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, resp
 		RefusalReason: cmp.Or(response.GetRefusalReason(), cause.reason),
 		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), uint32(baseRetryAfterMs+c.env.DrawRandom()%baseRetryAfterMs)),
 	})
-}
-
-func (c *Coordinator) setUnplaced(inv *invocation, isUnplaced bool) {
-	switch {
-	case isUnplaced && !inv.isUnplaced:
-		c.unplacedCount++
-	case !isUnplaced && inv.isUnplaced:
-		c.unplacedCount--
-	}
-	inv.isUnplaced = isUnplaced
 }

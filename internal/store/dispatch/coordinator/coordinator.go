@@ -88,6 +88,8 @@ type Coordinator struct {
 	unplacedCount int
 	// lastFullTime is when a scheduler last refused a placement.
 	lastFullTime time.Time
+	// commitLatency follows the acceptances of small events.
+	commitLatency latencyEstimator
 
 	acceptedCount, refusedCount, completedCount uint64
 }

@@ -151,3 +151,11 @@ func TestCapHoldsAcrossFailoverOfEveryShard(t *testing.T) {
 	w.advanceTime(2 * time.Second)
 	require.Equal(t, statusCounts{statusAccepted: 10, statusRefused: 90}, w.submitAndDecide(100, smallEvent))
 }
+
+func TestSlowCommitsOverlapPlacement(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 4, slotCount: 100}, 0, time.Second)
+	w.schedulerDelay, w.commitDelay = 20*time.Millisecond, 32*time.Millisecond
+	require.Equal(t, statusCounts{0: 20}, w.submitAndDecide(20, smallEvent), "in series they miss the limit")
+	w.advanceTime(decisionLimit)
+	require.Equal(t, statusCounts{statusAccepted: 100}, w.submitAndDecide(100, smallEvent))
+}

@@ -153,7 +153,7 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	if l.isCurrent() {
 		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
-		l.schedule(l.world.drawLatency(), l.commitNext)
+		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
 	}
 }
 

@@ -41,9 +41,9 @@ type world struct {
 	// epochEndTimes is the catalog's state.
 	epochEndTimes map[uint64]time.Duration
 	lastEpoch     uint64
-	// schedulerDelay is added to every placement.
-	schedulerDelay time.Duration
-	placeCount     int
+	// schedulerDelay and commitDelay are added to every placement and every commit.
+	schedulerDelay, commitDelay time.Duration
+	placeCount                  int
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker
