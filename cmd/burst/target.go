@@ -67,6 +67,8 @@ func (t *loadTarget) startTemporary(ctx context.Context) (err error) {
 	if t.cluster, err = localcluster.Up(ctx, t.options); err != nil {
 		return errors.Join(err, t.removeTemporary())
 	}
+	config := t.cluster.ClientConfig()
+	printNotice("Dashboard: %s/dashboard/#token=%s", config.Endpoints[0], config.Token)
 	return nil
 }
 

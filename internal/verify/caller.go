@@ -42,6 +42,15 @@ func newCaller(s *session, index int) *caller {
 	return &caller{session: s, name: fmt.Sprintf("%s-%d", s.runName, index), random: random, keys: workload.NewKeyGenerator(random)}
 }
 
+// selectFunction draws again after a capped function, so that its refusals are a small part of the load.
+func (c *caller) selectFunction() string {
+	function := c.functions[c.random.IntN(len(c.functions))]
+	if function.MaxConcurrency > 0 {
+		function = c.functions[c.random.IntN(len(c.functions))]
+	}
+	return function.Name
+}
+
 func (c *caller) addInvocation(function string) *history.Invocation {
 	invocation := &history.Invocation{
 		Function: function,
@@ -65,7 +74,7 @@ func (c *caller) invokeEverywhere(ctx context.Context, function string) {
 
 // invokeOnce makes one new invocation in one of the ways that real clients do, and may revisit an earlier one.
 func (c *caller) invokeOnce(ctx context.Context) {
-	invocation := c.addInvocation(c.functions[c.random.IntN(len(c.functions))].Name)
+	invocation := c.addInvocation(c.selectFunction())
 	route := c.random.IntN(1 << 20)
 	switch percentile := c.random.IntN(100); {
 	case percentile < 55:

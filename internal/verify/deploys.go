@@ -16,18 +16,21 @@ import (
 const (
 	// functionTimeout is far above any hold and pause, so every function error is the platform's fault.
 	functionTimeout = 5 * time.Minute
-	deployTimeout   = 3 * time.Minute
+	// cappedConcurrency is low enough that the load often reaches it.
+	cappedConcurrency = 4
+	deployTimeout     = 3 * time.Minute
 )
 
-// listFunctions covers both runtimes, restores and reuse, and both preseeded and cold versions.
+// listFunctions covers both runtimes, restores and reuse, preseeded and cold versions, and a cap.
 func listFunctions(runName string, stateMB int, witnessAddress string) []workload.Function {
 	functions := []workload.Function{
 		{Example: examples.SeatHold, NoReuse: true, NoPreseed: true},
 		{Example: examples.Payment, WarmupEvent: &workload.Event{}},
+		{Example: examples.SeatHold, MaxConcurrency: cappedConcurrency},
 	}
 	for index := range functions {
 		function := &functions[index]
-		function.Name = fmt.Sprintf("verify-%s-%s", function.Example.Name, runName)
+		function.Name = fmt.Sprintf("verify-%s-%d-%s", runName, index, function.Example.Name)
 		function.StateMB, function.Timeout, function.WitnessAddress = stateMB, functionTimeout, witnessAddress
 	}
 	return functions

@@ -109,6 +109,10 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 
 func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
 	s.functions = listFunctions(s.runName, s.options.StateMB, witnessAddress)
+	limits, err := s.listLimits(ctx)
+	if err != nil {
+		return nil, err
+	}
 	deploys, err := newDeployLoop(ctx, s)
 	if err != nil {
 		return nil, err
@@ -131,7 +135,7 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 	}
 	record := &history.History{
 		Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
-		Faults: s.runUntilDone(ctx),
+		Limits: limits, Faults: s.runUntilDone(ctx),
 	}
 	stopLoad()
 	load.Wait()
@@ -146,6 +150,21 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 	deploys.readOriginUse(ctx, deploys.deploys)
 	record.Deploys = deploys.deploys
 	return record, ctx.Err()
+}
+
+func (s *session) listLimits(ctx context.Context) (history.Limits, error) {
+	limits := history.Limits{ByHost: map[string]int{}, ByFunction: map[string]int{}}
+	for _, function := range s.functions {
+		limits.ByFunction[function.Name] = function.MaxConcurrency
+	}
+	status, err := s.cluster.GetStatus(ctx)
+	if err != nil {
+		return limits, fmt.Errorf("read cluster status: %w", err)
+	}
+	for _, node := range status.Nodes {
+		limits.ByHost[node.Name] = int(node.Slots)
+	}
+	return limits, nil
 }
 
 // runUntilDone injects the faults and then waits for the minimum duration and invocation count.

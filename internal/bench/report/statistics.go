@@ -133,15 +133,27 @@ func buildSeries(samples []*Sample) []Interval {
 
 // countPeakConcurrency returns the largest number of handlers that ran at one instant, by their own clocks.
 func countPeakConcurrency(samples []*Sample) int {
+	var periods []Period
+	for _, sample := range samples {
+		if sample.Outcome == OutcomeCorrect {
+			periods = append(periods, Period{sample.Scheduled + sample.Entered, sample.Scheduled + sample.Returned})
+		}
+	}
+	return CountPeakOverlap(periods)
+}
+
+// Period is a half-open interval of time.
+type Period struct{ From, To time.Duration }
+
+// CountPeakOverlap returns the largest number of periods that share an instant.
+func CountPeakOverlap(periods []Period) int {
 	type change struct {
 		at    time.Duration
 		delta int
 	}
 	var changes []change
-	for _, sample := range samples {
-		if sample.Outcome == OutcomeCorrect {
-			changes = append(changes, change{sample.Scheduled + sample.Entered, 1}, change{sample.Scheduled + sample.Returned, -1})
-		}
+	for _, period := range periods {
+		changes = append(changes, change{period.From, 1}, change{period.To, -1})
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), a.delta-b.delta) })
 	runningCount, peakCount := 0, 0

@@ -24,6 +24,8 @@ type Function struct {
 	WarmupEvent *Event
 	NoPreseed   bool
 	NoReuse     bool
+	// MaxConcurrency is zero for no cap.
+	MaxConcurrency int
 	// WitnessAddress, if set, is told of every run's start and end.
 	WitnessAddress string
 }
@@ -59,12 +61,13 @@ func (d *Deployer) Close() {
 func (d *Deployer) Deploy(ctx context.Context, function Function) (api.Version, error) {
 	spec := api.DeploySpec{
 		FunctionConfig: api.FunctionConfig{
-			Runtime:   function.Example.Runtime,
-			Handler:   function.Example.Handler,
-			MemoryMB:  uint32(function.StateMB) + api.DefaultMemoryMB,
-			TimeoutMs: uint32(function.Timeout.Milliseconds()),
-			NoPreseed: function.NoPreseed,
-			NoReuse:   function.NoReuse,
+			Runtime:        function.Example.Runtime,
+			Handler:        function.Example.Handler,
+			MemoryMB:       uint32(function.StateMB) + api.DefaultMemoryMB,
+			TimeoutMs:      uint32(function.Timeout.Milliseconds()),
+			NoPreseed:      function.NoPreseed,
+			NoReuse:        function.NoReuse,
+			MaxConcurrency: uint32(function.MaxConcurrency),
 		},
 		Env: map[string]string{"STATE_SEED": strconv.FormatUint(function.Seed, 10), "STATE_MB": strconv.Itoa(function.StateMB)},
 	}

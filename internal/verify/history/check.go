@@ -16,7 +16,7 @@ import (
 // faultSlack extends a fault past the cluster's recovery, for work that was already under way.
 const faultSlack = time.Second
 
-// Rule names one thing that a history must satisfy. It starts with the number of its promise.
+// Rule names one thing that a history must satisfy. It starts with the number of its promise, if it has one.
 type Rule string
 
 // The rules.
@@ -33,6 +33,7 @@ const (
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
 	RuleOrigin       Rule = "4: origin reads stay under 3x"
+	RuleLimits       Rule = "no host exceeds its slots, and no function its max concurrency"
 	RuleExercised    Rule = "the run has results, and the witness saw them"
 )
 
@@ -63,6 +64,8 @@ type subject struct {
 	// result is the first 200, or nil. answer is its body, if that parses.
 	result *Exchange
 	answer workload.Answer
+	// savedRun is the run that gave the result, or nil if the witness did not see it.
+	savedRun *Run
 }
 
 func newSubject(invocation *Invocation) *subject {
@@ -76,6 +79,9 @@ func newSubject(invocation *Invocation) *subject {
 			s.answer, _ = workload.DecodeAnswer([]byte(exchange.Body)) // checkAnswer reports a body that is no answer.
 		}
 	}
+	if index := slices.IndexFunc(s.Runs, func(run Run) bool { return run.ID == s.answer.RunID }); index >= 0 {
+		s.savedRun = &s.Runs[index]
+	}
 	return s
 }
 
@@ -87,6 +93,8 @@ type checker struct {
 	oracles       map[uint64]*workload.Oracle
 	// versionSeeds maps a version ID to the state seed of its deploy or of its first answer.
 	versionSeeds map[string]uint64
+	// hostRuns and functionRuns hold the periods of the saved runs.
+	hostRuns, functionRuns map[string][]report.Period
 }
 
 // Check applies every rule to the history.
@@ -94,6 +102,7 @@ func Check(history *History) *Summary {
 	c := &checker{
 		history: history, summary: newSummary(history),
 		deployIndexes: map[uint64]int{}, oracles: map[uint64]*workload.Oracle{}, versionSeeds: map[string]uint64{},
+		hostRuns: map[string][]report.Period{}, functionRuns: map[string][]report.Period{},
 	}
 	for index, deploy := range history.Deploys {
 		c.deployIndexes[deploy.Seed], c.oracles[deploy.Seed] = index, workload.NewOracle(deploy.Seed, history.StateMB)
@@ -103,15 +112,30 @@ func Check(history *History) *Summary {
 	for _, invocation := range history.Invocations {
 		s := newSubject(invocation)
 		c.summary.addInvocation(s)
+		if run := s.savedRun; run != nil && run.Started != 0 && run.Ended != 0 {
+			period := report.Period{From: run.Started, To: run.Ended}
+			c.hostRuns[s.result.Host] = append(c.hostRuns[s.result.Host], period)
+			c.functionRuns[s.Function] = append(c.functionRuns[s.Function], period)
+		}
 		for _, entry := range invocationRules {
 			if err := entry.check(c, s); err != nil {
 				c.summary.addViolation(entry.rule, fmt.Sprintf("%s/%s: %v", s.Function, s.ID, err))
 			}
 		}
 	}
+	c.checkLimits(history.Limits.ByHost, c.hostRuns)
+	c.checkLimits(history.Limits.ByFunction, c.functionRuns)
 	c.checkRun()
 	c.summary.addFaultImpacts(history)
 	return c.summary
+}
+
+func (c *checker) checkLimits(limits map[string]int, runs map[string][]report.Period) {
+	for name, limit := range limits {
+		if peakCount := report.CountPeakOverlap(runs[name]); limit > 0 && peakCount > limit {
+			c.summary.addViolation(RuleLimits, fmt.Sprintf("%s ran %d handlers at once, and its limit is %d", name, peakCount, limit))
+		}
+	}
 }
 
 func (c *checker) checkRun() {
@@ -219,10 +243,9 @@ func (c *checker) checkFenced(s *subject) error {
 
 // checkSuspended requires that no other run reached the witness after the saved run began.
 func (c *checker) checkSuspended(s *subject) error {
-	savedIndex := slices.IndexFunc(s.Runs, func(run Run) bool { return run.ID == s.answer.RunID })
-	for index, run := range s.Runs {
+	for _, run := range s.Runs {
 		lastReport := max(run.Started, run.Ended)
-		if savedIndex < 0 || index == savedIndex || lastReport < s.Runs[savedIndex].getFirstReport() {
+		if s.savedRun == nil || run.ID == s.savedRun.ID || lastReport < s.savedRun.getFirstReport() {
 			continue
 		}
 		// A host that is paused between its lease check and its write forwards that one write late.

@@ -88,8 +88,11 @@ func TestCheckNamesEachViolation(t *testing.T) {
 			h.Deploys[1].Return, h.Deploys[1].Version = 11*second, ""
 		}, nil},
 		"origin is read three times": {func(h *History, _ *Invocation) { h.Deploys[0].Use.OriginReadBytes++ }, []Rule{RuleOrigin}},
-		"no recovery":                {func(h *History, _ *Invocation) { h.Faults[0].Error = "timeout" }, []Rule{RuleRecovers}},
-		"witness is unreachable":     {func(_ *History, i *Invocation) { i.Runs = nil }, []Rule{RuleExercised}},
+		"cap is exceeded": {func(h *History, i *Invocation) {
+			h.Invocations, h.Limits.ByFunction = append(h.Invocations, i), map[string]int{"f": 1}
+		}, []Rule{RuleLimits}},
+		"no recovery":            {func(h *History, _ *Invocation) { h.Faults[0].Error = "timeout" }, []Rule{RuleRecovers}},
+		"witness is unreachable": {func(_ *History, i *Invocation) { i.Runs = nil }, []Rule{RuleExercised}},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

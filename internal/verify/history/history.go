@@ -113,6 +113,12 @@ type Fault struct {
 	Error string `json:"error,omitempty"`
 }
 
+// Limits holds the most handlers that may run at once. Zero means no limit.
+type Limits struct {
+	ByHost     map[string]int `json:"by_host"`
+	ByFunction map[string]int `json:"by_function"`
+}
+
 // History is the record of one run.
 type History struct {
 	FormatVersion int           `json:"format_version"`
@@ -122,6 +128,7 @@ type History struct {
 	HasWitness    bool          `json:"has_witness"`
 	// HasOutsideFaults is set when Faults is incomplete, so any rerun may have a cause.
 	HasOutsideFaults bool          `json:"has_outside_faults"`
+	Limits           Limits        `json:"limits"`
 	Faults           []Fault       `json:"faults"`
 	Deploys          []Deploy      `json:"deploys"`
 	Invocations      []*Invocation `json:"-"`

@@ -22,7 +22,7 @@ const (
 
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleLinearizable,
-	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleExercised,
+	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleLimits, RuleExercised,
 }
 
 // Verdict is the outcome of one rule.
@@ -93,7 +93,7 @@ func (s *Summary) addInvocation(invocation *subject) {
 	if invocation.result.Attempt > 1 {
 		s.RerunCount++
 	}
-	if slices.ContainsFunc(invocation.Runs, func(run Run) bool { return run.ID == invocation.answer.RunID }) {
+	if invocation.savedRun != nil {
 		s.WitnessedCount++
 	}
 }
