@@ -72,10 +72,19 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 		return report.Recording{}, err
 	}
 	defer g.pool.Close()
-	if options.Part != 1 {
-		return recordLoad(ctx, options, g, func(context.Context, time.Time) error { return nil })
+	var recording report.Recording
+	if options.Part == 1 {
+		recording, err = recordObservedLoad(ctx, g, &observer{options: options, cluster: cluster, scraper: newScraper(status.Nodes), versions: versions})
+	} else {
+		recording, err = recordLoad(ctx, options, g, func(context.Context, time.Time) error { return nil })
 	}
-	return recordObservedLoad(ctx, g, &observer{options: options, cluster: cluster, scraper: newScraper(status.Nodes), versions: versions})
+	if err != nil {
+		return recording, err
+	}
+	// The replays follow the last scrape, so their cost is not charged to the starts.
+	recording.ReplayCount = g.replayResults(ctx)
+	recording.ChangedCount, recording.Evidence = int(g.changedCount.Load()), g.evidence
+	return recording, ctx.Err()
 }
 
 func findTargets(ctx context.Context, cluster *client.Client, settings report.Settings) ([]target, []api.Version, error) {
@@ -118,7 +127,7 @@ func recordObservedLoad(ctx context.Context, g *generator, o *observer) (recordi
 	return recording, err
 }
 
-// recordLoad runs the generator, with observe beside it, and then replays the results.
+// recordLoad runs the generator, with observe beside it.
 func recordLoad(ctx context.Context, options Options, g *generator, observe func(context.Context, time.Time) error) (report.Recording, error) {
 	clockError, err := g.setStart(ctx, options)
 	if err != nil {
@@ -138,11 +147,9 @@ func recordLoad(ctx context.Context, options Options, g *generator, observe func
 		return report.Recording{}, err
 	}
 	machineCPUAfter, processCPUAfter := readCPUSeconds()
-	replayCount := g.replayResults(ctx)
 
 	recording := report.Recording{
 		Settings: options.Settings, StartUnixNs: options.StartAt.UnixNano(), Samples: g.samples,
-		ReplayCount: replayCount, ChangedCount: int(g.changedCount.Load()), Evidence: g.evidence,
 		Generator: report.Generator{
 			Part: options.Part, PartCount: options.PartCount, Hardware: describeHardware(),
 			CPUSeconds: processCPUAfter - processCPUBefore, ClockErrorMs: report.ToMilliseconds(clockError),

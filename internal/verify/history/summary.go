@@ -25,10 +25,17 @@ var allRules = []Rule{
 	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleLimits, RuleExercised,
 }
 
+var (
+	rulesThatNeedFaults  = []Rule{RuleRecovers, RuleSuspended, RuleRerunCause}
+	rulesThatNeedWitness = []Rule{RuleRefusedIdle, RuleFenced, RuleSuspended, RuleLimits}
+)
+
 // Verdict is the outcome of one rule.
 type Verdict struct {
 	Rule           Rule `json:"rule"`
 	ViolationCount int  `json:"violations"`
+	// Unchecked is set if the history lacks what the rule needs.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Evidence describes the first few violations.
 	Evidence []string `json:"evidence,omitempty"`
 }
@@ -66,7 +73,9 @@ type Summary struct {
 func newSummary(history *History) *Summary {
 	s := &Summary{Seed: history.Seed, DurationSeconds: history.Duration.Seconds(), FaultCount: len(history.Faults), DeployCount: len(history.Deploys)}
 	for _, rule := range allRules {
-		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule})
+		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
+			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule)
+		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
 	for _, deploy := range history.Deploys {
 		if deploy.Version == "" {
@@ -173,6 +182,9 @@ func (s *Summary) WriteText(w io.Writer) error {
 	var evidence strings.Builder
 	for _, verdict := range s.Verdicts {
 		outcome := "ok"
+		if verdict.Unchecked {
+			outcome = "not checked"
+		}
 		if verdict.ViolationCount > 0 {
 			outcome = fmt.Sprintf("VIOLATED x%d", verdict.ViolationCount)
 			fmt.Fprintf(&evidence, "\n%s\n  %s\n", verdict.Rule, strings.Join(verdict.Evidence, "\n  "))
