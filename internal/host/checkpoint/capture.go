@@ -126,7 +126,7 @@ func (c *capture) rejectSubprocesses() error {
 }
 
 var restoredLimits = []int{
-	unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_DATA, unix.RLIMIT_STACK, unix.RLIMIT_NOFILE, unix.RLIMIT_AS,
+	unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_STACK, unix.RLIMIT_NOFILE, unix.RLIMIT_AS,
 }
 
 func (c *capture) captureAttributes() error {

@@ -187,7 +187,11 @@ func (s *Sandbox) waitInitialized(ctx context.Context, spec Spec) (runtimeapi.Po
 	timeoutErr := &InitError{Type: runtimeapi.ErrorTypeTimeout, Message: fmt.Sprintf("initialization did not finish within %s", timeout)}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, timeoutErr)
 	defer cancel()
+	suspensionCount := s.manager.suspensionCount.Load()
 	poll, err := s.session.WaitInitialized(ctx)
+	if errors.Is(err, timeoutErr) && s.manager.suspensionCount.Load() != suspensionCount {
+		err = fmt.Errorf("initialization did not finish within %s, during which the host was suspended", timeout)
+	}
 	if errors.Is(err, timeoutErr) {
 		timeoutErr.LogTail = s.session.TakeLogTail()
 	}

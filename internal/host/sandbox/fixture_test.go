@@ -142,3 +142,10 @@ func (f runtimeFixture) boot(t testing.TB) *Sandbox {
 	t.Cleanup(func() { s.Kill(); <-s.Done() })
 	return s
 }
+
+func newManager(t testing.TB, config Config) *Manager {
+	manager, err := NewManager(config)
+	require.NoError(t, err)
+	t.Cleanup(manager.Close)
+	return manager
+}

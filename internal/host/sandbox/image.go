@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/network"
@@ -30,6 +32,7 @@ type Image struct {
 	allowlist         network.Allowlist
 	entry             *launcher.Entry
 	emulatedAnonymous []checkpoint.Range
+	writableBytes     uint64
 
 	cause error // why it has no more copies; guarded by manager.mu
 }
@@ -57,6 +60,11 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 		return nil, err
 	}
 	image := &Image{manager: m, entry: newRestoreEntry(directory, process), emulatedAnonymous: process.EmulatedAnonymous}
+	for _, mapping := range process.Mappings {
+		if mapping.Protection&unix.PROT_WRITE != 0 {
+			image.writableBytes += mapping.Length()
+		}
+	}
 	if size := image.entry.Size(); size > launcher.MaxProgramBytes {
 		return nil, fmt.Errorf("restore program has %d bytes, and the limit is %d", size, launcher.MaxProgramBytes)
 	}

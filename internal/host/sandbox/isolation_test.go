@@ -75,17 +75,23 @@ func TestResourceLimits(t *testing.T) {
 	t.Parallel()
 	t.Run("memory", func(t *testing.T) {
 		t.Parallel()
-		fixture := python
-		fixture.spec.MemoryMB = 64
-		result, err := tryInvoke(t.Context(), restore(t, fixture.openImage(t)), `return len(b"x" * (256 << 20))`)
+		result, err := tryInvoke(t.Context(), restoreWithSmallMemory(t, Config{UseCgroups: true}), `return len(b"x" * (256 << 20))`)
 		require.NoError(t, err)
 		require.Contains(t, string(result.Body), "out of memory: the limit is 64 MB")
+	})
+	t.Run("memory without cgroups", func(t *testing.T) {
+		t.Parallel()
+		result, err := tryInvoke(t.Context(), restoreWithSmallMemory(t, Config{}), `return len(b"x" * (1 << 30))`)
+		require.NoError(t, err)
+		require.Equal(t, "MemoryError", result.FunctionError)
 	})
 	t.Run("threads", func(t *testing.T) {
 		t.Parallel()
 		count := invoke[int](t, restore(t, python.withInit(pythonPrelude).openImage(t)), `
+attributes = ctypes.create_string_buffer(64)
+libc.pthread_attr_init(attributes); libc.pthread_attr_setstacksize(attributes, 65536)
 for count in range(2000):
-    if libc.pthread_create(ctypes.byref(ctypes.c_ulong()), None, libc.pause, None) != 0:
+    if libc.pthread_create(ctypes.byref(ctypes.c_ulong()), attributes, libc.pause, None) != 0:
         break
 return count`)
 		require.InDelta(t, launcher.MaxProcesses, count, 4)
@@ -101,4 +107,11 @@ return count`)
 		require.NoError(t, err)
 		require.Len(t, result.LogTail, runtimeapi.LogTailBytes)
 	})
+}
+
+// restoreWithSmallMemory uses a new manager, which has cgroups to spare.
+func restoreWithSmallMemory(t *testing.T, config Config) *Sandbox {
+	fixture := python
+	fixture.spec.MemoryMB = 64
+	return restore(t, openImage(t, newManager(t, config), fixture.snapshot(t)))
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -100,9 +101,7 @@ daemon = subprocess.Popen(["/bin/sh"], stdin=subprocess.PIPE, start_new_session=
 
 func TestSuspendResumeAndCloseCoverSubprocesses(t *testing.T) {
 	t.Parallel()
-	manager, err := NewManager(Config{})
-	require.NoError(t, err)
-	defer manager.Close()
+	manager := newManager(t, Config{})
 	image := openImage(t, manager, python.withInit(pythonPrelude).snapshot(t))
 	s := restore(t, image)
 	pids := startDaemon(t, s)
@@ -116,7 +115,7 @@ func TestSuspendResumeAndCloseCoverSubprocesses(t *testing.T) {
 	}
 	manager.Close()
 	require.Equal(t, []string{"Z", "Z"}, []string{getProcessState(pids[0]), getProcessState(pids[1])})
-	_, err = image.Restore(t.Context())
+	_, err := image.Restore(t.Context())
 	require.ErrorIs(t, err, ErrClosed)
 }
 
@@ -140,4 +139,25 @@ func TestSandboxesDieWithTheirHost(t *testing.T) {
 	require.NoError(t, host.Process.Kill())
 	require.Error(t, host.Wait())
 	waitForState(t, "Z", pids)
+}
+
+// Each snapshot takes a spare that has only just been forked.
+func TestSnapshotsSucceedWhileSuspensionsComeAndGo(t *testing.T) {
+	t.Parallel()
+	manager := newManager(t, Config{})
+	var snapshots errgroup.Group
+	for range 12 {
+		directory := golang.newDirectory(t)
+		snapshots.Go(func() error {
+			_, err := manager.Snapshot(t.Context(), directory, golang.spec)
+			return err
+		})
+	}
+	for range 50 {
+		manager.Suspend()
+		time.Sleep(time.Millisecond)
+		manager.Resume()
+		time.Sleep(5 * time.Millisecond)
+	}
+	require.NoError(t, snapshots.Wait())
 }

@@ -20,6 +20,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,7 +34,8 @@ var ErrClosed = errors.New("sandbox manager or image is closed")
 
 // Config configures a Manager.
 type Config struct {
-	// UseCgroups enforces Spec.MemoryMB. The other limits do not need it.
+	// UseCgroups enforces Spec.MemoryMB exactly, on all of a sandbox's memory.
+	// Without it, each process has a looser limit on its private memory.
 	UseCgroups bool
 	// GetLease, if set, gates egress.
 	GetLease network.LeaseFunc
@@ -46,10 +48,12 @@ type Manager struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	shared   *launcher.Shared
-	cgroups  *cgroup.Pool // nil without UseCgroups
+	memory   memoryLimiter
 	networks *network.Pool
 	spares   *sparePool
 	running  sync.WaitGroup
+
+	suspensionCount atomic.Int64
 
 	mu        sync.RWMutex
 	sandboxes map[uint32]*Sandbox // by host user ID; nil once closed
@@ -63,7 +67,7 @@ func NewManager(config Config) (_ *Manager, err error) {
 		return nil, fmt.Errorf("create sandbox manager: %w", err)
 	}
 	if config.UseCgroups {
-		if m.cgroups, err = cgroup.NewPool(); err != nil {
+		if m.memory.pool, err = cgroup.NewPool(); err != nil {
 			m.shared.Close()
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
@@ -89,10 +93,8 @@ func (m *Manager) Close() {
 	m.shared.Close()
 	m.running.Wait()
 	m.networks.Close()
-	if m.cgroups != nil {
-		if err := m.cgroups.Close(); err != nil {
-			m.logger.Warn("cannot remove the sandboxes' cgroups", "error", err)
-		}
+	if err := m.memory.close(); err != nil {
+		m.logger.Warn("cannot remove the sandboxes' cgroups", "error", err)
 	}
 }
 
@@ -100,7 +102,8 @@ func (m *Manager) Close() {
 func (m *Manager) Suspend() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.resumed == nil {
+	if m.resumed == nil && m.sandboxes != nil {
+		m.suspensionCount.Add(1)
 		m.resumed = make(chan struct{})
 		m.shared.SetSuspended(true)
 	}

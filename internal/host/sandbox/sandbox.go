@@ -48,11 +48,18 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 		return nil, err
 	}
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
-	if err = errors.Join(m.spares.setMemoryLimit(s.spare, memoryMB), m.waitUntilResumed(ctx)); err == nil {
+	var mappedBytes uint64
+	if image != nil {
+		mappedBytes = image.writableBytes
+	}
+	if s.cgroup == nil {
+		m.metrics.cgroupMisses.Inc()
+	}
+	if err = errors.Join(m.memory.apply(s.spare, memoryMB, mappedBytes), m.waitUntilResumed(ctx)); err == nil {
 		err = m.register(s)
 	}
 	if err != nil {
-		s.discard()
+		m.spares.discard(s.spare)
 		return nil, err
 	}
 	return s, nil
@@ -83,7 +90,7 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 		s.manager.unregister(s)
 	})
 	s.network.Close()
-	s.releaseCgroup()
+	s.manager.memory.release(s.cgroup)
 	close(s.done)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
@@ -23,18 +22,7 @@ const (
 // spare is a sandbox that has been prepared for any function.
 type spare struct {
 	process *launcher.Process
-	cgroup  *cgroup.Group // nil without cgroups
-}
-
-func (s spare) discard() {
-	s.process.Discard()
-	s.releaseCgroup()
-}
-
-func (s spare) releaseCgroup() {
-	if s.cgroup != nil {
-		s.cgroup.Release()
-	}
+	cgroup  *cgroup.Group // may be nil
 }
 
 // sparePool keeps the creation of namespaces and cgroups off the start path. It
@@ -45,8 +33,6 @@ type sparePool struct {
 	failures chan error
 	closed   chan struct{}
 	workers  sync.WaitGroup
-
-	lastMemoryBytes atomic.Int64
 
 	mu            sync.Mutex
 	launcherCount int
@@ -97,11 +83,12 @@ func (p *sparePool) close() {
 	p.launcherCount = maxLaunchers // no more may start
 	p.mu.Unlock()
 	close(p.closed)
+	p.manager.Resume() // a suspended spare would never finish its preparation
 	p.workers.Wait()
 	for {
 		select {
 		case prepared := <-p.ready:
-			prepared.discard()
+			p.discard(prepared)
 		default:
 			return
 		}
@@ -144,36 +131,27 @@ func (p *sparePool) fillUntilFailure() error {
 		select {
 		case p.ready <- prepared:
 		case <-p.closed:
-			prepared.discard()
+			p.discard(prepared)
 			return nil
 		}
 	}
 }
 
 func (p *sparePool) prepare(l *launcher.Launcher) (prepared spare, err error) {
+	if prepared.cgroup, err = p.manager.memory.acquire(); err != nil {
+		return spare{}, err
+	}
 	var cgroupPaths []string
-	if p.manager.cgroups != nil {
-		if prepared.cgroup, err = p.manager.cgroups.Acquire(p.getLastLimits()); err != nil {
-			return spare{}, err
-		}
+	if prepared.cgroup != nil {
 		cgroupPaths = prepared.cgroup.AttachPaths()
 	}
 	if prepared.process, err = l.Spawn(cgroupPaths); err != nil {
-		prepared.releaseCgroup()
+		p.manager.memory.release(prepared.cgroup)
 	}
 	return prepared, err
 }
 
-// getLastLimits predicts the next start's limits, which then need no write.
-func (p *sparePool) getLastLimits() cgroup.Limits {
-	return cgroup.Limits{MemoryBytes: p.lastMemoryBytes.Load()}
-}
-
-// setMemoryLimit applies the limit of a start to its spare.
-func (p *sparePool) setMemoryLimit(prepared spare, memoryMB int) error {
-	if prepared.cgroup == nil {
-		return nil
-	}
-	p.lastMemoryBytes.Store(int64(memoryMB) << 20)
-	return prepared.cgroup.SetLimits(cgroup.Limits{MemoryBytes: int64(memoryMB) << 20})
+func (p *sparePool) discard(prepared spare) {
+	prepared.process.Discard()
+	p.manager.memory.release(prepared.cgroup)
 }

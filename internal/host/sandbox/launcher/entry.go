@@ -35,7 +35,7 @@ func NewBootEntry(rootDirectory, workingDirectory string, argv, env []string) *E
 	p.Call(unix.SYS_UMASK, 0o022)
 	p.Call(unix.SYS_CHDIR, p.String(workingDirectory))
 	appendDropCapabilities(p)
-	appendStartedMessage(p, fdControl)
+	appendProgressMessage(p, fdControl)
 	p.Call(unix.SYS_EXECVE, p.String(argv[0]), p.Strings(argv), p.Strings(env))
 	return entry
 }
@@ -54,7 +54,7 @@ func NewRestoreEntry(rootDirectory, dataDirectory string, process *checkpoint.Pr
 		Report: fdControl, RuntimeAPI: fdRuntimeAPI, Log: fdLog, FirstDataFile: fdFirstFile,
 		DropCapabilities: func() { appendDropCapabilities(p) },
 		Finish: func(report uint64) {
-			appendStartedMessage(p, report)
+			appendProgressMessage(p, report)
 			p.Call(unix.SYS_CLOSE, report)
 		},
 	})
@@ -122,7 +122,7 @@ func appendDropCapabilities(p *stub.Program) {
 	p.Call(unix.SYS_CAPSET, p.Value(unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}), p.Value([2]unix.CapUserData{}))
 }
 
-func appendStartedMessage(p *stub.Program, control uint64) {
+func appendProgressMessage(p *stub.Program, control uint64) {
 	p.Call(unix.SYS_WRITE, control, stub.CodeAddress, 1)
 }
 

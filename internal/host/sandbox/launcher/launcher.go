@@ -18,6 +18,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -46,6 +47,8 @@ const MaxProgramBytes = stub.EndAddress - stub.ProgramAddress
 const (
 	endOfUserSpace = 0x7ffffffff000
 	maxSignal      = 64
+	// sandboxNice keeps leases, Raft and page faults served when functions use every core.
+	sandboxNice = 10
 )
 
 // Launcher is a process that forks sandboxes. It is not safe for concurrent use.
@@ -186,6 +189,14 @@ func appendProcessSetup(p *stub.Program) error {
 	p.Open("/proc/self/ns/mnt", unix.O_RDONLY)
 	p.Open("/proc/self/ns/pid", unix.O_RDONLY)
 	p.Call(unix.SYS_SETGROUPS, 0, 0)
+
+	// With autogroups, a launcher's sandboxes together have the weight of one
+	// process at this nice value, however many of them are runnable.
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, sandboxNice).IgnoreFailure() // already lower
+	p.Open("/proc/self/autogroup", unix.O_WRONLY).IgnoreFailure()
+	nice := strconv.Itoa(sandboxNice)
+	p.Call(unix.SYS_WRITE, fdFirstFree, p.String(nice), uint64(len(nice))).IgnoreFailure()
+	p.Call(unix.SYS_CLOSE_RANGE, fdFirstFree, stub.LastDescriptor)
 
 	defaultAction := p.Value(checkpoint.SignalAction{})
 	for signal := range uint64(maxSignal) {

@@ -49,14 +49,15 @@ var mountPoints = []string{"tmp", "proc", "dev"}
 // Spawn creates the processes of a sandbox. The second one joins cgroups by
 // writing "0" to each of cgroupPaths. After an error, close the launcher.
 func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
-	reply, descriptors, err := l.call(buildSpawnProgram(cgroupPaths), 3)
+	program := buildSpawnProgram(cgroupPaths)
+	reply, descriptors, err := l.call(program, 3)
 	if reply == nil {
 		return nil, fmt.Errorf("spawn sandbox: %w", err)
 	}
 	process := &Process{initPID: int(binary.LittleEndian.Uint32(reply)), PID: int(binary.LittleEndian.Uint32(reply[4:]))}
 	process.HostUserID = uint32(firstHostUserID + process.initPID)
 	if err == nil {
-		err = process.adopt(descriptors)
+		err = process.adopt(descriptors, program)
 	}
 	if err != nil {
 		process.Discard()
@@ -65,7 +66,8 @@ func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
 	return process, nil
 }
 
-func (p *Process) adopt(descriptors []int) (err error) {
+// adopt takes the new processes' descriptors and waits until they are prepared.
+func (p *Process) adopt(descriptors []int, program *stub.Program) (err error) {
 	p.control, p.Log = newNonblockingFile(descriptors[0], "control"), newNonblockingFile(descriptors[2], "log")
 	if p.RuntimeAPI, err = newConn(descriptors[1]); err != nil {
 		return err
@@ -78,6 +80,10 @@ func (p *Process) adopt(descriptors []int) (err error) {
 		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", p.initPID, name), mapping, 0); err != nil {
 			return err
 		}
+	}
+	reply := make([]byte, stub.ReportBytes)
+	if byteCount, _ := p.control.Read(reply); byteCount != 1 {
+		return stub.DecodeFailure(reply[:byteCount], program.Bytes())
 	}
 	return nil
 }
@@ -119,7 +125,7 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 		appendWriteFile(p, path, "0")
 	}
 	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")
-	p.Call(unix.SYS_SETSID)
+	p.Call(unix.SYS_SETPGID, 0, 0) // setsid would create a scheduling group
 	p.Call(unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), p.Value(checkpoint.SignalAction{}), 0, 8)
 	p.Call(unix.SYS_FCHMOD, fdLog, 0o622) // so that /dev/stdout opens
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, p.Words(0, 0))
@@ -139,6 +145,7 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 
 	// The function's directory is visible only from the host's mount namespace.
 	p.CallPrivileged(unix.SYS_SETNS, fdHostMounts, unix.CLONE_NEWNS)
+	appendProgressMessage(p, fdControl)
 	p.Jump(resident.receive)
 }
 

@@ -1,0 +1,113 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/cgroup"
+)
+
+// The kernel keeps state for every pair of memory cgroup and superblock, and a
+// sandbox has three superblocks. A cgroup for each of 20,000 sandboxes on one
+// machine would make every start cost time in proportion to the number running.
+// See journal/sandbox-density.md.
+const (
+	// guaranteedCgroups is how many cgroups a host may create on any machine.
+	guaranteedCgroups = 16
+	// maxMachineCgroups stops the creation of further ones.
+	maxMachineCgroups = 2048
+
+	// dataLimitSlackBytes allows for memory that is mapped but never touched,
+	// such as thread stacks, in a sandbox that has no cgroup.
+	dataLimitSlackBytes = 512 << 20
+)
+
+// memoryLimiter gives sandboxes cgroups while those are cheap, and RLIMIT_DATA
+// otherwise.
+type memoryLimiter struct {
+	pool *cgroup.Pool // nil if cgroups are off
+
+	mu           sync.Mutex
+	createdCount int
+	usedCount    int
+	lastLimits   cgroup.Limits // predicts the next start's, which then need no write
+}
+
+// acquire returns nil if the sandbox gets no cgroup.
+func (l *memoryLimiter) acquire() (*cgroup.Group, error) {
+	l.mu.Lock()
+	if l.pool == nil || (l.usedCount >= max(l.createdCount, guaranteedCgroups) && countMachineCgroups() >= maxMachineCgroups) {
+		l.mu.Unlock()
+		return nil, nil
+	}
+	l.usedCount++
+	l.createdCount = max(l.createdCount, l.usedCount)
+	limits := l.lastLimits
+	l.mu.Unlock()
+
+	group, err := l.pool.Acquire(limits)
+	if err != nil {
+		l.countRelease()
+	}
+	return group, err
+}
+
+func (l *memoryLimiter) release(group *cgroup.Group) {
+	if group != nil {
+		group.Release()
+		l.countRelease()
+	}
+}
+
+func (l *memoryLimiter) countRelease() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.usedCount--
+}
+
+// apply limits a spare that is about to map mappedBytes of writable memory.
+func (l *memoryLimiter) apply(prepared spare, memoryMB int, mappedBytes uint64) error {
+	limits := cgroup.Limits{MemoryBytes: int64(memoryMB) << 20}
+	if prepared.cgroup != nil {
+		l.mu.Lock()
+		l.lastLimits = limits
+		l.mu.Unlock()
+		return prepared.cgroup.SetLimits(limits)
+	}
+	if memoryMB == 0 {
+		return nil
+	}
+	dataBytes := mappedBytes + uint64(limits.MemoryBytes) + dataLimitSlackBytes
+	return os.NewSyscallError("prlimit", unix.Prlimit(prepared.process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: dataBytes, Max: dataBytes}, nil))
+}
+
+func (l *memoryLimiter) close() error {
+	if l.pool == nil {
+		return nil
+	}
+	return l.pool.Close()
+}
+
+// countMachineCgroups returns the number of memory cgroups, or 0 if it is unknown.
+func countMachineCgroups() int {
+	var hierarchy, count int
+	if scanLine("/proc/cgroups", "memory %d %d", &hierarchy, &count) || scanLine("/sys/fs/cgroup/cgroup.stat", "nr_descendants %d", &count) {
+		return count
+	}
+	return 0
+}
+
+// scanLine parses the first line of a file that matches format.
+func scanLine(path, format string, values ...any) bool {
+	text, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(text)) {
+		if _, err := fmt.Sscanf(line, format, values...); err == nil {
+			return true
+		}
+	}
+	return false
+}
