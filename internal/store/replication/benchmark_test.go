@@ -30,7 +30,9 @@ func startBenchmarkCluster(b *testing.B) *testCluster {
 	return startCluster(b, config, func(store *replicationtest.Store) {
 		store.Config.FileSystem, store.Config.DataDirectory = vfs.Default, filepath.Join(directory, store.Name)
 		store.Config.FailureTimeout, store.Config.DropFrame = 0, nil
-		store.Config.Logger = slog.New(slog.DiscardHandler)
+		if !testing.Verbose() {
+			store.Config.Logger = slog.New(slog.DiscardHandler)
+		}
 	})
 }
 
@@ -85,6 +87,7 @@ func BenchmarkCommit(b *testing.B) {
 			if load.hasLargeCommands {
 				defer transporttest.Start(b, c.writeLargeCommands)()
 			}
+			time.Sleep(3 * time.Second) // The spare log files are being written.
 			cpuTime := getProcessCPUTime(b)
 			b.ResetTimer()
 			reportLatencies(b, proposeAtRate(b, groups, load.rate))

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	databaseName = "raft"
+	databaseName  = "raft"
+	memTableBytes = 32 << 20
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
 	// verificationTimeout bounds the check of block checksums at start. Later reads check the rest.
@@ -100,7 +101,7 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          512 << 20,
-		MemTableSize:       32 << 20,
+		MemTableSize:       memTableBytes,
 		// A write stall would hold up every commit, so a burst is absorbed and compacted afterwards.
 		MemTableStopWritesThreshold: 16,
 		L0StopWritesThreshold:       1000,

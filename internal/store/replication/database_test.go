@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func openTestDatabase(t testing.TB, fileSystem vfs.FS, directory string) *database {
@@ -39,4 +41,31 @@ func BenchmarkMissingKey(b *testing.B) {
 			b.Fatal("found a key that was never written")
 		}
 	}
+}
+
+func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	spareLogs := newSpareLogFS(disk)
+	db := openTestDatabase(t, spareLogs, "/data")
+	require.NoError(t, spareLogs.prepare(t.Context(), "/data/"+databaseName))
+	value := make([]byte, 100<<10)
+	for count := range byte(20) { // enough for several memtables, which start small
+		db.write(pebble.Sync, func(batch *pebble.Batch) { newRecordWriter(batch, []byte{kindRecord}).Set([]byte{count}, value) })
+	}
+	require.Less(t, len(spareLogs.spares), spareLogCount)
+
+	reopened := openTestDatabase(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/data")
+	for count := range byte(20) {
+		_, exists := readValue(reopened, []byte{kindRecord, count})
+		require.True(t, exists, "record %d", count)
+	}
+}
+
+func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, openTestDatabase(t, disk, "/data").Set(formatKey, []byte{formatVersion + 1}, pebble.Sync))
+	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), Stores: make([]*wire.Store, replicaCount)}
+	_, err := openOrReplaceDatabase(t.Context(), config)
+	require.ErrorIs(t, err, errUnknownFormat)
 }

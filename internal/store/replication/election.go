@@ -3,6 +3,7 @@ package replication
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +40,7 @@ func (r *replica) tickElection() {
 		e.silentTicks++
 		// The successor waits one more tick, so that the other follower has forgotten the leader too.
 		if leader := r.engine.peers[leaderID]; leader == nil || e.silentTicks >= leader.getTimeoutTicks()-1 || leader.cannotHearUs() {
+			r.logger.Info("lost contact with the leader", "silence", time.Duration(e.silentTicks)*tickInterval)
 			r.forgetLeader(1)
 		}
 		return

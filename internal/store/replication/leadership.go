@@ -10,7 +10,7 @@ import (
 
 // maxPipelinedEntries bounds a group's uncommitted entries. Further commands join one batch, so the
 // cost per command falls as the load rises.
-const maxPipelinedEntries = 2
+const maxPipelinedEntries = 6
 
 // leadership is the event loop's half of a Group.
 type leadership struct {

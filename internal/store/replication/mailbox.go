@@ -17,10 +17,15 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan struct{}, 1)} }
 
 func (m *mailbox[T]) put(items ...T) {
-	m.mutex.Lock()
-	m.items = append(m.items, items...)
-	m.mutex.Unlock()
+	m.hold(items...)
 	notify(m.signal)
+}
+
+// hold adds items without waking the consumer.
+func (m *mailbox[T]) hold(items ...T) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.items = append(m.items, items...)
 }
 
 func (m *mailbox[T]) length() int {

@@ -74,7 +74,9 @@ func completeConfig(config Config) (Config, error) {
 // ctx ends or a state machine fails to load.
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.announcer.close()
-	db, err := openOrReplaceDatabase(ctx, n.config)
+	config, spareLogs := n.config, newSpareLogFS(n.config.FileSystem)
+	config.FileSystem = spareLogs
+	db, err := openOrReplaceDatabase(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -91,6 +93,13 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		n.directory.Store(directory)
 	}
 	e := newEngine(ctx, n, db, isEmpty)
+	if n.config.FileSystem == vfs.Default { // A file system in memory gains nothing from spares.
+		e.spawn(func() {
+			if err := spareLogs.prepare(e.ctx, spareLogs.PathJoin(config.DataDirectory, databaseName)); err != nil && e.ctx.Err() == nil {
+				config.Logger.Warn("cannot prepare spare log files; the first commits will be slower", "error", err)
+			}
+		})
+	}
 	n.engine.Store(e)
 	defer n.engine.Store(nil)
 	return e.run()

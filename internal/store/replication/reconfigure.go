@@ -84,6 +84,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		if isDisplaced || hasBetterDisk || isPreferred {
 			l.transferTarget, l.transferDeadline = id, e.tickCount+e.failureTimeoutTicks
 			e.lastTransferTick = e.tickCount
+			r.logger.Info("transferring leadership", "to", target.name, "is_disk_slow", hasBetterDisk)
 			r.isDirty.Store(true)
 			return true
 		}

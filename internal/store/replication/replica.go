@@ -178,6 +178,7 @@ func (r *replica) processReady() bool {
 	if r.getTerm() != previousTerm || r.softState != previousState {
 		r.observeRoleChange(previousTerm)
 		r.endLeadership()
+		notify(r.applier.queue.signal)
 	}
 	if r.leadership != nil {
 		r.leadership.releaseReads(ready.ReadStates, r.appliedIndex)
@@ -195,7 +196,10 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 			job.batches = r.leadership.takeProposed(message.Entries)
 		}
 		r.pendingApplyCount++
-		r.applier.queue.put(job)
+		// Nobody waits for a follower's state, so it applies a whole tick's entries in one batch.
+		if r.applier.queue.hold(job); r.softState.RaftState != raft.StateFollower || len(job.batches) > 0 {
+			notify(r.applier.queue.signal)
+		}
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(message.GetTo())
 	case raftpb.MsgApp:
@@ -304,6 +308,9 @@ func (r *replica) tick() {
 		r.send(message, 0)
 	}
 	clear(r.emptyAppends)
+	if r.pendingApplyCount > 0 {
+		notify(r.applier.queue.signal)
+	}
 	r.tickRecovery()
 	if r.raw == nil {
 		return
