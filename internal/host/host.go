@@ -22,8 +22,10 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/host/builder"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/fill"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -71,6 +73,7 @@ type Config struct {
 type Host struct {
 	config     Config
 	swarm      *swarm.Node
+	filler     *fill.Filler
 	fileSystem *imagefs.FileSystem
 	sandboxes  *sandbox.Manager
 	builder    *builder.Builder
@@ -85,6 +88,7 @@ type Host struct {
 // New mounts the image file system and registers the Host service. The caller must call Run, which
 // releases everything when it returns.
 func New(config Config) (*Host, error) {
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Slots = cmp.Or(config.Slots, DefaultSlots)
 	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -122,9 +126,10 @@ func (h *Host) openMachineResources() (err error) {
 	if err := sandbox.CheckPrerequisites(); err != nil {
 		return err
 	}
+	h.filler = fill.New(fill.Config{GetRootCount: h.getRootCount, CacheBytes: config.CacheBytes, Logger: config.Logger})
 	h.swarm, err = swarm.New(swarm.Config{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
-		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
+		CacheBytes: config.CacheBytes, OnRootMiss: h.filler.CountMiss, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return err
@@ -163,6 +168,7 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { return h.swarm.Run(ctx) })
 	group.Go(func() error { return h.lease.Run(ctx) })
 	group.Go(func() error { return h.sessions.Run(ctx) })
+	group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
 	group.Go(func() error { h.maintain(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()
@@ -183,12 +189,25 @@ func (h *Host) CheckReady() error {
 func (h *Host) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
 	h.slots.EvictIdle(h.config.Slots)
 	h.versions.Drop()
+	h.filler.Reset()
 	return &wire.Empty{}, h.swarm.DropCache()
 }
 
 func (h *Host) getLease() (epoch uint64, isValid bool) {
 	state := h.lease.State()
 	return state.Epoch, state.Valid
+}
+
+// getRootCount returns the number of hosts in this host's cell that are the root of a stripe.
+func (h *Host) getRootCount() int {
+	view := h.config.Members.View()
+	cellName := view.Member(h.config.Endpoint.Name()).GetCell()
+	for _, cell := range view.Cells() {
+		if cell.Name == cellName {
+			return min(len(cell.Hosts), tree.DefaultShape.StripeCount)
+		}
+	}
+	return 1
 }
 
 func (h *Host) handleLease(state membership.State) {

@@ -153,16 +153,9 @@ func (m *Manifest) LoadTable(ctx context.Context) error {
 	})
 }
 
-// ListDataChunks returns the hash of every data chunk.
-func (m *Manifest) ListDataChunks(ctx context.Context) ([]chunk.Hash, error) {
-	if err := m.LoadTable(ctx); err != nil {
-		return nil, err
-	}
-	hashes := make([]chunk.Hash, 0, m.dataChunkCount)
-	for index := range m.segments {
-		hashes = append(hashes, *m.segments[index].Load()...)
-	}
-	return hashes, nil
+// ListDataChunks reads the chunk table and returns the hash of every data chunk.
+func (r *Root) ListDataChunks(ctx context.Context, source chunk.Source) ([]chunk.Hash, error) {
+	return readHashes(ctx, source, r.TableChunks, r.dataChunkCount)
 }
 
 func (m *Manifest) getSegment(ctx context.Context, index int) ([]chunk.Hash, error) {

@@ -122,7 +122,7 @@ func TestVersionsShareUnchangedFiles(t *testing.T) {
 	var chunkLists [][]chunk.Hash
 	for _, handler := range []string{"old", "a new and longer handler"} {
 		snapshot := manifesttest.Build(t, manifesttest.WriteFiles(t, map[string][]byte{"app": []byte(handler), "library": library}))
-		hashes, err := snapshot.ListDataChunks(t.Context())
+		hashes, err := snapshot.ListDataChunks(t.Context(), snapshot.Store)
 		require.NoError(t, err)
 		chunkLists = append(chunkLists, hashes)
 	}

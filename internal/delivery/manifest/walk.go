@@ -19,7 +19,7 @@ func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version,
 	if err != nil {
 		return err
 	}
-	dataChunks, err := readHashes(ctx, source, root.TableChunks, root.dataChunkCount)
+	dataChunks, err := root.ListDataChunks(ctx, source)
 	if err != nil {
 		return err
 	}

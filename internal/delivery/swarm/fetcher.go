@@ -37,6 +37,7 @@ type fetcher struct {
 	listStores    func() []*wire.Store
 	hosts, stores *exchange.Client
 	metrics       *metrics
+	onRootMiss    func(version chunk.Hash)
 
 	mu       sync.Mutex
 	topology *topology
@@ -133,6 +134,8 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 	started := &fetch{hash: hash, version: version, level: first.level, isBulk: first.isBulk, route: stripe.FaultRoute, workingTime: time.Now()}
 	if first.isBulk {
 		started.route = stripe.BulkRoute
+	} else if stripe.Root == f.self && f.onRootMiss != nil {
+		f.onRootMiss(version)
 	}
 	started.timer = time.AfterFunc(reviewInterval, func() { f.review(started) })
 	f.fetches[hash] = started

@@ -43,9 +43,12 @@ type Config struct {
 	// CacheBytes limits the disk cache. The default is cache.DefaultCapacityBytes.
 	CacheBytes int64
 	// Shape defaults to tree.DefaultShape.
-	Shape   tree.Shape
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Shape tree.Shape
+	// OnRootMiss, if set, is called when a fault in the cell needs a chunk that this host is the root
+	// for and does not have. It must not block or call the Node.
+	OnRootMiss func(version chunk.Hash)
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Node is one host's part in chunk delivery. It is safe for concurrent use.
@@ -73,7 +76,7 @@ func New(config Config) (*Node, error) {
 	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics)}
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
-		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
+		topology: &topology{}, fetches: map[chunk.Hash]*fetch{}, onRootMiss: config.OnRootMiss,
 	}
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: new(exchange.Congestion), HashFailures: hashFailures}
 	clientConfig.Open, clientConfig.MinProbeTimeout = openHostExchange, minHostProbeTimeout

@@ -29,7 +29,7 @@ func runVictim(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	f := newFixture(t, time.Hour)
-	dataChunks, err := f.ListDataChunks(t.Context())
+	dataChunks, err := f.ListDataChunks(t.Context(), f.Store)
 	require.NoError(t, err)
 	faulted := make(chan struct{})
 	signalFault := sync.OnceFunc(func() { close(faulted) })

@@ -42,7 +42,6 @@ var errClosed = errors.New("version was closed")
 type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
-	FillRoots(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
 }
 
 // Config configures a Cache.
@@ -182,7 +181,10 @@ func (c *Cache) acquireEntry(version *wire.Version, isStart bool) *entry {
 		c.goroutines.Go(e.run)
 	}
 	e.referenceCount++
-	e.updateLocked(version, isStart)
+	if isStart {
+		e.startCount++
+	}
+	e.updateLocked(version)
 	c.mutex.Unlock()
 	if !found {
 		c.config.OnChange(manifest)

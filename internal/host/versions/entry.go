@@ -12,12 +12,6 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// A version is hot on this host after hotStartCount restores, each within hotStartGap of the last.
-const (
-	hotStartCount = 4
-	hotStartGap   = 2 * time.Second
-)
-
 // entry is one opening of a version. Its run goroutine owns the volume and the image.
 type entry struct {
 	cache    *Cache
@@ -31,22 +25,19 @@ type entry struct {
 	updated chan struct{}
 	// startable is closed when volume, image and learner are set, and installed when all working sets are.
 	startable, installed chan struct{}
-	// hot is closed when the version becomes hot.
-	hot     chan struct{}
-	volume  *imagefs.Volume
-	image   atomic.Pointer[sandbox.Image]
-	learner *learner
+	volume               *imagefs.Volume
+	image                atomic.Pointer[sandbox.Image]
+	learner              *learner
 
 	// The fields below are guarded by Cache.mutex.
-	referenceCount          int
-	startCount, burstLength int
-	lastUsedAt, lastStartAt time.Time
+	referenceCount, startCount int
+	lastUsedAt                 time.Time
 }
 
 func newEntry(cache *Cache, version *wire.Version) *entry {
 	e := &entry{
 		cache: cache, manifest: chunk.Hash(version.Manifest), updated: make(chan struct{}, 1),
-		startable: make(chan struct{}), installed: make(chan struct{}), hot: make(chan struct{}),
+		startable: make(chan struct{}), installed: make(chan struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.version.Store(version)
@@ -57,25 +48,14 @@ func (e *entry) getCreditedTime() time.Time {
 	return e.lastUsedAt.Add(time.Duration(min(e.startCount, maxCreditedStarts)) * startCredit)
 }
 
-// updateLocked notes a use of the version.
-func (e *entry) updateLocked(version *wire.Version, isStart bool) {
+// updateLocked adopts a description that has more working sets.
+func (e *entry) updateLocked(version *wire.Version) {
 	if len(version.WorkingSets) > len(e.version.Load().WorkingSets) {
 		e.version.Store(version)
 		select {
 		case e.updated <- struct{}{}:
 		default:
 		}
-	}
-	if !isStart {
-		return
-	}
-	now := time.Now()
-	if now.Sub(e.lastStartAt) > hotStartGap {
-		e.burstLength = 0
-	}
-	e.startCount, e.burstLength, e.lastStartAt = e.startCount+1, e.burstLength+1, now
-	if e.burstLength == hotStartCount && !isClosed(e.hot) {
-		close(e.hot)
 	}
 }
 
@@ -99,12 +79,8 @@ func (e *entry) run() {
 		e.cancel(err)
 		return
 	}
-	hot := e.hot
 	for {
 		select {
-		case <-hot:
-			hot = nil
-			e.cache.goroutines.Go(e.fillRoots)
 		case <-e.updated:
 			e.volume.AddWorkingSets(listWorkingSets(e.version.Load()))
 		case <-e.ctx.Done():
@@ -165,17 +141,6 @@ func (e *entry) fail(cause error) {
 	e.cache.retireEntry(e)
 	if image := e.image.Load(); image != nil {
 		image.Fail(cause)
-	}
-}
-
-// fillRoots fetches the chunks that this host serves to its cell, so that faults need one hop.
-func (e *entry) fillRoots() {
-	hashes, err := e.volume.Manifest().ListDataChunks(e.ctx)
-	if err == nil {
-		err = e.cache.config.Delivery.FillRoots(e.ctx, e.manifest, hashes)
-	}
-	if err != nil && e.ctx.Err() == nil {
-		e.cache.config.Logger.Warn("background fill failed", "version", e.manifest, "error", err)
 	}
 }
 
