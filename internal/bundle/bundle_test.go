@@ -54,6 +54,7 @@ print(importlib.util.find_spec("pip"), importlib.util.find_spec("test"), subproc
 func TestScriptBootstrapGetsItsInterpreter(t *testing.T) {
 	for _, script := range []string{
 		"\uFEFF#!/bin/bash\r\nif true; then\r\necho ran\r\nfi\r\n",
+		"#!/bin/sh\recho ran\r",
 		"#!/usr/bin/env python3\nprint('ran')",
 		"#!/usr/local/bin/node\nconsole.log('ran')",
 	} {

@@ -113,7 +113,7 @@ func (p entryPoint) newMissingError(files tree) error {
 	case similar != "" && p.runtime == RuntimeProvided:
 		return newInvalidError("%s; rename or move %q", problem, similar)
 	case similar != "":
-		return newInvalidError("%s; it has %q, so name that module in --handler or deploy its directory", problem, similar)
+		return newInvalidError("%s; it has %q, so rename that file, name it in --handler or deploy its directory", problem, similar)
 	case p.runtime == RuntimeProvided:
 		return newInvalidError("%s; for Go, run: GOOS=linux GOARCH=amd64 go build -o bootstrap", problem)
 	default:

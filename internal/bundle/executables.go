@@ -56,17 +56,17 @@ func repairExecutables(ctx context.Context, files tree) (elfNames []string, err 
 func isELF(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte(elf.ELFMAG)) }
 
 // repairScript removes a byte order mark, and converts the line endings if the
-// first line ends in CRLF. The kernel refuses to execute either form.
+// first line ends in CRLF or CR. The kernel refuses to execute either form.
 func repairScript(file entry, prefix []byte) (entry, error) {
 	firstLine, _, _ := bytes.Cut(prefix, []byte("\n"))
-	hasCRLF := bytes.HasSuffix(firstLine, []byte("\r"))
-	if file.size > maxScriptBytes || !hasCRLF && !bytes.HasPrefix(prefix, byteOrderMark) {
+	hasCR := bytes.Contains(firstLine, []byte("\r"))
+	if file.size > maxScriptBytes || !hasCR && !bytes.HasPrefix(prefix, byteOrderMark) {
 		return file, nil
 	}
 	content, err := file.readPrefix(file.size)
 	content = bytes.TrimPrefix(content, byteOrderMark)
-	if hasCRLF {
-		content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
+	if hasCR {
+		content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	}
 	return newContentEntry(content), err
 }

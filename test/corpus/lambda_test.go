@@ -1,6 +1,8 @@
 package corpus
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
@@ -166,4 +169,25 @@ func TestProvidedRuntimeChoosesItsSnapshotPoint(t *testing.T) {
 	first, second := decodeJSON[[2]string](t, restore().call("0")), decodeJSON[[2]string](t, restore().call("0"))
 	assert.Equal(t, "before", first[0])
 	assert.NotEqual(t, first[1], second[1])
+}
+
+// The script is the recipe of docs/functions.md, with bash in the place of curl.
+func TestShellBootstrapWaitsWithoutASubprocess(t *testing.T) {
+	t.Parallel()
+	const script = `#!/bin/bash
+connect() { exec 3<>"/dev/tcp/${AWS_LAMBDA_RUNTIME_API/://}"; }
+request() { connect; printf '%s /2018-06-01/runtime/%s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s' "$1" "$2" ${#3} "$3" >&3; read -r _ <&3; }
+state=$(echo initialized | tr a-z A-Z)
+request GET restore/next
+while true; do
+  (request GET invocation/next)
+  (request POST invocation/id-1/response "$state")
+done`
+	shell := newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return os.WriteFile(filepath.Join(directory, "bootstrap"), []byte(script), 0o644)
+	})
+	restored := shell.newFunction(t, "").takeSnapshot()()
+	for range 2 {
+		assert.Equal(t, "INITIALIZED", restored.call("{}"))
+	}
 }
