@@ -38,7 +38,7 @@ func Command(runtime, handler string, memoryMB int) (argv, env []string, err err
 		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil
 	case RuntimeNode:
 		// An io_uring cannot be checkpointed.
-		env = append(env, "NODE_PATH="+runtimeDirectory+"/node_modules:"+TaskRoot, "UV_USE_IO_URING=0")
+		env = append(env, "NODE_PATH="+TaskRoot, "UV_USE_IO_URING=0")
 		return getNodeArguments(memoryMB), env, nil
 	default:
 		// Go would start threads for every core of the building host, and

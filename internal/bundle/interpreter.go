@@ -52,10 +52,10 @@ func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
 	return err
 }
 
-// addBootstrapFiles adds embedded files by their names in runtimeDirectory.
+// addBootstrapFiles puts embedded files in runtimeDirectory.
 func (b *rootBuilder) addBootstrapFiles(names ...string) error {
 	for _, name := range names {
-		content, err := bootstrapFiles.ReadFile("bootstrap/" + path.Base(name))
+		content, err := bootstrapFiles.ReadFile("bootstrap/" + name)
 		if err != nil {
 			return err
 		}

@@ -63,11 +63,11 @@ def handler(event, context): return calls`,
 		"node callback does not wait": {".js", `setInterval(() => {}, 1000);
 			exports.handler = (e, c, callback) => { c.callbackWaitsForEmptyEventLoop = false; callback(null, 1); };`, `1`},
 		"node hooks": {".mjs", `
-			import { createRequire } from "node:module";
+			import { registerAfterRestore, registerBeforeSnapshot } from "snapshot-restore";
 			const calls = [];
 			for (const index of [0, 1]) {
-				createRequire(import.meta.url)("snapshot-restore").registerBeforeSnapshot(() => calls.push("before " + index));
-				snapshotRestore.registerAfterRestore(async () => { await new Promise(setImmediate); calls.push("after " + index); });
+				registerBeforeSnapshot(() => calls.push("before " + index));
+				registerAfterRestore(async () => { await new Promise(setImmediate); calls.push("after " + index); });
 			}
 			export const handler = async () => calls;`,
 			`["before 1", "before 0", "after 0", "after 1"]`},
@@ -99,7 +99,7 @@ func TestHandlerErrors(t *testing.T) {
 		"node oversized":     {".js", `exports.handler = async () => "x".repeat(7 << 20);`, runtimeapi.ErrorTypeResponseTooLarge},
 		"node uncaught":      {".js", `exports.handler = (e, c, callback) => setTimeout(() => { throw new RangeError(); });`, "RangeError"},
 		"node unhandled":     {".js", `exports.handler = async () => { Promise.reject(1); };`, "Runtime.UnhandledPromiseRejection"},
-		"node hook":          {".js", `snapshotRestore.registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
+		"node hook":          {".js", `require("snapshot-restore").registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
 	}, func(t *testing.T, f *function, expected string) {
 		result := f.takeSnapshot()().invoke("{}")
 		assert.Equal(t, expected, result.FunctionError, "%s", result.Body)
@@ -119,7 +119,7 @@ func TestInitializationErrors(t *testing.T) {
 		"node import":    {".mjs", `import "absent";`, "Runtime.ImportModuleError: .*'absent'"},
 		"node syntax":    {".js", "}", "(?s)Runtime.UserCodeSyntaxError: .*main.js:1"},
 		"node handler":   {".js", "exports.handler = 1;", "Runtime.HandlerNotFound"},
-		"node hook":      {".js", "snapshotRestore.registerBeforeSnapshot(() => null.x); exports.handler = () => 1;", "Runtime.BeforeSnapshotError"},
+		"node hook":      {".js", "require('snapshot-restore').registerBeforeSnapshot(() => null.x); exports.handler = () => 1;", "Runtime.BeforeSnapshotError"},
 	}, func(t *testing.T, f *function, expected string) {
 		_, err := manager.Snapshot(t.Context(), f.directory, f.spec)
 		var initError *sandbox.InitError
@@ -171,7 +171,7 @@ func TestProvidedRuntimeChoosesItsSnapshotPoint(t *testing.T) {
 	assert.NotEqual(t, first[1], second[1])
 }
 
-// The script is the recipe of docs/functions.md, with bash in the place of curl.
+// The subshells stand for curl, which opens a connection for each request.
 func TestShellBootstrapWaitsWithoutASubprocess(t *testing.T) {
 	t.Parallel()
 	const script = `#!/bin/bash

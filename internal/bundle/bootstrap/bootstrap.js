@@ -10,7 +10,7 @@ const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("
 const { configureLogging, Invocation, reportError } = require("./invocation.js");
 const { createPlatformError, loadHandler } = require("./loader.js");
 const { reseed } = require("./reseed.js");
-const hooks = require("./node_modules/snapshot-restore.js");
+const hooks = require("./snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
@@ -118,7 +118,6 @@ async function waitForRestore() {
 async function main() {
   client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
   configureLogging();
-  globalThis.snapshotRestore = hooks;
   process.on("uncaughtException", (error) => exitWithError(error));
   process.on("unhandledRejection", (reason) => exitWithError(createPlatformError("Runtime.UnhandledPromiseRejection", reason)));
   process.on("beforeExit", () => invocation?.finish());

@@ -1,6 +1,5 @@
-// Snapshot hooks. A function loads this module with require("snapshot-restore"),
-// or uses the same functions on the global object `snapshotRestore`. Hooks may
-// be async.
+// Snapshot hooks. A function requires or imports this module as
+// "snapshot-restore". Hooks may be async.
 "use strict";
 
 const beforeSnapshotHooks = [];
