@@ -33,7 +33,7 @@ func newPebble() handler {
 		check(database.Flush())
 		digest, iterator := sha256.New(), must(database.NewIter(nil))
 		for iterator.First(); iterator.Valid(); iterator.Next() {
-			must(fmt.Fprint(digest, iterator.Key(), iterator.Value()))
+			must(fmt.Fprintf(digest, "%s=%s;", iterator.Key(), iterator.Value()))
 		}
 		check(iterator.Close())
 		return digest.Sum(nil)
