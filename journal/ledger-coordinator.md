@@ -65,6 +65,15 @@ When a host with 200 runs dies in a full fleet, 200 pollers would load the sched
 queue for each version probes with a single invocation, and each success releases two more. In the simulation, 8 s
 of waiting take fewer than 120 placement calls, and all 200 run within 200 ms of a host's return.
 
+## Adoption
+
+A new leader cannot tell which inherited records were released, so it repeats every release. At first it sent them
+all at once. They now go out at 1,600 a second for each shard, newest first, because a record that missed its release is
+among the newest. With 16,000 unfinished invocations on four shards and all stores in one process on two cores, the
+slowest of the first 300 decisions after a failover took 162, 33 and 11 ms before, and 6, 10 and 4 ms after
+(alternating runs on a busy machine). A first attempt at this measurement showed no difference; it began only after
+the test harness had confirmed every new leader, which was probably too late.
+
 ## Expiry
 
 Results are keyed by time bucket, so expiry is one range deletion. The price is one lookup for each live bucket, so

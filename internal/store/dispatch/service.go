@@ -35,7 +35,7 @@ const (
 	DefaultMaxAttempts = 6
 
 	// maxStoredEventBytes bounds the events that a node has read back for releases in flight. A new
-	// leader repeats the release of every unfinished invocation at once.
+	// leader repeats the release of every unfinished invocation.
 	maxStoredEventBytes = 128 << 20
 )
 

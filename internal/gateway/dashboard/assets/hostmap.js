@@ -9,7 +9,7 @@ const departedSeconds = 60;
 
 // The first layout whose hostCount covers the fleet is used.
 const layouts = [
-  { hostCount: 32, tile: 52, gap: 6, columns: 16 },
+  { hostCount: 32, tile: 72, gap: 8, columns: 10 },
   { hostCount: 128, tile: 27, gap: 4, columns: 16 },
   { hostCount: 600, tile: 19, gap: 3, columns: 8 },
   { hostCount: Infinity, tile: 11, gap: 2, columns: 8 },

@@ -63,7 +63,7 @@ function showFigures({ hosts, unfinished_count: unfinishedCount, oldest_unfinish
   showFigure(
     "peer-share",
     formatShare(minute.peer_bytes, minute.peer_bytes + minute.origin_bytes),
-    `${formatBytes(minute.peer_bytes)}, and ${formatBytes(minute.origin_bytes)} from the origin`,
+    `Peers ${formatBytes(minute.peer_bytes)}, origin ${formatBytes(minute.origin_bytes)}`,
   );
 }
 

@@ -39,7 +39,7 @@ type runState struct {
 	failureTime time.Time
 }
 
-// startAssignment acts on a newly committed or inherited record.
+// startAssignment acts on a newly committed record.
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
 	inv.record = record
 	inv.run.isLeaving, inv.run.mayHaveRun = false, false

@@ -18,8 +18,6 @@
 package coordinator
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -126,26 +124,8 @@ func New(config Config) *Coordinator {
 		slotQueues:  map[string]*slotQueue{},
 		tokenPools:  map[string]*tokenPool{},
 	}
-	records := config.Ledger.ListRecords()
-	slices.SortFunc(records, compareArrival)
-	for _, record := range records {
-		inv := &invocation{key: ledger.GetRecordKey(record)}
-		c.invocations[inv.key] = inv
-		if record.Version.GetConfig().GetMaxConcurrency() != 0 {
-			c.getTokenPool(record.Function).takeToken(inv)
-		}
-		c.startAssignment(inv, record)
-	}
-	c.metrics.adoptions.Add(float64(len(records)))
+	c.adoptRecords()
 	return c
-}
-
-// compareArrival orders records oldest first, with no ties, so that no effect depends on map order.
-func compareArrival(a, b *wire.LedgerRecord) int {
-	if a.ArrivalUnixNs != b.ArrivalUnixNs {
-		return cmp.Compare(a.ArrivalUnixNs, b.ArrivalUnixNs)
-	}
-	return cmp.Or(cmp.Compare(a.Function, b.Function), cmp.Compare(a.InvocationId, b.InvocationId))
 }
 
 // CopyTotals sets the totals of this term in status.

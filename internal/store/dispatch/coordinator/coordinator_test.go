@@ -159,3 +159,16 @@ func TestSlowCommitsOverlapPlacement(t *testing.T) {
 	w.advanceTime(decisionLimit)
 	require.Equal(t, statusCounts{statusAccepted: 100}, w.submitAndDecide(100, smallEvent))
 }
+
+func TestNewLeaderFirstReleasesWhatItsPredecessorDidNot(t *testing.T) {
+	const runningCount = 100 * adoptionBatchSize
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2 * runningCount}, 0, time.Minute)
+	require.Equal(t, statusCounts{statusAccepted: runningCount}, w.submitAndDecide(runningCount, smallEvent))
+	last := w.submitEvents(1, smallEvent)[0]
+	for w.checker.histories[last.key].record == nil {
+		w.advanceTime(time.Microsecond)
+	}
+	w.shards[0].replaceLeader(0)
+	w.advanceTime(adoptionInterval)
+	require.Equal(t, runningCount+1, w.hosts[0].runningCount)
+}
