@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // exitTimeout allows for the kernel tearing down tens of thousands of sandboxes at once.
@@ -24,6 +26,9 @@ const exitTimeout = 2 * time.Minute
 // getStarter returns the queue of a goroutine whose thread never exits. The parent-death signal
 // follows the thread that forked, not its process.
 var getStarter = sync.OnceValue(func() chan<- func() {
+	// A node must not keep open what this process inherited, such as a caller's lock or pipe. The
+	// call fails only on kernels that are too old for a host anyway.
+	_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
 	tasks := make(chan func())
 	go func() {
 		runtime.LockOSThread()
