@@ -202,11 +202,10 @@ func (c *cluster) startPlacer(members *membership.Watcher) *placer.Placer {
 func (c *cluster) waitForPlacement(p *placer.Placer) (placement *wire.Placement, reservationID uint64) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		reservationID = rand.Uint64()
-		placement, _ = p.Place(c.t.Context(), &wire.PlaceRequest{Version: testVersion, ReservationId: reservationID})
+		placement, _ = p.Place(c.t.Context(), &wire.PlaceRequest{Version: testVersion, ReservationId: rand.Uint64()})
 		return placement != nil
 	}, waitTimeout, pollInterval)
-	return placement, reservationID
+	return placement, placement.ReservationId
 }
 
 // waitForBusyCount waits until the hosts, and then their schedulers, count expected busy slots.

@@ -128,11 +128,10 @@ func TestStaleViews(t *testing.T) {
 	for index := range 64 {
 		clients.Go(func() {
 			for runningCount.Load() < slotCount && assert.True(t, time.Now().Before(deadline), "the hosts did not fill up") {
-				request := newRequest()
-				placement, err := placers[index%len(placers)].Place(t.Context(), request)
-				if err == nil && c.hosts[placement.Host].release(request.ReservationId) {
+				placement, err := placers[index%len(placers)].Place(t.Context(), newRequest())
+				if err == nil && c.hosts[placement.Host].release(placement.ReservationId) {
 					mu.Lock()
-					running[placement.Host] = append(running[placement.Host], request.ReservationId)
+					running[placement.Host] = append(running[placement.Host], placement.ReservationId)
 					mu.Unlock()
 					runningCount.Add(1)
 				}
@@ -143,4 +142,22 @@ func TestStaleViews(t *testing.T) {
 	for name, h := range c.hosts {
 		require.Len(t, running[name], int(h.member.Slots), name)
 	}
+}
+
+func TestBurstTakesReservationsMadeAheadAndReturnsTheRest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterSize{schedulerCount: 1, cellCount: 1, hostsPerCell: 2, slotsPerHost: 100_000})
+	p := c.startPlacer(nil)
+	runningCount := 0
+	for aheadCount, deadline := 0, time.Now().Add(waitTimeout); aheadCount < 10; runningCount++ {
+		require.True(t, time.Now().Before(deadline), "no request took a reservation that was made ahead")
+		request := newRequest()
+		placement, err := p.Place(t.Context(), request)
+		require.NoError(t, err)
+		require.True(t, c.hosts[placement.Host].release(placement.ReservationId))
+		if placement.ReservationId != request.ReservationId {
+			aheadCount++
+		}
+	}
+	c.waitForBusyCount(runningCount)
 }

@@ -504,7 +504,11 @@ type Placement struct {
 	HostEpoch uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
 	Cell      string                 `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Address of the scheduler that made the reservation.
-	Scheduler     string `protobuf:"bytes,5,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	Scheduler string `protobuf:"bytes,5,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	// Differs from the request's when the placer made the reservation ahead of the request.
+	ReservationId uint64 `protobuf:"fixed64,6,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// The host had no idle sandbox, as far as the scheduler knew.
+	Restores      bool `protobuf:"varint,7,opt,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +576,20 @@ func (x *Placement) GetScheduler() string {
 		return x.Scheduler
 	}
 	return ""
+}
+
+func (x *Placement) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *Placement) GetRestores() bool {
+	if x != nil {
+		return x.Restores
+	}
+	return false
 }
 
 type PlaceResponse struct {
@@ -1579,14 +1597,16 @@ const file_scheduler_proto_rawDesc = "" +
 	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
 	"\vWarmthEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\x12\x12\n" +
 	"\x04cell\x18\x04 \x01(\tR\x04cell\x12\x1c\n" +
-	"\tscheduler\x18\x05 \x01(\tR\tscheduler\"\xce\x01\n" +
+	"\tscheduler\x18\x05 \x01(\tR\tscheduler\x12%\n" +
+	"\x0ereservation_id\x18\x06 \x01(\x06R\rreservationId\x12\x1a\n" +
+	"\brestores\x18\a \x01(\bR\brestores\"\xce\x01\n" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +

@@ -21,8 +21,9 @@ const (
 
 // call is one Place. Responses advance it on the sessions' goroutines, under Placer.mu.
 type call struct {
-	placer  *Placer
-	request *wire.PlaceRequest
+	placer    *Placer
+	request   *wire.PlaceRequest
+	startedAt time.Time
 	// tried lists every link that was asked, and awaited those that have not answered.
 	tried, awaited []*link
 	refusedCells   []string
@@ -36,21 +37,41 @@ type call struct {
 	err       error
 }
 
-// Place reserves a slot. The error is a *RefusedError, or a context's error. A request with Accepted
+// Place reserves a slot, under the ID that the placement names, which may not be the request's.
+// The error is a *RefusedError, or a context's error. A request with Accepted
 // set waits up to policy.QueueTimeout in each of several cells, ahead of new arrivals.
 func (p *Placer) Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error) {
-	c := &call{placer: p, request: request, done: make(chan struct{})}
 	p.mu.Lock()
-	hedgeDelay := p.hedger.Delay()
-	c.askNextCellLocked()
-	p.mu.Unlock()
+	defer p.mu.Unlock()
+	placement := p.takeAheadLocked(request)
+	if placement == nil {
+		c, hedgeDelay := p.startCallLocked(request), p.hedger.Delay()
+		p.mu.Unlock()
+		err := c.wait(ctx, hedgeDelay)
+		p.mu.Lock()
+		if err != nil {
+			return nil, err
+		}
+		placement = c.placement
+	}
+	p.refillAheadLocked(request.Version, placement)
+	return placement, nil
+}
 
+func (p *Placer) startCallLocked(request *wire.PlaceRequest) *call {
+	c := &call{placer: p, request: request, startedAt: time.Now(), done: make(chan struct{})}
+	c.askNextCellLocked()
+	return c
+}
+
+// wait returns when the call has finished, and hedges it meanwhile.
+func (c *call) wait(ctx context.Context, hedgeDelay time.Duration) error {
 	ticker := time.NewTicker(hedgeDelay)
 	defer ticker.Stop()
-	for deadline := time.Now().Add(callTimeout); time.Now().Before(deadline); {
+	for time.Since(c.startedAt) < callTimeout {
 		select {
 		case <-c.done:
-			return c.placement, c.err
+			return c.err
 		case <-ctx.Done():
 			return c.abandon(ctx.Err())
 		case <-ticker.C:
@@ -141,14 +162,14 @@ func (c *call) applyResponseLocked(source *link, response *wire.PlaceResponse) {
 }
 
 // abandon ends a call that has run out of time, unless it has just finished.
-func (c *call) abandon(cause error) (*wire.Placement, error) {
+func (c *call) abandon(cause error) error {
 	c.placer.mu.Lock()
 	defer c.placer.mu.Unlock()
 	if c.finished {
-		return c.placement, c.err
+		return c.err
 	}
 	c.finishLocked(nil, cause)
-	return nil, cause
+	return cause
 }
 
 // finishLocked ends the call. A scheduler that has said nothing since it was asked becomes silent.

@@ -3,7 +3,8 @@
 // It keeps one session to every scheduler, picks a cell from the pushed summaries, and asks that
 // cell's active scheduler. A request that stays unanswered is hedged to the standby, and a scheduler
 // that loses a hedge is passed over until it is heard from again, so a silent scheduler delays only
-// the requests of its first few milliseconds.
+// the requests of its first few milliseconds. While a version is in a burst, the placer also reserves
+// a few slots ahead of its arrivals.
 package placer
 
 import (
@@ -47,8 +48,9 @@ type Config struct {
 
 // Placer is shared by all shards of a store. It is safe for concurrent use.
 type Placer struct {
-	config Config
-	events *prometheus.CounterVec
+	config     Config
+	events     *prometheus.CounterVec
+	takenAhead prometheus.Counter
 
 	// mu guards the fields below, and every session and call. It is taken before an outbox's lock.
 	mu       sync.Mutex
@@ -56,6 +58,9 @@ type Placer struct {
 	routes   []route
 	fleet    *policy.Fleet
 	hedger   policy.Hedger
+	pools    map[string]*aheadPool // by manifest hash
+	// aheadCount is the number of calls in pools.
+	aheadCount int
 	// estimates is scratch space for listEstimatesLocked.
 	estimates []*policy.CellEstimate
 }
@@ -76,12 +81,14 @@ func New(config Config) (*Placer, error) {
 		config:   config,
 		hedger:   policy.NewHedger(minHedgeDelay),
 		sessions: make(map[string]*session),
+		pools:    make(map[string]*aheadPool),
 		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_placer_events_total",
-			Help: "Departures from the normal path: hedged, failed_over and refused.",
+			Help: "Placement events: taken_ahead, expired_ahead, hedged, failed_over and refused.",
 		}, []string{"event"}),
 	}
+	p.takenAhead = p.events.WithLabelValues("taken_ahead")
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(p.events); err != nil {
 			return nil, fmt.Errorf("register placer metrics: %w", err)
@@ -94,6 +101,9 @@ func New(config Config) (*Placer, error) {
 func (p *Placer) Run(ctx context.Context) error {
 	var workers membership.Workers[*session]
 	defer workers.Stop()
+	var expiry sync.WaitGroup
+	defer expiry.Wait()
+	expiry.Go(func() { p.expireAhead(ctx) })
 	p.config.Members.Follow(ctx, func(view *membership.View) {
 		expected := make(map[*session]func(context.Context))
 		for _, s := range p.applyView(view) {
@@ -167,6 +177,10 @@ func (p *Placer) listEstimatesLocked(excludedCells []string, excludedLinks []*li
 func (p *Placer) Cancel(placement *wire.Placement, reservationID uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.cancelLocked(placement, reservationID)
+}
+
+func (p *Placer) cancelLocked(placement *wire.Placement, reservationID uint64) {
 	if s := p.sessions[placement.Scheduler]; s != nil {
 		s.cancelLocked(placement, reservationID)
 	}

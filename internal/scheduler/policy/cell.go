@@ -21,6 +21,10 @@ type Options struct {
 	// saves the bytes of deliveries that turn out unneeded but puts delivery time into the tail of
 	// every burst; see journal/placement-policy.md. Set it only where link bytes cost more than latency.
 	DisableDeliveryAhead bool
+	// DisableReserveAhead reserves a slot only when an invocation has arrived. It saves the restores
+	// that are left over when a burst ends, and adds up to two round trips and a restore to each start
+	// of the burst; see journal/reserving-ahead.md. Set it only to measure that difference.
+	DisableReserveAhead bool
 }
 
 // Commander sends commands to one host, in order. Its methods must not call back into the Cell.
@@ -71,7 +75,8 @@ type Host struct {
 
 	busyCount, restoringCount int
 	exhausted                 bool
-	heardAt                   time.Time
+	// ackedAt is when the host last granted a reservation, unless it has rejected one since.
+	ackedAt, heardAt time.Time
 	// silent is set when an acknowledgement is overdue, and cleared by the next report.
 	silent bool
 	// peerBytes is only passed on to the dashboard.

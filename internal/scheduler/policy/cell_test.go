@@ -332,3 +332,15 @@ func TestUniformlySlowHostsAreSoonNoLongerHedged(t *testing.T) {
 	}
 	require.Less(t, f.cell.Counters.Hedged, uint64(10))
 }
+
+func TestOnlyOneReservationIsAnsweredAheadOfItsAcknowledgement(t *testing.T) {
+	f, version := newFixture(1, 10), newTestVersion("a")
+	require.Empty(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})])
+	f.hosts[0].acknowledge(true)
+	require.Len(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})], 1)
+	require.Empty(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})])
+
+	f.hosts[0].acknowledge(true)
+	f.advance(recentAckPeriod)
+	require.Empty(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})])
+}

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	recentWindow = 100 * time.Millisecond
 	// noiseCount is how many nearly simultaneous restores are still taken as chance.
 	noiseCount = 2
 	// maxGrowthFactor bounds how far a rising rate is extrapolated.
@@ -34,7 +35,7 @@ type demand struct {
 }
 
 func newDemand() demand {
-	return demand{recent: decayingCount{window: 100 * time.Millisecond}, sustained: decayingCount{window: time.Second}}
+	return demand{recent: decayingCount{window: recentWindow}, sustained: decayingCount{window: time.Second}}
 }
 
 // projectRate returns the restores per second to prepare for.

@@ -55,7 +55,8 @@ func (f *fairness) recordArrival(name string, slots, freeSlots int, now time.Tim
 
 func (f *fairness) getHeadroom(slots int, now time.Time) int {
 	if now.Before(f.contendedUntil) {
-		return max(1, slots/contendedHeadroomDivisor)
+		// A single slot would refuse the second of two arrivals that overlap.
+		return max(slots/contendedHeadroomDivisor, 1+countIf(slots >= contendedHeadroomDivisor))
 	}
 	return slots / standingHeadroomDivisor
 }

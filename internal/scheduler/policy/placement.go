@@ -16,6 +16,7 @@ const (
 	// QueueTimeout is how long an accepted invocation waits in one cell for a slot.
 	QueueTimeout = 250 * time.Millisecond
 
+	recentAckPeriod      = 200 * time.Millisecond
 	maxHostsPerPlacement = 4
 	maxQueuedCount       = 16384
 )
@@ -37,8 +38,10 @@ type placement struct {
 	startedAt time.Time
 	// tried lists every host that was asked, and awaited those that have not answered.
 	tried, awaited []*Host
-	hedged         bool
-	answered       bool
+	// restores is set if the host asked last had no idle sandbox.
+	restores bool
+	hedged   bool
+	answered bool
 }
 
 // Place reserves a slot for a request. It calls reply, now or from a later method of the Cell, with a
@@ -51,9 +54,18 @@ func (c *Cell) Place(request *wire.PlaceRequest, reply func(*wire.PlaceResponse)
 		c.refuse(p, ReasonFairShare, now)
 	case !c.reserve(p, now):
 		c.queueOrRefuse(p, now)
+	case isAckPredictable(p.awaited[0], now):
+		c.grant(p, p.awaited[0])
 	default:
 		c.unanswered = append(c.unanswered, p)
 	}
+}
+
+// isAckPredictable reports whether a host that was just sent a reservation will almost surely grant
+// it, so that the answer need not wait a round trip. The reservation must be its only unacknowledged
+// one, so a host that goes silent is given at most one invocation in this way.
+func isAckPredictable(h *Host, now time.Time) bool {
+	return len(h.unacknowledged) == 1 && h.freeSlots() > 0 && now.Sub(h.ackedAt) < recentAckPeriod
 }
 
 // Cancel frees a reservation that this cell has answered with.
@@ -104,15 +116,14 @@ func (c *Cell) reserve(p *placement, now time.Time) bool {
 		p.tried = append(p.tried, h)
 		return c.reserve(p, now)
 	}
-	isFirstRestore := len(p.tried) == 0
 	c.updateHolding(h, p.version.key, now, func(held *holding) {
-		isFirstRestore = isFirstRestore && held.freeIdleCount() == 0
+		p.restores = held.freeIdleCount() == 0
 		held.reservingCount++
 	})
 	c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
 	p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)
 	h.commander.Reserve(&wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version})
-	if isFirstRestore {
+	if p.restores && len(p.tried) == 1 {
 		c.RecordDemand(p.request.Version, now)
 	}
 	return true
@@ -144,6 +155,12 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 	c.updateHost(h, func() { delete(h.unacknowledged, ack.ReservationId) })
 	c.updateHolding(h, p.version.key, now, func(held *holding) { held.reservingCount-- })
 	c.hedger.RecordAnswer(now.Sub(p.startedAt))
+	if ack.Granted {
+		h.ackedAt = now
+	} else {
+		h.ackedAt = time.Time{}
+		c.Counters.Rejected++
+	}
 	if p.answered {
 		return
 	}
@@ -151,7 +168,6 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 		c.grant(p, h)
 		return
 	}
-	c.Counters.Rejected++
 	p.awaited = slices.DeleteFunc(p.awaited, func(other *Host) bool { return other == h })
 	if len(p.awaited) == 0 && !c.reserve(p, now) {
 		c.queueOrRefuse(p, now)
@@ -170,10 +186,12 @@ func (c *Cell) grant(p *placement, winner *Host) {
 	p.reply(&wire.PlaceResponse{
 		ReservationId: p.request.ReservationId,
 		Placement: &wire.Placement{
-			Host:      winner.member.Name,
-			Address:   winner.member.Address,
-			HostEpoch: winner.member.Epoch,
-			Cell:      c.name,
+			Host:          winner.member.Name,
+			Address:       winner.member.Address,
+			HostEpoch:     winner.member.Epoch,
+			Cell:          c.name,
+			ReservationId: p.request.ReservationId,
+			Restores:      p.restores,
 		},
 	})
 }

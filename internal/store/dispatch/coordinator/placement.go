@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -41,6 +42,7 @@ func (c *Coordinator) startPlacement(inv *invocation, request *wire.PlaceRequest
 		if response != nil && response.Placement == nil {
 			c.lastFullTime = c.env.Now()
 		}
+		call.reservationID = cmp.Or(response.GetPlacement().GetReservationId(), call.reservationID)
 		call.isAnswered, call.response = true, response
 		inv.deliverPlacement(call)
 	})
