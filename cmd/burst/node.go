@@ -61,6 +61,10 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
 	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
 
+	flags.BoolVar(&config.Placement.IgnoreCache, "place-by-load", false, "store, scheduler: ignore what hosts have cached (for comparisons)")
+	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: deliver a version only where it is placed (for comparisons)")
+	flags.BoolVar(&config.Placement.DisableReserveAhead, "no-reserve-ahead", false, "store: restore no sandbox before its invocation arrives (for comparisons)")
+
 	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is founded (default 12)")
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
 	flags.StringVar(&config.Origin, "origin", "", "store: s3://BUCKET/PREFIX for chunks (default: the stores' disks)")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -33,6 +34,9 @@ type Config struct {
 	LinkMbit int
 	// ShapeLink enforces LinkMbit in this process, for a link that is really faster.
 	ShapeLink bool
+
+	// Stores and schedulers.
+	Placement policy.Options
 
 	// Stores.
 	ShardCount      int

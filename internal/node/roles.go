@@ -137,5 +137,7 @@ func (n *node) addLease(role wire.Role) {
 }
 
 func (n *node) getPlacementOptions() policy.Options {
-	return policy.Options{LinkBitsPerSecond: n.config.getLinkBitsPerSecond()}
+	options := n.config.Placement
+	options.LinkBitsPerSecond = n.config.getLinkBitsPerSecond()
+	return options
 }
