@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -24,6 +26,11 @@ import (
 	"github.com/burst-runtime/burst/internal/transport/pki"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// heapBallastBytes is allocated and never touched. Gateways, schedulers and stores keep little on the
+// heap but allocate for every request, so without it they would collect many times a second at the
+// start of a burst. Hosts go without, since a machine may run many.
+const heapBallastBytes = 128 << 20
 
 // node holds what all roles of a process share.
 type node struct {
@@ -62,6 +69,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	logger.Info("started", "roles", config.Roles, "address", n.endpoint.Address(), "url", n.httpURL)
 
+	if !config.HasRole(api.RoleHost) {
+		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, task := range n.tasks {
 		group.Go(func() error { return task(groupCtx) })

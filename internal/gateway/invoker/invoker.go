@@ -19,7 +19,7 @@ import (
 
 const (
 	// decisionTimeout leaves the rest of the promised 50 ms for scheduling delay and the response.
-	decisionTimeout = 42 * time.Millisecond
+	decisionTimeout = 40 * time.Millisecond
 
 	// An event above largeEventBytes gets its replication time on top: three transfers at a third of
 	// 1 Gbit/s.
