@@ -20,6 +20,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/cache"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -41,6 +42,8 @@ import (
 const (
 	// DefaultSlots is the default limit on a host's sandboxes.
 	DefaultSlots = 256
+	// DefaultChunkSize is the default number of bytes that a data chunk covers.
+	DefaultChunkSize = chunk.Size
 	// DefaultCacheBytes is the default size of a host's chunk cache.
 	DefaultCacheBytes = cache.DefaultCapacityBytes
 
@@ -58,6 +61,10 @@ type Config struct {
 	Slots int
 	// CacheBytes limits the chunks on disk.
 	CacheBytes int64
+	// ChunkSize applies to the versions that this host builds. A size below DefaultChunkSize moves fewer
+	// bytes per fault, but needs more requests per fill and a larger chunk table. Lower it only where
+	// links are the bottleneck; see journal/fault-path.md.
+	ChunkSize int
 	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
 	Cell    string
 	HTTPURL string
@@ -147,6 +154,7 @@ func (h *Host) openMachineResources() (err error) {
 	}
 	h.builder, err = builder.New(builder.Config{
 		Directory: filepath.Join(config.DataDirectory, "builds"), FileSystem: h.fileSystem, Sandboxes: h.sandboxes,
+		ChunkSize:   cmp.Or(config.ChunkSize, DefaultChunkSize),
 		NewUploader: func() builder.Uploader { return origin.NewUploader(config.Endpoint, config.Router) }, Logger: config.Logger,
 	})
 	return err

@@ -49,6 +49,7 @@ type Config struct {
 	// Hosts.
 	Slots      int
 	CacheBytes int64
+	ChunkSize  int
 	Cell       string
 	UseCgroups bool
 }

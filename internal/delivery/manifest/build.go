@@ -3,6 +3,7 @@ package manifest
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"os"
 	"runtime"
 	"slices"
@@ -12,12 +13,8 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
 )
 
-const (
-	buildChunkHeight = 4
-	buildChunkSize   = PageSize << buildChunkHeight
-	// rangesPerTask sets the granularity of parallel work within one file.
-	rangesPerTask = (2 << 20) / buildChunkSize
-)
+// bytesPerTask sets the granularity of parallel work within one file.
+const bytesPerTask = 2 << 20
 
 // Summary describes a manifest that Build wrote.
 type Summary struct {
@@ -44,21 +41,33 @@ type dataChunk struct {
 
 type builder struct {
 	chunkWriter
-	snapshotBytes atomic.Int64
+	chunkSize, chunkHeight int
+	snapshotBytes          atomic.Int64
+}
+
+// CheckChunkSize returns an error unless Build accepts chunkSize.
+func CheckChunkSize(chunkSize int) error {
+	if chunkSize < PageSize || chunkSize > PageSize<<maxChunkHeight || bits.OnesCount(uint(chunkSize)) != 1 {
+		return fmt.Errorf("chunk size is %d bytes, expected a power of two from %d to %d", chunkSize, PageSize, PageSize<<maxChunkHeight)
+	}
+	return nil
 }
 
 // Build writes the tree at directory to sink, using all cores. The tree must not change meanwhile.
-// Hard links become separate files.
-func Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, error) {
+// Each data chunk covers chunkSize bytes. Hard links become separate files.
+func Build(ctx context.Context, directory string, chunkSize int, sink chunk.Sink) (Summary, error) {
+	if err := CheckChunkSize(chunkSize); err != nil {
+		return Summary{}, err
+	}
 	tree, err := scanTree(directory)
 	if err != nil {
 		return Summary{}, fmt.Errorf("scan snapshot: %w", err)
 	}
-	tasks, err := planTasks(tree)
+	tasks, err := planTasks(tree, chunkSize)
 	if err != nil {
 		return Summary{}, fmt.Errorf("find holes: %w", err)
 	}
-	b := &builder{chunkWriter: chunkWriter{sink: sink}}
+	b := &builder{chunkWriter: chunkWriter{sink: sink}, chunkSize: chunkSize, chunkHeight: getTreeHeight(chunkSize / PageSize)}
 	err = forEachParallel(ctx, len(tasks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		return b.encodeRanges(ctx, &tasks[index])
 	})
@@ -72,17 +81,17 @@ func Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, err
 	return Summary{Hash: hash, SnapshotBytes: b.snapshotBytes.Load(), StoredBytes: b.storedBytes.Load()}, nil
 }
 
-func planTasks(tree *scannedTree) ([]encodeTask, error) {
+func planTasks(tree *scannedTree, chunkSize int) ([]encodeTask, error) {
 	var tasks []encodeTask
 	for index, node := range tree.nodes {
 		if node.LinkTarget != nil {
 			continue
 		}
-		ranges, err := findDataRanges(tree.paths[index], int64(node.Size), buildChunkSize)
+		ranges, err := findDataRanges(tree.paths[index], int64(node.Size), int64(chunkSize))
 		if err != nil {
 			return nil, err
 		}
-		for batch := range slices.Chunk(ranges, rangesPerTask) {
+		for batch := range slices.Chunk(ranges, bytesPerTask/chunkSize) {
 			tasks = append(tasks, encodeTask{path: tree.paths[index], node: node, ranges: batch})
 		}
 	}
@@ -95,10 +104,10 @@ func (b *builder) encodeRanges(ctx context.Context, task *encodeTask) error {
 		return err
 	}
 	defer file.Close()
-	buffer := make([]byte, buildChunkSize)
+	buffer := make([]byte, b.chunkSize)
 	for _, rangeIndex := range task.ranges {
-		offset := int64(rangeIndex) * buildChunkSize
-		length := min(buildChunkSize, int(int64(task.node.Size)-offset))
+		offset := int64(rangeIndex) * int64(b.chunkSize)
+		length := min(b.chunkSize, int(int64(task.node.Size)-offset))
 		if _, err := file.ReadAt(buffer[:length], offset); err != nil {
 			return fmt.Errorf("read %s at offset %d: %w", task.path, offset, err)
 		}
@@ -118,7 +127,7 @@ func (b *builder) encodeRanges(ctx context.Context, task *encodeTask) error {
 			return err
 		}
 		b.snapshotBytes.Add(int64(nonzeroBytes))
-		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, hashSubtree(leaves, buildChunkHeight, 0)})
+		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, hashSubtree(leaves, b.chunkHeight, 0)})
 	}
 	return nil
 }
@@ -149,7 +158,7 @@ func (b *builder) writeManifest(ctx context.Context, tree *scannedTree, tasks []
 	}
 	pageRoot := hashSubtree(digests, getTreeHeight(len(digests)), 0)
 	root := &manifestpb.Root{
-		FormatVersion: formatVersion, ChunkHeight: buildChunkHeight,
+		FormatVersion: formatVersion, ChunkHeight: uint32(b.chunkHeight),
 		DataChunkCount: uint32(len(hashes)), PageRoot: pageRoot[:],
 	}
 	if root.TreeChunks, err = b.writeMessageBlob(ctx, &manifestpb.Tree{Nodes: tree.nodes}); err != nil {

@@ -59,7 +59,7 @@ func drawFile(t *rapid.T) (data []byte) {
 func TestFilesAndWorkingSetsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		files := map[string][]byte{"a": drawFile(r), "d/b": drawFile(r), "d/e/\xff c": drawFile(r)}
-		snapshot := manifesttest.Build(r, manifesttest.WriteFiles(t, files))
+		snapshot := manifesttest.BuildWithChunkSize(r, manifesttest.WriteFiles(t, files), manifest.PageSize<<rapid.IntRange(0, 4).Draw(r, "height"))
 		var pages []manifest.Page
 		for _, path := range []string{"a", "d/b", "d/e/\xff c"} {
 			var actual []byte
@@ -113,7 +113,7 @@ func TestBuildKeepsMetadataAndSkipsHoles(t *testing.T) {
 func TestBuildRejectsSpecialFile(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, "queue"), 0o600))
-	_, err := manifest.Build(t.Context(), directory, &chunktest.Store{})
+	_, err := manifest.Build(t.Context(), directory, chunk.Size, &chunktest.Store{})
 	require.ErrorContains(t, err, "queue")
 }
 
@@ -134,7 +134,7 @@ func TestWalkChunksVisitsEverythingStored(t *testing.T) {
 	// The repeated pattern gives several table segments from little stored data.
 	data := bytes.Repeat(manifesttest.GenerateBytes(1, 3*manifest.PageSize), 12_000)
 	sink := &recordingSink{}
-	summary, err := manifest.Build(t.Context(), manifesttest.WriteFiles(t, map[string][]byte{"memory": data}), sink)
+	summary, err := manifest.Build(t.Context(), manifesttest.WriteFiles(t, map[string][]byte{"memory": data}), chunk.Size, sink)
 	require.NoError(t, err)
 	m, err := manifest.Load(t.Context(), sink, summary.Hash)
 	require.NoError(t, err)

@@ -141,7 +141,7 @@ func buildVersion(t *testing.T, cluster *origintest.Cluster, seed uint64) (*wire
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "state"), slices.Concat(chunktest.GenerateSet(seed, 16, chunk.Size).Stored...), 0o644))
 	var local chunktest.Store
-	summary, err := manifest.Build(t.Context(), directory, &local)
+	summary, err := manifest.Build(t.Context(), directory, chunk.Size, &local)
 	require.NoError(t, err)
 	version := &wire.Version{Manifest: summary.Hash[:]}
 	var chunks chunktest.Set

@@ -49,7 +49,9 @@ type Config struct {
 	FileSystem  *imagefs.FileSystem
 	Sandboxes   *sandbox.Manager
 	NewUploader func() Uploader
-	Logger      *slog.Logger
+	// ChunkSize is the number of bytes that a data chunk covers.
+	ChunkSize int
+	Logger    *slog.Logger
 }
 
 // Builder is safe for concurrent use.
@@ -73,6 +75,9 @@ type build struct {
 
 // New returns a builder.
 func New(config Config) (*Builder, error) {
+	if err := manifest.CheckChunkSize(config.ChunkSize); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o755)); err != nil {
 		return nil, fmt.Errorf("reset build directory: %w", err)
 	}
@@ -163,7 +168,7 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 }
 
 func (b *build) chunkSnapshot(ctx context.Context) error {
-	summary, err := manifest.Build(ctx, b.directory, b.spool)
+	summary, err := manifest.Build(ctx, b.directory, b.ChunkSize, b.spool)
 	b.version.Manifest = summary.Hash[:]
 	b.version.SnapshotBytes, b.version.StoredBytes = uint64(summary.SnapshotBytes), uint64(summary.StoredBytes)
 	return err

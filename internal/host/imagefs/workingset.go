@@ -15,8 +15,8 @@ const (
 	startPackCount = 64
 	// packConcurrency is the number of packs that are awaited, decompressed or installed at once.
 	packConcurrency = 4
-	// maxEagerTableChunks is the largest chunk table (512 KiB) that is fetched ahead of faults.
-	maxEagerTableChunks = 8
+	// maxEagerTableChunks is the largest chunk table (1 MiB) that is fetched ahead of faults.
+	maxEagerTableChunks = 16
 )
 
 type workingSetRoot struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
@@ -41,9 +42,14 @@ func WriteFiles(t testing.TB, files map[string][]byte) string {
 
 // Build chunks directory into a new store and loads the result.
 func Build(t require.TestingT, directory string) *Snapshot {
+	return BuildWithChunkSize(t, directory, chunk.Size)
+}
+
+// BuildWithChunkSize is Build with data chunks of chunkSize bytes.
+func BuildWithChunkSize(t require.TestingT, directory string, chunkSize int) *Snapshot {
 	snapshot := &Snapshot{Store: &chunktest.Store{}}
 	var err error
-	snapshot.Summary, err = manifest.Build(context.Background(), directory, snapshot.Store)
+	snapshot.Summary, err = manifest.Build(context.Background(), directory, chunkSize, snapshot.Store)
 	require.NoError(t, err)
 	snapshot.Manifest, err = manifest.Load(context.Background(), snapshot.Store, snapshot.Summary.Hash)
 	require.NoError(t, err)
