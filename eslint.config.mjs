@@ -21,7 +21,7 @@ export default [
     rules: Object.fromEntries(rules.map((name) => [name, "error"])),
   },
   {
-    files: ["internal/bundle/**/*.js", "test/**/*.js", "examples/**/*.js"],
+    files: ["internal/{bundle,host}/**/*.js", "test/**/*.js", "examples/**/*.js"],
     languageOptions: { sourceType: "commonjs", globals: { __dirname: "readonly", __filename: "readonly" } },
   },
   {

@@ -43,6 +43,8 @@ Two details matter more than they look:
 
 - `DT_NEEDED` misses libraries that are opened by name. Debian's `cryptography` failed at import because OpenSSL
   could not load its `legacy` provider. `ossl-modules` now follows `libcrypto`. Other such libraries must be vendored.
+- conda-forge's Python found no time zones, because its search path is compiled to its own prefix. `PYTHONTZPATH`
+  is now set.
 - Running scripts through generated variants found that CR-only line endings gave "no such file or directory" for a
   file that exists. They are now converted, as CRLF was.
 - AWS's tutorial shell bootstrap waits in `curl`, a subprocess, which a snapshot cannot hold. Restarting the script

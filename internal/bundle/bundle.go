@@ -44,6 +44,7 @@ const (
 	languageDirectory = "/var/lang"
 	libraryDirectory  = "/usr/lib"
 	toolDirectory     = "/usr/bin"
+	zoneDirectory     = "/usr/share/zoneinfo"
 	certificateFile   = "/etc/ssl/certs/ca-certificates.crt"
 
 	// formatFile is the first entry of a bundle and holds formatVersion.

@@ -32,7 +32,7 @@ func extractBundle(t testing.TB, options Options) string {
 
 // runInRoot runs a program as an unprivileged user who sees only root.
 func runInRoot(t *testing.T, root string, argv ...string) string {
-	_, env, err := Command(RuntimeProvided, "", 0)
+	_, env, err := Command(RuntimePython, "app.handler", 0)
 	require.NoError(t, err)
 	command := &exec.Cmd{Path: argv[0], Args: argv, Env: env, Dir: TaskRoot}
 	command.SysProcAttr = &syscall.SysProcAttr{Chroot: root, Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}

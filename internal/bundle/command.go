@@ -35,6 +35,8 @@ func Command(runtime, handler string, memoryMB int) (argv, env []string, err err
 		// OpenBLAS would start a thread for each core of the building host,
 		// and every copy would restore them all.
 		env = append(env, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
+		// A conda build would search only its original prefix.
+		env = append(env, "PYTHONTZPATH="+zoneDirectory)
 		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil
 	case RuntimeNode:
 		// An io_uring cannot be checkpointed.

@@ -103,10 +103,10 @@ func (b *rootBuilder) addBaseSystem() error {
 	return errors.Join(append(errs,
 		b.libraries.addRuntimeLoadedLibraries(),
 		b.addFirstFile(certificateFile, machineCertificateFiles...),
-		b.addFirstFile("etc/localtime", "/usr/share/zoneinfo/UTC"),
+		b.addFirstFile("etc/localtime", zoneDirectory+"/UTC"),
 		b.addFirstFile("etc/services", "/etc/services"),
 		b.addFirstFile("etc/protocols", "/etc/protocols"),
-		b.addMachineDirectory("/usr/share/zoneinfo", isRedundantZone),
+		b.addMachineDirectory(zoneDirectory, isRedundantZone),
 		b.addMachineDirectory("/usr/lib/locale/C.utf8", nil),
 	)...)
 }

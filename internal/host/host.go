@@ -70,7 +70,7 @@ type Config struct {
 	HTTPURL string
 	// CPUFeatures is what the host advertises. Zero means what its CPU has.
 	CPUFeatures cpufeature.Set
-	// UseCgroups enforces each function's memory and process limits with cgroups.
+	// UseCgroups enforces each function's memory limit with cgroups.
 	UseCgroups bool
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer

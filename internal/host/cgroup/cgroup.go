@@ -1,5 +1,4 @@
-// Package cgroup limits the memory and process count of sandboxes, on cgroup v1
-// or v2.
+// Package cgroup limits the memory of sandboxes, on cgroup v1 or v2.
 //
 // Creating a memory cgroup costs about 20 times as much as reusing one, and
 // creations do not run in parallel, so a Pool reuses its groups. A Pool keeps
@@ -22,55 +21,38 @@ import (
 type Limits struct {
 	// MemoryBytes covers private pages, tmpfs files and kernel memory.
 	MemoryBytes int64
-	// ProcessCount includes threads.
-	ProcessCount int
 }
 
 // Pool hands out groups. It is safe for concurrent use.
 type Pool struct {
 	version version
-	// subtrees has one element for each hierarchy. The first has the memory
-	// controller and the last has the pids controller.
-	subtrees []*subtree
+	subtree *subtree
 
 	mu         sync.Mutex
 	idle       []*Group // oldest first, so that the kernel has freed their memory
 	groupCount int
 }
 
-// NewPool creates the pool's directories. Close removes them.
+// NewPool creates the pool's directory. Close removes it.
 func NewPool() (*Pool, error) {
-	version, parents, err := findParents()
+	version, parent, err := findParent()
 	if err != nil {
-		return nil, fmt.Errorf("find the memory and pids cgroups: %w", err)
+		return nil, fmt.Errorf("find the memory cgroup: %w", err)
 	}
-	return newPool(version, parents)
-}
-
-func newPool(version version, parents []string) (*Pool, error) {
-	p := &Pool{version: version}
-	for _, parent := range parents {
-		created, err := createSubtree(parent)
-		if err == nil {
-			p.subtrees = append(p.subtrees, created)
-			err = version.prepareSubtree(created.directory)
-		}
-		if err != nil {
-			_ = p.Close()
-			return nil, fmt.Errorf("create a cgroup under %s (run as root, or under systemd with Delegate=yes): %w", parent, err)
+	created, err := createSubtree(parent)
+	if err != nil {
+		return nil, fmt.Errorf("create a cgroup under %s (run as root, or under systemd with Delegate=yes): %w", parent, err)
+	}
+	if version == version2 {
+		if err := enableMemoryController(created.directory); err != nil {
+			return nil, errors.Join(err, created.remove())
 		}
 	}
-	return p, nil
+	return &Pool{version: version, subtree: created}, nil
 }
 
 // Close removes every group. Their processes must have exited.
-func (p *Pool) Close() error {
-	var errs []error
-	for _, owned := range p.subtrees {
-		errs = append(errs, owned.remove())
-	}
-	return errors.Join(errs...)
-}
+func (p *Pool) Close() error { return p.subtree.remove() }
 
 // Acquire returns an empty group with the given limits.
 func (p *Pool) Acquire(limits Limits) (*Group, error) {
@@ -97,16 +79,12 @@ func (p *Pool) takeGroup() (*Group, error) {
 	name := strconv.Itoa(p.groupCount)
 	p.mu.Unlock()
 
-	group := &Group{pool: p}
-	for _, owned := range p.subtrees {
-		directory := filepath.Join(owned.directory, name)
-		if err := os.Mkdir(directory, 0o755); err != nil {
-			return nil, err
-		}
-		group.directories = append(group.directories, directory)
+	group := &Group{pool: p, directory: filepath.Join(p.subtree.directory, name)}
+	if err := os.Mkdir(group.directory, 0o755); err != nil {
+		return nil, err
 	}
 	// The file is absent on a kernel without swap.
-	if err := writeValue(group.directories[0], p.version.swapFile, "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := writeValue(group.directory, p.version.swapFile, "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return group, nil
@@ -114,41 +92,32 @@ func (p *Pool) takeGroup() (*Group, error) {
 
 // Group is the cgroup of one sandbox. It is not safe for concurrent use.
 type Group struct {
-	pool        *Pool
-	directories []string // parallel to Pool.subtrees
-	limits      Limits
+	pool      *Pool
+	directory string
+	limits    Limits
 	// earlierOOMKills is the count of kills among the group's previous users.
 	earlierOOMKills int
 }
 
-// SetLimits writes only the limits that differ from the current ones.
+// SetLimits makes no system call if the limits are the current ones.
 func (g *Group) SetLimits(limits Limits) error {
-	version := g.pool.version
-	if limits.MemoryBytes != g.limits.MemoryBytes {
-		if err := writeValue(g.directories[0], version.memoryLimitFile, formatLimit(limits.MemoryBytes, version.unlimitedMemory)); err != nil {
-			return fmt.Errorf("set the memory limit to %d bytes: %w", limits.MemoryBytes, err)
-		}
-		g.limits.MemoryBytes = limits.MemoryBytes
+	if limits == g.limits {
+		return nil
 	}
-	if limits.ProcessCount != g.limits.ProcessCount {
-		if err := writeValue(g.directories[len(g.directories)-1], "pids.max", formatLimit(int64(limits.ProcessCount), "max")); err != nil {
-			return fmt.Errorf("set the process limit to %d: %w", limits.ProcessCount, err)
-		}
-		g.limits.ProcessCount = limits.ProcessCount
+	value := g.pool.version.unlimitedMemory
+	if limits.MemoryBytes > 0 {
+		value = strconv.FormatInt(limits.MemoryBytes, 10)
 	}
+	if err := writeValue(g.directory, g.pool.version.memoryLimitFile, value); err != nil {
+		return fmt.Errorf("set the memory limit to %d bytes: %w", limits.MemoryBytes, err)
+	}
+	g.limits = limits
 	return nil
 }
 
-// AttachPaths returns the files to which a single-threaded process writes "0"
-// to join the group. On v1 this avoids the global lock that moving another
-// process takes.
-func (g *Group) AttachPaths() []string {
-	paths := make([]string, len(g.directories))
-	for index, directory := range g.directories {
-		paths[index] = filepath.Join(directory, g.pool.version.attachFile)
-	}
-	return paths
-}
+// AttachPath returns the file to which a single-threaded process writes "0" to
+// join the group. On v1 this avoids the global lock that moving another process takes.
+func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.version.attachFile) }
 
 // WasOOMKilled reports whether the kernel has killed a process for lack of
 // memory since the group was acquired.
@@ -165,7 +134,7 @@ func (g *Group) Release() {
 // readOOMKillCount returns 0 if the count is unavailable; it only improves an
 // error message.
 func (g *Group) readOOMKillCount() int {
-	events, _ := os.ReadFile(filepath.Join(g.directories[0], g.pool.version.oomEventsFile))
+	events, _ := os.ReadFile(filepath.Join(g.directory, g.pool.version.oomEventsFile))
 	for line := range strings.Lines(string(events)) {
 		if value, ok := strings.CutPrefix(line, "oom_kill "); ok {
 			count, _ := strconv.Atoi(strings.TrimSpace(value))
@@ -173,13 +142,6 @@ func (g *Group) readOOMKillCount() int {
 		}
 	}
 	return 0
-}
-
-func formatLimit(limit int64, unlimited string) string {
-	if limit == 0 {
-		return unlimited
-	}
-	return strconv.FormatInt(limit, 10)
 }
 
 func writeValue(directory, name, value string) error {

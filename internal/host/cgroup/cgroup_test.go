@@ -17,16 +17,14 @@ func openPool(t *testing.T) *Pool {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		assert.NoError(t, pool.Close())
-		assert.NoDirExists(t, pool.subtrees[0].directory)
+		assert.NoDirExists(t, pool.subtree.directory)
 	})
 	return pool
 }
 
 // runInGroup runs a bash script whose shell has joined group.
-func runInGroup(group *Group, script string) (string, error) {
-	arguments := append([]string{"-c", `for path; do echo 0 > "$path"; done; ` + script, "bash"}, group.AttachPaths()...)
-	output, err := exec.Command("bash", arguments...).CombinedOutput()
-	return string(output), err
+func runInGroup(group *Group, script string) error {
+	return exec.Command("bash", "-c", `echo 0 > "$0"; `+script, group.AttachPath()).Run()
 }
 
 func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
@@ -34,7 +32,7 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	pool := openPool(t)
 	group, err := pool.Acquire(Limits{MemoryBytes: 16 << 20})
 	require.NoError(t, err)
-	_, err = runInGroup(group, allocate100MB)
+	err = runInGroup(group, allocate100MB)
 	require.ErrorContains(t, err, "killed")
 	assert.True(t, group.WasOOMKilled())
 	group.Release()
@@ -42,21 +40,9 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	reused, err := pool.Acquire(Limits{})
 	require.NoError(t, err)
 	assert.Same(t, group, reused)
-	_, err = runInGroup(reused, allocate100MB)
+	err = runInGroup(reused, allocate100MB)
 	assert.NoError(t, err)
 	assert.False(t, reused.WasOOMKilled())
-}
-
-func TestProcessLimitRefusesFork(t *testing.T) {
-	group, err := openPool(t).Acquire(Limits{ProcessCount: 1})
-	require.NoError(t, err)
-	const forkOnce = `exec sh -c '/bin/true; exit $?'`
-	_, err = runInGroup(group, forkOnce)
-	assert.Error(t, err)
-
-	require.NoError(t, group.SetLimits(Limits{ProcessCount: 2}))
-	output, err := runInGroup(group, forkOnce)
-	assert.NoError(t, err, output)
 }
 
 func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {

@@ -12,58 +12,51 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-const (
-	enableControllers = "+memory +pids"
-	// hostLeaf holds the host process on v2, where a cgroup whose children
-	// have controllers cannot have processes.
-	hostLeaf = "burst.host"
-)
+// hostLeaf holds the host process on v2, where a cgroup whose children have
+// controllers cannot have processes.
+const hostLeaf = "burst.host"
 
 // version holds what differs between cgroup v1 and v2.
 type version struct {
 	memoryLimitFile, unlimitedMemory    string
 	swapFile, oomEventsFile, attachFile string
-	isUnified                           bool
 }
 
 var (
-	version1 = version{"memory.limit_in_bytes", "-1", "memory.swappiness", "memory.oom_control", "tasks", false}
-	version2 = version{"memory.max", "max", "memory.swap.max", "memory.events", "cgroup.procs", true}
+	version1 = version{"memory.limit_in_bytes", "-1", "memory.swappiness", "memory.oom_control", "tasks"}
+	version2 = version{"memory.max", "max", "memory.swap.max", "memory.events", "cgroup.procs"}
 )
 
-func (v version) prepareSubtree(directory string) error {
-	if !v.isUnified {
-		return nil
-	}
-	return writeValue(directory, "cgroup.subtree_control", enableControllers)
+// enableMemoryController gives the children of a v2 cgroup the controller.
+func enableMemoryController(directory string) error {
+	return writeValue(directory, "cgroup.subtree_control", "+memory")
 }
 
-// findParents returns the directories under which a pool creates its own: this
-// process's cgroups, so that their limits also bound the sandboxes.
-func findParents() (version, []string, error) {
+// findParent returns the directory under which a pool creates its own: this
+// process's cgroup, so that its limit also bounds the sandboxes.
+func findParent() (version, string, error) {
 	self, err := procfs.Self()
 	if err != nil {
-		return version{}, nil, err
+		return version{}, "", err
 	}
 	mounts, err := self.MountInfo()
 	if err != nil {
-		return version{}, nil, err
+		return version{}, "", err
 	}
 	memberships, err := self.Cgroups()
 	if err != nil {
-		return version{}, nil, err
+		return version{}, "", err
 	}
 
-	memory, pids := findOwnCgroup(mounts, memberships, "memory"), findOwnCgroup(mounts, memberships, "pids")
-	if memory != "" && pids != "" {
-		return version1, slices.Compact([]string{memory, pids}), nil
+	if own := findOwnCgroup(mounts, memberships, "memory"); own != "" {
+		return version1, own, nil
 	}
 	own := findOwnCgroup(mounts, memberships, "")
 	if own == "" {
-		return version{}, nil, errors.New("no cgroup file system is mounted; mount one with: mount -t cgroup2 none /sys/fs/cgroup")
+		return version{}, "", errors.New("no cgroup file system is mounted; mount one with: mount -t cgroup2 none /sys/fs/cgroup")
 	}
 	parent, err := findUnifiedParent(own)
-	return version2, []string{parent}, err
+	return version2, parent, err
 }
 
 // findOwnCgroup returns this process's directory in the v1 hierarchy of
@@ -92,18 +85,18 @@ func findUnifiedParent(own string) (string, error) {
 	processes, _ := os.ReadFile(filepath.Join(own, "cgroup.procs"))
 	if filepath.Base(own) != hostLeaf && strings.TrimSpace(string(processes)) == strconv.Itoa(os.Getpid()) {
 		leaf := filepath.Join(own, hostLeaf)
-		err := errors.Join(os.MkdirAll(leaf, 0o755), writeValue(leaf, "cgroup.procs", "0"), writeValue(own, "cgroup.subtree_control", enableControllers))
+		err := errors.Join(os.MkdirAll(leaf, 0o755), writeValue(leaf, "cgroup.procs", "0"), enableMemoryController(own))
 		if err != nil {
-			return "", fmt.Errorf("enable the controllers in %s (under systemd, set Delegate=yes): %w", own, err)
+			return "", fmt.Errorf("enable the memory controller in %s (under systemd, set Delegate=yes): %w", own, err)
 		}
 		return own, nil
 	}
 	for directory := own; ; directory = filepath.Dir(directory) {
 		enabled, err := os.ReadFile(filepath.Join(directory, "cgroup.subtree_control"))
 		if err != nil {
-			return "", fmt.Errorf("neither %s nor an ancestor has %q in cgroup.subtree_control; run the host as a systemd service with Delegate=yes", own, enableControllers)
+			return "", fmt.Errorf("neither %s nor an ancestor has memory in cgroup.subtree_control; run the host as a systemd service with Delegate=yes", own)
 		}
-		if controllers := strings.Fields(string(enabled)); slices.Contains(controllers, "memory") && slices.Contains(controllers, "pids") {
+		if slices.Contains(strings.Fields(string(enabled)), "memory") {
 			return directory, nil
 		}
 	}

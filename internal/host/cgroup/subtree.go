@@ -11,7 +11,7 @@ import (
 
 const subtreePrefix = "burst-pool-"
 
-// subtree is a pool's directory in one hierarchy. Its lock tells other pools
+// subtree is a pool's directory. Its lock tells other pools
 // that the owner is alive.
 type subtree struct {
 	directory string

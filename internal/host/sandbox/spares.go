@@ -143,7 +143,7 @@ func (p *sparePool) prepare(l *launcher.Launcher) (prepared spare, err error) {
 	}
 	var cgroupPaths []string
 	if prepared.cgroup != nil {
-		cgroupPaths = prepared.cgroup.AttachPaths()
+		cgroupPaths = []string{prepared.cgroup.AttachPath()}
 	}
 	if prepared.process, err = l.Spawn(cgroupPaths); err != nil {
 		p.manager.memory.release(prepared.cgroup)
