@@ -24,7 +24,8 @@ import (
 	"github.com/aws/aws-lambda-go/lambdacontext"
 )
 
-const witnessTimeout = 5 * time.Second
+// WitnessTimeout is how long both examples wait for the witness.
+const WitnessTimeout = 5 * time.Second
 
 // Event is the input of one invocation.
 type Event struct {
@@ -99,12 +100,12 @@ func (s *service) notifyWitness(stage string, answer Answer) {
 	if s.witnessAddress == "" {
 		return
 	}
-	connection, err := net.DialTimeout("tcp", s.witnessAddress, witnessTimeout)
+	connection, err := net.DialTimeout("tcp", s.witnessAddress, WitnessTimeout)
 	if err != nil {
 		return
 	}
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(witnessTimeout))
+	_ = connection.SetDeadline(time.Now().Add(WitnessTimeout))
 	_, _ = fmt.Fprintln(connection, stage, answer.InvocationID, answer.RunID)
 	_, _ = connection.Read(make([]byte, 1))
 }

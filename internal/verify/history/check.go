@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/examples/payment/authorize"
 	"github.com/burst-runtime/burst/internal/bench/report"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 )
@@ -33,6 +34,7 @@ const (
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
 	RuleOrigin       Rule = "4: origin reads stay under 3x"
+	RuleEgress       Rule = "a saved run could reach its allowed address"
 	RuleLimits       Rule = "no host exceeds its slots, and no function its max concurrency"
 	RuleExercised    Rule = "the run has results, and the witness saw them"
 )
@@ -54,6 +56,7 @@ var invocationRules = []struct {
 	{RuleRerunCause, (*checker).checkRerunCause},
 	{RuleAnswer, (*checker).checkAnswer},
 	{RuleCurrent, (*checker).checkCurrent},
+	{RuleEgress, (*checker).checkEgress},
 }
 
 // subject is an invocation with the facts that several rules need.
@@ -85,6 +88,10 @@ func newSubject(invocation *Invocation) *subject {
 	return s
 }
 
+func (s *subject) hasBothReports() bool {
+	return s.savedRun != nil && s.savedRun.Started != 0 && s.savedRun.Ended != 0
+}
+
 type checker struct {
 	history *History
 	summary *Summary
@@ -112,8 +119,8 @@ func Check(history *History) *Summary {
 	for _, invocation := range history.Invocations {
 		s := newSubject(invocation)
 		c.summary.addInvocation(s)
-		if run := s.savedRun; run != nil && run.Started != 0 && run.Ended != 0 {
-			period := report.Period{From: run.Started, To: run.Ended}
+		if s.hasBothReports() {
+			period := report.Period{From: s.savedRun.Started, To: s.savedRun.Ended}
 			c.hostRuns[s.result.Host] = append(c.hostRuns[s.result.Host], period)
 			c.functionRuns[s.Function] = append(c.functionRuns[s.Function], period)
 		}
@@ -256,6 +263,19 @@ func (c *checker) checkSuspended(s *subject) error {
 		c.summary.LateReportCount++
 	}
 	return nil
+}
+
+// checkEgress requires both reports of the saved run, unless it lasted long enough for one to time
+// out. A real handler would have saved a failed connection as its result.
+func (c *checker) checkEgress(s *subject) error {
+	if s.answer.RunID == "" || !c.history.HasWitness || c.history.HasOutsideFaults || s.hasBothReports() {
+		return nil
+	}
+	excess := time.Duration(s.answer.ReturnedNs-s.answer.EnteredNs) - time.Duration(s.Event.HoldMs)*time.Millisecond
+	if excess >= authorize.WitnessTimeout {
+		return nil
+	}
+	return fmt.Errorf("run %s on %s, read at %s, failed to reach the witness: %+v", s.answer.RunID, s.result.Host, s.result.Return, s.Runs)
 }
 
 func (c *checker) checkRerunCause(s *subject) error {

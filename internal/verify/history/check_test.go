@@ -74,7 +74,7 @@ func TestCheckNamesEachViolation(t *testing.T) {
 		"other event is accepted": {func(_ *History, i *Invocation) { i.Exchanges[4].Status, i.Exchanges[4].Version = 202, "v1" }, []Rule{RuleLinearizable}},
 		"superseded run is saved": {func(_ *History, i *Invocation) {
 			setResults(i, func(e *Exchange) { e.Attempt, e.Body = 1, encodeAnswer(1, "a") })
-		}, []Rule{RuleFenced, RuleSuspended}},
+		}, []Rule{RuleFenced, RuleSuspended, RuleEgress}},
 		"superseded run still acts":  {func(_ *History, i *Invocation) { i.Runs[0].Ended = 27 * second }, []Rule{RuleSuspended}},
 		"late report after a pause":  {func(h *History, i *Invocation) { i.Runs[0].Ended, h.Faults[0].Action = 27*second, ActionPause }, nil},
 		"rerun after a store fault":  {func(h *History, _ *Invocation) { h.Faults[0].Role = "store" }, []Rule{RuleRerunCause}},
@@ -91,8 +91,9 @@ func TestCheckNamesEachViolation(t *testing.T) {
 		"cap is exceeded": {func(h *History, i *Invocation) {
 			h.Invocations, h.Limits.ByFunction = append(h.Invocations, i), map[string]int{"f": 1}
 		}, []Rule{RuleLimits}},
+		"egress fails":           {func(_ *History, i *Invocation) { i.Runs[1].Ended = 0 }, []Rule{RuleEgress}},
 		"no recovery":            {func(h *History, _ *Invocation) { h.Faults[0].Error = "timeout" }, []Rule{RuleRecovers}},
-		"witness is unreachable": {func(_ *History, i *Invocation) { i.Runs = nil }, []Rule{RuleExercised}},
+		"witness is unreachable": {func(_ *History, i *Invocation) { i.Runs = nil }, []Rule{RuleEgress, RuleExercised}},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

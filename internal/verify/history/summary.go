@@ -22,12 +22,12 @@ const (
 
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleLinearizable,
-	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleLimits, RuleExercised,
+	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
 }
 
 var (
-	rulesThatNeedFaults  = []Rule{RuleRecovers, RuleSuspended, RuleRerunCause}
-	rulesThatNeedWitness = []Rule{RuleRefusedIdle, RuleFenced, RuleSuspended, RuleLimits}
+	rulesThatNeedFaults  = []Rule{RuleRecovers, RuleSuspended, RuleRerunCause, RuleEgress}
+	rulesThatNeedWitness = []Rule{RuleRefusedIdle, RuleFenced, RuleSuspended, RuleEgress, RuleLimits}
 )
 
 // Verdict is the outcome of one rule.
