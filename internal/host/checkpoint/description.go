@@ -252,8 +252,8 @@ func (p *Process) validate() error {
 		}
 	}
 	for _, timer := range p.Timers {
-		if timer.ID > maxTimerID {
-			return fmt.Errorf("timer ID %d exceeds %d", timer.ID, maxTimerID)
+		if timer.ID < 0 || timer.ID > maxTimerID {
+			return fmt.Errorf("timer ID %d is outside 0 to %d", timer.ID, maxTimerID)
 		}
 	}
 	for _, file := range p.Files {

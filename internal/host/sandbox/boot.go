@@ -77,10 +77,11 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	}
 	defer func() { s.Kill(); <-s.done }()
 	logInfo, statErr := s.process.Log.Stat()
+	prepareErr := s.process.WaitPrepared()
 	err = tracee.Trace(s.process.PID, s.process.PID, func(tracer *tracee.Tracer) error {
 		mask, err := checkpoint.NewCPUMask(tracer, s.process.PID, cmp.Or(spec.CPUFeatures, cpufeature.Detect()))
 		s.start(entry)
-		if err = errors.Join(err, statErr); err != nil {
+		if err = errors.Join(prepareErr, err, statErr); err != nil {
 			return err
 		}
 		poll, err := s.initializeWithMask(ctx, spec, mask)

@@ -102,7 +102,7 @@ func (m *Manager) Close() {
 func (m *Manager) Suspend() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.resumed == nil && m.sandboxes != nil {
+	if m.resumed == nil {
 		m.suspensionCount.Add(1)
 		m.resumed = make(chan struct{})
 		m.shared.SetSuspended(true)

@@ -202,6 +202,17 @@ before = pool.submit(identify).result()`, `
 assert pool.submit(identify).result() == before
 signal.pthread_kill(before[2], 0)
 pool.shutdown()`},
+		"thread in vector code": {`
+import hashlib
+data, digests = os.urandom(4 << 20), []
+def hash_forever():
+    while True:
+        digests.append(hashlib.sha512(data).digest())
+threading.Thread(target=hash_forever, daemon=True).start()`, `
+count = len(digests)
+while len(digests) < count + 2:
+    time.sleep(0.01)
+assert set(digests) == {hashlib.sha512(data).digest()}`},
 		"sleeping thread": {`
 def tick():
     while True:

@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// spareCount sandboxes wait in the pool, and one more with each launcher.
-	spareCount         = 3
-	maxLaunchers       = 8
+	// The pool starts with minSpares, and each start that finds it empty adds one.
+	minSpares = 4
+	maxSpares = 16
+	// A launcher is added for each queued start, up to one for every coresPerLauncher.
 	coresPerLauncher   = 4
+	minLauncherLimit   = 2
+	maxLauncherLimit   = 8
 	spawnRetryInterval = time.Second
 )
 
@@ -26,22 +29,30 @@ type spare struct {
 }
 
 // sparePool keeps the creation of namespaces and cgroups off the start path. It
-// starts with one launcher, and adds more while starts are queuing.
+// grows with demand, so that an idle host holds little.
 type sparePool struct {
 	manager  *Manager
 	ready    chan spare
+	orders   chan struct{} // one for each spare that is neither ready nor being prepared
 	failures chan error
 	closed   chan struct{}
 	workers  sync.WaitGroup
 
 	mu            sync.Mutex
+	spareCount    int
 	launcherCount int
+	launcherLimit int
 	waiterCount   int
 }
 
 func newSparePool(manager *Manager) *sparePool {
 	p := &sparePool{
-		manager: manager, ready: make(chan spare, spareCount), failures: make(chan error), closed: make(chan struct{}), launcherCount: 1,
+		manager: manager, ready: make(chan spare, maxSpares), orders: make(chan struct{}, maxSpares),
+		failures: make(chan error), closed: make(chan struct{}), spareCount: minSpares, launcherCount: 1,
+		launcherLimit: min(max(runtime.GOMAXPROCS(0)/coresPerLauncher, minLauncherLimit), maxLauncherLimit),
+	}
+	for range minSpares {
+		p.orders <- struct{}{}
 	}
 	p.workers.Go(p.runLauncher)
 	return p
@@ -50,6 +61,7 @@ func newSparePool(manager *Manager) *sparePool {
 func (p *sparePool) take(ctx context.Context) (spare, error) {
 	select {
 	case prepared := <-p.ready:
+		p.orders <- struct{}{}
 		return prepared, nil
 	default:
 	}
@@ -58,6 +70,7 @@ func (p *sparePool) take(ctx context.Context) (spare, error) {
 	defer p.addWaiters(-1)
 	select {
 	case prepared := <-p.ready:
+		p.orders <- struct{}{}
 		return prepared, nil
 	case err := <-p.failures:
 		return spare{}, err
@@ -72,7 +85,11 @@ func (p *sparePool) addWaiters(count int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.waiterCount += count
-	if p.waiterCount > p.launcherCount && p.launcherCount < min(maxLaunchers, runtime.GOMAXPROCS(0)/coresPerLauncher) {
+	if count > 0 && p.spareCount < maxSpares {
+		p.spareCount++
+		p.orders <- struct{}{}
+	}
+	if p.waiterCount > p.launcherCount && p.launcherCount < p.launcherLimit {
 		p.launcherCount++
 		p.workers.Go(p.runLauncher)
 	}
@@ -80,10 +97,9 @@ func (p *sparePool) addWaiters(count int) {
 
 func (p *sparePool) close() {
 	p.mu.Lock()
-	p.launcherCount = maxLaunchers // no more may start
+	p.launcherLimit = 0
 	p.mu.Unlock()
 	close(p.closed)
-	p.manager.Resume() // a suspended spare would never finish its preparation
 	p.workers.Wait()
 	for {
 		select {
@@ -124,16 +140,17 @@ func (p *sparePool) fillUntilFailure() error {
 		}
 	}()
 	for {
-		prepared, err := p.prepare(l)
-		if err != nil {
-			return err
-		}
 		select {
-		case p.ready <- prepared:
+		case <-p.orders:
 		case <-p.closed:
-			p.discard(prepared)
 			return nil
 		}
+		prepared, err := p.prepare(l)
+		if err != nil {
+			p.orders <- struct{}{}
+			return err
+		}
+		p.ready <- prepared
 	}
 }
 

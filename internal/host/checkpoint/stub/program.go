@@ -3,7 +3,6 @@ package stub
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"syscall"
 	"unsafe"
 
@@ -158,11 +157,10 @@ func (p *Program) Strings(texts []string) uint64 {
 	return p.Words(addresses...)
 }
 
-// Patch returns a copy of the program in which data replaces the bytes at address.
-func (p *Program) Patch(address uint64, data []byte) []byte {
-	patched := slices.Clone(p.memory)
-	copy(patched[address-p.base:], data)
-	return patched
+// Patch returns the parts of the program, with data in place of the bytes at address.
+func (p *Program) Patch(address uint64, data []byte) [][]byte {
+	offset := int(address - p.base)
+	return [][]byte{p.memory[:offset], data, p.memory[offset+len(data):]}
 }
 
 func (i Instruction) get() *instruction {

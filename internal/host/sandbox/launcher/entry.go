@@ -64,11 +64,13 @@ func NewRestoreEntry(rootDirectory, dataDirectory string, process *checkpoint.Pr
 // Size returns the length of the program, which must not exceed MaxProgramBytes.
 func (e *Entry) Size() int { return len(e.program.Bytes()) }
 
-// instantiate returns the program for a process that starts now. A restored
+func (e *Entry) isBoot() bool { return e.clocks == nil }
+
+// instantiate returns the parts of the program for a process that starts now. A restored
 // process's clocks continue from its checkpoint, so that no timer fires early.
-func (e *Entry) instantiate() []byte {
+func (e *Entry) instantiate() [][]byte {
 	offsets := getHostClockOffsets()
-	if e.clocks != nil {
+	if !e.isBoot() {
 		offsets.Monotonic += e.clocks.Monotonic - readClock(unix.CLOCK_MONOTONIC)
 		offsets.BootTime += e.clocks.BootTime - readClock(unix.CLOCK_BOOTTIME)
 	}
@@ -122,8 +124,9 @@ func appendDropCapabilities(p *stub.Program) {
 	p.Call(unix.SYS_CAPSET, p.Value(unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}), p.Value([2]unix.CapUserData{}))
 }
 
+// appendProgressMessage writes a report of zeros, which no failure produces.
 func appendProgressMessage(p *stub.Program, control uint64) {
-	p.Call(unix.SYS_WRITE, control, stub.CodeAddress, 1)
+	p.Call(unix.SYS_WRITE, control, p.Data(make([]byte, stub.ReportBytes)), uint64(stub.ReportBytes))
 }
 
 // formatClockOffsets returns text of the same length for any offsets.

@@ -259,8 +259,12 @@ func (l *Launcher) call(p *stub.Program, descriptorCount int) (reply []byte, des
 	return reply, descriptors, nil
 }
 
-func sendProgram(control io.Writer, program []byte) error {
-	message := net.Buffers{binary.LittleEndian.AppendUint64(nil, uint64(len(program))), program}
+func sendProgram(control *net.UnixConn, parts ...[]byte) error {
+	var length uint64
+	for _, part := range parts {
+		length += uint64(len(part))
+	}
+	message := append(net.Buffers{binary.LittleEndian.AppendUint64(nil, length)}, parts...)
 	if _, err := message.WriteTo(control); err != nil {
 		return fmt.Errorf("send a program to the stub: %w", err)
 	}

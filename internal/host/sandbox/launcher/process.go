@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -23,8 +24,11 @@ type Process struct {
 	RuntimeAPI *net.UnixConn
 	Log        *os.File
 
-	control *os.File
+	control *net.UnixConn
 	initPID int
+
+	prepareOnce sync.Once
+	prepareErr  error
 
 	mu       sync.Mutex
 	isReaped bool // the PIDs may belong to other processes
@@ -34,23 +38,40 @@ type Process struct {
 type ExecError struct{ error }
 
 // Run sends the process its only program.
-func (p *Process) Run(entry *Entry) error { return sendProgram(p.control, entry.instantiate()) }
+func (p *Process) Run(entry *Entry) error { return sendProgram(p.control, entry.instantiate()...) }
+
+// WaitPrepared waits until the process leads its process group and is ready for
+// Run, which may also be called earlier.
+func (p *Process) WaitPrepared() error {
+	p.prepareOnce.Do(func() { p.prepareErr = p.readProgress(nil) })
+	return p.prepareErr
+}
 
 // WaitStarted waits until entry has handed the process to the function's code.
 func (p *Process) WaitStarted(entry *Entry) error {
-	program := entry.program.Bytes()
 	defer p.control.Close()
-	// An exit with unread data ends the stream with ECONNRESET.
-	switch reply, _ := io.ReadAll(io.LimitReader(p.control, int64(1+stub.ReportBytes))); len(reply) {
-	case 0:
-		return errors.New("the process was killed before it started")
-	case 1:
-		return nil
-	case 1 + stub.ReportBytes:
-		return &ExecError{stub.DecodeFailure(reply[1:], program)}
-	default:
-		return stub.DecodeFailure(reply, program)
+	if err := p.WaitPrepared(); err != nil {
+		return err
 	}
+	if err := p.readProgress(entry.program.Bytes()); err != nil || !entry.isBoot() {
+		return err
+	}
+	if report, _ := io.ReadAll(io.LimitReader(p.control, int64(stub.ReportBytes))); len(report) > 0 {
+		return &ExecError{stub.DecodeFailure(report, entry.program.Bytes())}
+	}
+	return nil
+}
+
+// readProgress reads the message of appendProgressMessage, or a failure report.
+func (p *Process) readProgress(program []byte) error {
+	message := make([]byte, stub.ReportBytes)
+	if _, err := io.ReadFull(p.control, message); err != nil {
+		return errors.New("the process was killed before it started")
+	}
+	if bytes.Count(message, []byte{0}) == len(message) {
+		return nil
+	}
+	return stub.DecodeFailure(message, program)
 }
 
 // Kill sends SIGKILL to the sandbox's processes and does not wait.
@@ -88,10 +109,11 @@ func (p *Process) Wait(onExit func(unix.WaitStatus)) {
 // Discard kills a process that has not been given a program, and waits for it.
 func (p *Process) Discard() {
 	p.Kill()
-	p.control.Close()
 	p.Log.Close()
-	if p.RuntimeAPI != nil {
-		p.RuntimeAPI.Close()
+	for _, conn := range []*net.UnixConn{p.control, p.RuntimeAPI} {
+		if conn != nil {
+			conn.Close()
+		}
 	}
 	p.Wait(func(unix.WaitStatus) {})
 }

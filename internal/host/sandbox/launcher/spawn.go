@@ -47,17 +47,17 @@ const (
 var mountPoints = []string{"tmp", "proc", "dev"}
 
 // Spawn creates the processes of a sandbox. The second one joins cgroups by
-// writing "0" to each of cgroupPaths. After an error, close the launcher.
+// writing "0" to each of cgroupPaths. It may still be preparing when Spawn
+// returns. After an error, close the launcher.
 func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
-	program := buildSpawnProgram(cgroupPaths)
-	reply, descriptors, err := l.call(program, 3)
+	reply, descriptors, err := l.call(buildSpawnProgram(cgroupPaths), 3)
 	if reply == nil {
 		return nil, fmt.Errorf("spawn sandbox: %w", err)
 	}
 	process := &Process{initPID: int(binary.LittleEndian.Uint32(reply)), PID: int(binary.LittleEndian.Uint32(reply[4:]))}
 	process.HostUserID = uint32(firstHostUserID + process.initPID)
 	if err == nil {
-		err = process.adopt(descriptors, program)
+		err = process.adopt(descriptors)
 	}
 	if err != nil {
 		process.Discard()
@@ -66,10 +66,12 @@ func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
 	return process, nil
 }
 
-// adopt takes the new processes' descriptors and waits until they are prepared.
-func (p *Process) adopt(descriptors []int, program *stub.Program) (err error) {
-	p.control, p.Log = newNonblockingFile(descriptors[0], "control"), newNonblockingFile(descriptors[2], "log")
-	if p.RuntimeAPI, err = newConn(descriptors[1]); err != nil {
+func (p *Process) adopt(descriptors []int) error {
+	var controlErr, runtimeAPIErr error
+	p.control, controlErr = newConn(descriptors[0])
+	p.RuntimeAPI, runtimeAPIErr = newConn(descriptors[1])
+	p.Log = newNonblockingFile(descriptors[2], "log")
+	if err := errors.Join(controlErr, runtimeAPIErr); err != nil {
 		return err
 	}
 	if p.PID == 0 {
@@ -80,10 +82,6 @@ func (p *Process) adopt(descriptors []int, program *stub.Program) (err error) {
 		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", p.initPID, name), mapping, 0); err != nil {
 			return err
 		}
-	}
-	reply := make([]byte, stub.ReportBytes)
-	if byteCount, _ := p.control.Read(reply); byteCount != 1 {
-		return stub.DecodeFailure(reply[:byteCount], program.Bytes())
 	}
 	return nil
 }

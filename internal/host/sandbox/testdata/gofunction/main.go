@@ -17,9 +17,8 @@ import (
 )
 
 var (
-	garbage     [][]byte
-	initialized = time.Now()
-	seeded      = *rand.NewChaCha8([32]byte{1})
+	garbage [][]byte
+	seeded  = *rand.NewChaCha8([32]byte{1})
 )
 
 func main() {
@@ -28,13 +27,6 @@ func main() {
 	}
 	drawOnManyThreads()
 	seeded.Uint64()
-	go func() {
-		for { // keeps a thread in user code and in the vDSO
-			for start := time.Now(); time.Since(start) < 50*time.Microsecond; {
-			}
-			time.Sleep(20 * time.Millisecond)
-		}
-	}()
 	lambda.Start(handle)
 }
 
@@ -48,8 +40,6 @@ func handle(operation string) (any, error) {
 		return countNonzeroInFreshMemory(), nil
 	case "has-avx2":
 		return cpu.X86.HasAVX2, nil
-	case "elapsed":
-		return time.Since(initialized).Seconds(), nil
 	}
 	return operation, nil
 }
