@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -77,6 +79,54 @@ func TestForgetfulStoreDoesNotElectAStaleLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Stores 1 and 2 replace leader 0, which does not notice. Store 1 then forgets the new term. Plain Raft
+// would let it form a quorum with the old leader.
+func TestRolledBackStoreDoesNotFollowADeposedLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 3}, func(store *replicationtest.Store) {
+		if useShortTimeout(store); store.Index == 0 {
+			store.Config.FailureTimeout = testTimeout
+		}
+	})
+	var groupID uint32
+	c.WaitForStatus("store 0 leads a shard", func(status *wire.StoreClusterStatus) bool {
+		index := slices.IndexFunc(status.Groups[:3], func(group *wire.GroupStatus) bool { return group.Leader == "store-0" })
+		groupID = uint32(index + 1)
+		return index >= 0
+	})
+	deposed, _ := c.waitForGroup(groupID)
+	for _, other := range []int{1, 2} {
+		c.network.setLoss(0, other, 1)
+		c.network.setLoss(other, 0, 1)
+	}
+	disk := c.CopyDisk(1)
+	require.Eventually(t, func() bool {
+		for _, other := range []int{1, 2} {
+			if group := c.registers[other].getGroup(groupID); group != nil {
+				if _, err := group.Propose(t.Context(), makeRequest(groupID, operationWrite, 1, savedValue)); err == nil {
+					return true
+				}
+			}
+		}
+		return false
+	}, testTimeout, 10*time.Millisecond)
+
+	// Store 2 now answers polls, but sends no heartbeat that would reveal the term.
+	c.Kill(2)
+	c.Kill(1)
+	c.SetDisk(1, disk)
+	c.network.setLoss(0, 1, 0)
+	c.network.setLoss(1, 0, 0)
+	c.Restart(2)
+	c.Restart(1)
+	require.True(t, router.IsNotLeader(deposed.ConfirmLeader(t.Context())))
+
+	c.network.heal()
+	actual, err := c.execute(testTimeout, groupID, operationRead, 1, nil)
+	require.NoError(t, err)
+	require.Equal(t, savedValue, actual)
 }
 
 func TestRolledBackFollowerCatchesUpInAnIdleCluster(t *testing.T) {
