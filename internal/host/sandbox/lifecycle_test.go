@@ -7,11 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -160,4 +162,34 @@ func TestSnapshotsSucceedWhileSuspensionsComeAndGo(t *testing.T) {
 		time.Sleep(5 * time.Millisecond)
 	}
 	require.NoError(t, snapshots.Wait())
+}
+
+// Signals interrupt the host's threads while they serve the seccomp listener.
+func TestSocketCallsSucceedWhileTheHostReceivesSignals(t *testing.T) {
+	t.Parallel()
+	image := python.withInit(pythonPrelude).openImage(t)
+	var copies errgroup.Group
+	for range 8 {
+		s := restore(t, image)
+		copies.Go(func() error {
+			result, err := tryInvoke(t.Context(), s, `
+for _ in range(500):
+    with socket.socket() as opened:
+        assert opened.fileno() > 2`)
+			assert.Empty(t, result.FunctionError, "%s", result.Body)
+			return err
+		})
+	}
+	finished := make(chan error, 1)
+	go func() { finished <- copies.Wait() }()
+	for len(finished) == 0 {
+		threads, err := os.ReadDir("/proc/self/task")
+		require.NoError(t, err)
+		for _, thread := range threads {
+			tid, _ := strconv.Atoi(thread.Name())
+			_ = syscall.Tgkill(os.Getpid(), tid, syscall.SIGURG) // the thread may have exited
+		}
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(t, <-finished)
 }

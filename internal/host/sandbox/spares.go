@@ -134,11 +134,7 @@ func (p *sparePool) fillUntilFailure() error {
 		return err
 	}
 	defer l.Close()
-	go func() {
-		if err := seccomp.Serve(listener, p.manager.handleNotification); err != nil {
-			p.manager.logger.Error("cannot serve the sandboxes' system calls", "error", err)
-		}
-	}()
+	go seccomp.Serve(listener, p.manager.handleNotification)
 	for {
 		select {
 		case <-p.orders:

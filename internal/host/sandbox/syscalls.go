@@ -1,8 +1,9 @@
 package sandbox
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -15,7 +16,8 @@ import (
 // the host. It does not block.
 func (m *Manager) handleNotification(call *seccomp.Notification) {
 	var stat unix.Stat_t
-	_ = unix.Stat("/proc/"+strconv.Itoa(call.ThreadID), &stat) // user 0 owns no sandbox
+	// Should this fail, the thread is gone, and user 0 owns no sandbox.
+	_ = unix.Stat("/proc/"+strconv.Itoa(call.ThreadID), &stat)
 	s := m.findSandbox(stat.Uid)
 	if s == nil {
 		call.Fail(unix.EPERM)
@@ -39,13 +41,19 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 	}()
 }
 
+// socketArgumentErrors are the failures of socket that its caller causes.
+var socketArgumentErrors = []syscall.Errno{unix.EAFNOSUPPORT, unix.EPROTONOSUPPORT, unix.ESOCKTNOSUPPORT, unix.EINVAL, unix.EACCES, unix.EPERM}
+
 // openSocket creates the socket in the sandbox's private network.
 func (s *Sandbox) openSocket(call *seccomp.Notification) {
 	domain, socketType, protocol := int(int32(call.Args[0])), int(int32(call.Args[1])), int(int32(call.Args[2]))
 	descriptor, err := s.network.OpenSocket(domain, socketType, protocol)
-	if err != nil {
-		errno, _ := errors.AsType[syscall.Errno](err)
-		call.Fail(cmp.Or(errno, unix.ENOBUFS))
+	if errno, _ := errors.AsType[syscall.Errno](err); slices.Contains(socketArgumentErrors, errno) {
+		call.Fail(errno)
+		return
+	} else if err != nil {
+		// The handler must not save the host's failure as its own result.
+		s.fail(fmt.Errorf("create a socket: %w", err))
 		return
 	}
 	defer unix.Close(descriptor)

@@ -143,7 +143,7 @@ func (l *Launcher) setUp() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := newNonblockingFile(descriptors[0], "seccomp")
+	listener := os.NewFile(uintptr(descriptors[0]), "seccomp")
 	// Overwrite the cookie, which the first program left in memory.
 	erase := stub.NewProgram(stub.ProgramAddress)
 	erase.Data(make([]byte, len(p.Bytes())))
@@ -269,9 +269,4 @@ func sendProgram(control *net.UnixConn, parts ...[]byte) error {
 		return fmt.Errorf("send a program to the stub: %w", err)
 	}
 	return nil
-}
-
-func newNonblockingFile(descriptor int, name string) *os.File {
-	_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_NONBLOCK) // cannot fail for an open descriptor
-	return os.NewFile(uintptr(descriptor), name)
 }

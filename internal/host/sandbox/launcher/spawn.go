@@ -70,8 +70,9 @@ func (p *Process) adopt(descriptors []int) error {
 	var controlErr, runtimeAPIErr error
 	p.control, controlErr = newConn(descriptors[0])
 	p.RuntimeAPI, runtimeAPIErr = newConn(descriptors[1])
-	p.Log = newNonblockingFile(descriptors[2], "log")
-	if err := errors.Join(controlErr, runtimeAPIErr); err != nil {
+	flagsErr := unix.SetNonblock(descriptors[2], true)
+	p.Log = os.NewFile(uintptr(descriptors[2]), "log")
+	if err := errors.Join(controlErr, runtimeAPIErr, flagsErr); err != nil {
 		return err
 	}
 	if p.PID == 0 {

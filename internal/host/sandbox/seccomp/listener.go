@@ -1,11 +1,10 @@
 package seccomp
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -52,36 +51,39 @@ type (
 )
 
 // Serve passes each notification of the filter's listener to handle, until no
-// process uses the filter. It owns listener, which must be non-blocking.
-func Serve(listener *os.File, handle func(*Notification)) error {
+// process uses the filter. It owns listener, which must be in blocking mode.
+//
+// It never gives up earlier: without a listener the kernel fails the notified
+// calls, and a function would report that as its own result.
+func Serve(listener *os.File, handle func(*Notification)) {
 	defer listener.Close()
-	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var receiveErr error
-	err = raw.Read(func(fd uintptr) (isDone bool) {
-		for {
-			// The receive ioctl ignores O_NONBLOCK.
-			ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
-			if _, err := unix.Poll(ready, 0); errors.Is(err, unix.EINTR) || ready[0].Revents&unix.POLLERR != 0 {
-				continue // a signal interrupted the wait for the listener's lock
-			}
-			if ready[0].Revents&unix.POLLIN == 0 {
-				return ready[0].Revents&unix.POLLHUP != 0
-			}
-			var message notificationMessage
-			switch errno := ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&message)); errno {
-			case 0:
-				handle(&Notification{int(message.pid), int(message.number), message.args, message.id, raw})
-			case unix.ENOENT, unix.EINTR:
-			default:
-				receiveErr = fmt.Errorf("receive seccomp notification: %w", errno)
-				return true
-			}
+	raw, _ := listener.SyscallConn() // fails only for a nil file
+	fd := listener.Fd()
+	for waitForNotification(fd) {
+		var message notificationMessage
+		switch ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&message)) {
+		case 0:
+			handle(&Notification{int(message.pid), int(message.number), message.args, message.id, raw})
+		case unix.ENOENT, unix.EINTR:
+		default:
+			time.Sleep(receiveRetryInterval)
 		}
-	})
-	return errors.Join(err, receiveErr)
+	}
+}
+
+const receiveRetryInterval = time.Millisecond
+
+// waitForNotification returns false once the filter has no users. It cannot use
+// the runtime's poller: the kernel reports POLLERR when a signal interrupts its
+// wait for the listener's lock, and the poller treats that as permanent.
+func waitForNotification(fd uintptr) bool {
+	for {
+		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		_, _ = unix.Poll(ready, -1)
+		if events := ready[0].Revents; events&(unix.POLLIN|unix.POLLHUP) != 0 {
+			return events&unix.POLLIN != 0
+		}
+	}
 }
 
 // IsPending reports that the thread still waits, and so that ThreadID has not
