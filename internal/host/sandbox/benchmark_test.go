@@ -11,38 +11,35 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func forEachRuntime(b *testing.B, run func(b *testing.B, image *Image, event string)) {
-	for _, test := range []struct {
-		fixture runtimeFixture
-		event   string
-	}{
-		{python.withInit("import json, sqlite3, ssl; table = os.urandom(300 << 20)"), ""},
-		{golang, "echo"},
-		{node.withInit("globalThis.table = Array.from({length: 1e6}, (_, i) => ({i, name: 'seat' + i}))"), "return 1"},
-	} {
-		b.Run(test.fixture.spec.Runtime, func(b *testing.B) {
-			image := test.fixture.openImage(b)
-			b.ResetTimer()
-			run(b, image, test.event)
-		})
+// benchmarkFunctions answer an empty event at once.
+var benchmarkFunctions = []runtimeFixture{
+	python.withInit("import json, sqlite3, ssl; table = os.urandom(300 << 20)"),
+	golang,
+	node.withInit("globalThis.table = Array.from({length: 1e6}, (_, i) => ({i, name: 'seat' + i}))"),
+}
+
+func forEachImage(b *testing.B, run func(b *testing.B, image *Image)) {
+	for _, function := range benchmarkFunctions {
+		image := function.openImage(b)
+		b.Run(function.spec.Runtime, func(b *testing.B) { run(b, image) })
 	}
 }
 
-func restoreAndInvoke(b *testing.B, image *Image, event string) *Sandbox {
+func restoreAndInvoke(b *testing.B, image *Image) *Sandbox {
 	s, err := image.Restore(b.Context())
 	require.NoError(b, err)
-	invoke[any](b, s, event)
+	invoke[any](b, s, "")
 	return s
 }
 
 // BenchmarkRestoreLatency times a restore and its first response, one at a time.
 func BenchmarkRestoreLatency(b *testing.B) {
-	forEachRuntime(b, func(b *testing.B, image *Image, event string) {
+	forEachImage(b, func(b *testing.B, image *Image) {
 		var latencies []time.Duration
 		var memory map[string]float64
 		for b.Loop() {
 			start := time.Now()
-			s := restoreAndInvoke(b, image, event)
+			s := restoreAndInvoke(b, image)
 			latencies = append(latencies, time.Since(start))
 			if len(latencies) == 2 {
 				memory = readKilobytes(b, s, "status")
@@ -60,10 +57,10 @@ func BenchmarkRestoreLatency(b *testing.B) {
 
 // BenchmarkRestoreThroughput restores, invokes and kills copies on every core.
 func BenchmarkRestoreThroughput(b *testing.B) {
-	forEachRuntime(b, func(b *testing.B, image *Image, event string) {
+	forEachImage(b, func(b *testing.B, image *Image) {
 		b.RunParallel(func(iterations *testing.PB) {
 			for iterations.Next() {
-				restoreAndInvoke(b, image, event).Kill()
+				restoreAndInvoke(b, image).Kill()
 			}
 		})
 		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "restores/s")
@@ -82,4 +79,19 @@ func readKilobytes(b *testing.B, s *Sandbox, file string) map[string]float64 {
 		}
 	}
 	return values
+}
+
+// BenchmarkColdStart times a fresh process, in the same isolation, to its first response.
+func BenchmarkColdStart(b *testing.B) {
+	for _, function := range benchmarkFunctions {
+		b.Run(function.spec.Runtime, func(b *testing.B) {
+			directory := function.newDirectory(b)
+			for b.Loop() {
+				s, err := sharedManager.Boot(b.Context(), directory, function.spec)
+				require.NoError(b, err)
+				invoke[any](b, s, "")
+				s.Kill()
+			}
+		})
+	}
 }
