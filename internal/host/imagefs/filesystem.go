@@ -11,6 +11,7 @@ package imagefs
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -23,7 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
 const (
@@ -51,7 +52,7 @@ type FileSystem struct {
 	metrics      *metrics
 	notifier     *notifier
 	installSlots *semaphore.Weighted
-	served       chan struct{}
+	connection   *connection
 
 	mutex         sync.RWMutex
 	lastVolumeID  uint32
@@ -71,7 +72,6 @@ func Mount(config Config) (*FileSystem, error) {
 		logger:        cmp.Or(config.Logger, slog.Default()),
 		metrics:       newMetrics(config.Metrics),
 		installSlots:  semaphore.NewWeighted(maxRangeInstalls),
-		served:        make(chan struct{}),
 		volumesByID:   map[uint32]*Volume{},
 		volumesByName: map[string]*Volume{},
 	}
@@ -79,60 +79,30 @@ func Mount(config Config) (*FileSystem, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.startServer(device); err != nil {
-		_ = unmount(directory)
-		return nil, err
-	}
+	f.connection = startConnection(device, newServer(f), f.logger)
 	if f.notifier, err = startNotifier(device); err != nil {
-		_ = unmount(directory)
-		return nil, err
+		return nil, errors.Join(err, unmount(directory), f.connection.close())
 	}
 	return f, nil
 }
 
-// mountDevice opens the device itself, because go-fuse neither sets O_CLOEXEC atomically nor
-// exposes the descriptor.
+// mountDevice mounts a new FUSE connection on directory and returns its descriptor.
 func mountDevice(directory string) (int, error) {
 	_ = unmount(directory) // A killed process outside EnterMountNamespace leaves a dead mount.
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return 0, fmt.Errorf("create mount point: %w", err)
 	}
-	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s (run `modprobe fuse`; in a container, pass the device): %w", devicePath, err)
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other,default_permissions",
-		device, unix.S_IFDIR, os.Geteuid(), os.Getegid(), chunk.Size)
+		device, unix.S_IFDIR, os.Geteuid(), os.Getegid(), manifest.PageSize)
 	if err := unix.Mount("burst", directory, "fuse.burst", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
 		unix.Close(device)
 		return 0, fmt.Errorf("mount FUSE on %s (a host must run as root): %w", directory, err)
 	}
 	return device, nil
-}
-
-func (f *FileSystem) startServer(device int) error {
-	server, err := fuse.NewServer(newServer(f), fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
-		MaxWrite: chunk.Size,
-		// Less than one page turns kernel readahead off.
-		MaxReadAhead: 1,
-		// The notifier's guarantee depends on every locked page having a killable owner.
-		SyncRead:                 true,
-		EnableSymlinkCaching:     true,
-		ExplicitDataCacheControl: true,
-		DisableReadDirPlus:       true,
-		DisableXAttrs:            true,
-		DisableSplice:            true,
-		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
-		Logger:                   slog.NewLogLogger(f.logger.Handler(), slog.LevelDebug),
-	})
-	if err != nil {
-		return fmt.Errorf("start FUSE server: %w", err)
-	}
-	go func() {
-		defer close(f.served)
-		server.Serve()
-	}()
-	return nil
 }
 
 // unmount detaches the mount and aborts its connection, which fails every request in flight.
@@ -146,8 +116,7 @@ func (f *FileSystem) Close() error {
 		return fmt.Errorf("unmount %s: %w", f.directory, err)
 	}
 	f.notifier.stop()
-	<-f.served
-	return nil
+	return f.connection.close()
 }
 
 func (f *FileSystem) addVolume(volume *Volume) {

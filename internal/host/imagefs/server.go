@@ -15,8 +15,6 @@ const cacheSeconds = math.MaxInt32
 
 // server answers the kernel's requests. An inode number is a volume ID and a node ID, and volume IDs
 // are not reused, so there is no lookup count to track.
-//
-// It ignores interrupts: a signal that made a fault fail would become SIGBUS in the sandbox.
 type server struct {
 	fuse.RawFileSystem
 	fileSystem *FileSystem
