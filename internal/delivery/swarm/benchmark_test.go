@@ -83,6 +83,13 @@ func runBroadcast(b *testing.B, shape tree.Shape, megabytes, chunkBytes int, get
 	b.ReportMetric(getQuantile(milliseconds, 1), "worst-ms")
 	b.ReportMetric(getQuantile(milliseconds, 0.5)/bound, "x-bound")
 	b.ReportMetric(float64(f.origin.GetReadBytes(deployed.id))/float64(deployed.StoredBytes)/float64(b.N), "x-origin")
+	var busiestBytes, missedProbeCount int64
+	for _, host := range f.hosts {
+		busiestBytes = max(busiestBytes, f.getMetric(host, servedBytesMetric))
+		missedProbeCount += f.getMetric(host, silentPeersMetric)
+	}
+	b.ReportMetric(float64(busiestBytes)/float64(deployed.StoredBytes)/float64(b.N), "x-busiest")
+	b.ReportMetric(float64(missedProbeCount)/float64(b.N), "missed-probes")
 	b.ReportMetric(cpuTime.Seconds()*1e3/float64(b.N*len(f.hosts)*megabytes), "cpu-ms/MB")
 }
 

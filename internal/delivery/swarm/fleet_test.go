@@ -26,6 +26,7 @@ import (
 
 const (
 	servedBytesMetric  = "burst_chunk_served_bytes_total"
+	silentPeersMetric  = "burst_chunk_silent_peers_total"
 	hashFailuresMetric = "burst_chunk_hash_failures_total"
 )
 
@@ -197,7 +198,7 @@ func (f *fleet) getOriginRatio(deployed version) float64 {
 	ratio := float64(f.origin.GetReadBytes(deployed.id)) / float64(deployed.StoredBytes)
 	var silentCount, servedBytes int64
 	for _, host := range f.hosts {
-		silentCount += f.getMetric(host, "burst_chunk_silent_peers_total")
+		silentCount += f.getMetric(host, silentPeersMetric)
 		servedBytes += f.getMetric(host, servedBytesMetric)
 	}
 	f.t.Logf("origin reads %.3fx, verdicts %v, missed probes %d, served per host %.2fx", ratio, f.origin.CountVerdicts(), silentCount,
