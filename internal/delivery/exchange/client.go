@@ -31,6 +31,8 @@ type Listener interface {
 	HandleReply(peer *Peer, hash chunk.Hash, reply *wire.ChunkReply)
 	// HandleSilence reports that the peer missed a probe. Its requests, for hashes, stay open.
 	HandleSilence(peer *Peer, hashes []chunk.Hash)
+	// HandleRecovery reports that a silent peer, whose requests for hashes are open, has answered.
+	HandleRecovery(peer *Peer, hashes []chunk.Hash)
 }
 
 // ClientConfig configures a Client.

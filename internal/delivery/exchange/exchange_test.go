@@ -93,6 +93,7 @@ func TestMalformedRequestEndsTheStream(t *testing.T) {
 type recorder chan wire.ChunkStatus
 
 func (r recorder) HandleReply(_ *Peer, _ chunk.Hash, reply *wire.ChunkReply) { r <- reply.Status }
+func (r recorder) HandleRecovery(*Peer, []chunk.Hash)                        {}
 func (r recorder) HandleSilence(*Peer, []chunk.Hash)                         {}
 
 func startClient(t *testing.T) (*Client, recorder, prometheus.Counter) {

@@ -260,6 +260,9 @@ func (p *Peer) receiveReplies(ctx context.Context, isReconnect bool) {
 
 func (p *Peer) handleReply(reply *wire.ChunkReply) error {
 	p.mu.Lock()
+	if p.health == Silent {
+		defer p.client.config.Listener.HandleRecovery(p, slices.Collect(maps.Keys(p.queries)))
+	}
 	p.observeReplyLocked(reply.Status == wire.ChunkStatus_CHUNK_STATUS_ALIVE)
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_ALIVE {
 		p.mu.Unlock()

@@ -234,6 +234,34 @@ func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 	}
 }
 
+// HandleRecovery implements exchange.Listener. It withdraws the hedges against a source that was only
+// slow. Otherwise the rest of its stripe would also be sent by a root, whose link is already in use.
+func (f *fetcher) HandleRecovery(peer *exchange.Peer, hashes []chunk.Hash) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for _, hash := range hashes {
+		if current := f.fetches[hash]; current != nil {
+			current.withdrawHedges(peer, now)
+		}
+	}
+}
+
+// withdrawHedges cancels the requests to parents that were opened after the working one to peer, and
+// returns those parents to the route.
+func (c *fetch) withdrawHedges(peer *exchange.Peer, now time.Time) {
+	index := c.findAttempt(peer)
+	if index < 0 || c.attempts[index].level >= c.level || !c.attempts[index].isWorking(now) {
+		return
+	}
+	for last := len(c.attempts) - 1; last > index && c.attempts[last].level != tree.OriginLevel; last-- {
+		hedge := c.attempts[last]
+		hedge.peer.Cancel(c.hash)
+		c.attempts = c.attempts[:last]
+		c.route = append([]tree.Source{{Address: hedge.peer.Address(), Level: hedge.level}}, c.route...)
+	}
+}
+
 // review handles a fetch's timer.
 func (f *fetcher) review(current *fetch) {
 	f.mu.Lock()
