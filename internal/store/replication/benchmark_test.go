@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -84,10 +85,12 @@ func BenchmarkCommit(b *testing.B) {
 				group, _ := c.waitForGroup(shard + 1)
 				groups = append(groups, group)
 			}
+			if b.N > 1 {
+				time.Sleep(3 * time.Second) // The spare log files are being written.
+			}
 			if load.hasLargeCommands {
 				defer transporttest.Start(b, c.writeLargeCommands)()
 			}
-			time.Sleep(3 * time.Second) // The spare log files are being written.
 			cpuTime := getProcessCPUTime(b)
 			b.ResetTimer()
 			reportLatencies(b, proposeAtRate(b, groups, load.rate))
@@ -100,8 +103,9 @@ func BenchmarkCommit(b *testing.B) {
 func (c *testCluster) writeLargeCommands(ctx context.Context) error {
 	group, _ := c.waitForGroup(0)
 	value := make([]byte, 6<<20)
-	for {
-		if _, err := group.Propose(ctx, makeRequest(0, operationWrite, 0, value)); err != nil {
+	_, _ = rand.Read(value)
+	for key := byte(0); ; key++ {
+		if _, err := group.Propose(ctx, makeRequest(0, operationWrite, key, value)); err != nil {
 			return err
 		}
 	}

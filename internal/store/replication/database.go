@@ -110,6 +110,12 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		MaxOpenFiles:                4096,
 	}
+	// Large events and results go to blob files, which compactions do not copy.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 32 << 10, MaxBlobReferenceDepth: 10, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
+		}
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
 		options.Levels[level].BlockSize = 16 << 10
@@ -126,10 +132,12 @@ func (d *database) verify() error {
 		return err
 	}
 	deadline := time.Now().Add(verificationTimeout)
-	for isValid := iterator.First(); isValid && time.Now().Before(deadline); {
-		isValid = iterator.Next()
+	for isValid := iterator.First(); isValid && time.Now().Before(deadline); isValid = iterator.Next() {
+		if _, err = iterator.ValueAndErr(); err != nil {
+			break
+		}
 	}
-	if err := iterator.Close(); err != nil {
+	if err := errors.Join(err, iterator.Close()); err != nil {
 		return err
 	}
 	tag, closer, err := d.Get(formatKey)

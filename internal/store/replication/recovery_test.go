@@ -213,11 +213,12 @@ func sumCounters(t testing.TB, registry *prometheus.Registry, name string) (sum 
 
 func TestStoreWithCorruptFilesIsRebuilt(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{".sst", ".log", "MANIFEST", "OPTIONS"} {
+	for _, pattern := range []string{".sst", ".blob", ".log", "MANIFEST", "OPTIONS"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, replicationtest.Config{}, nil)
 			c.writeAll(1, savedValue)
+			c.writeAll(3, make([]byte, 64<<10))
 			c.Kill(1)
 			c.Restart(1) // The start turns the write-ahead log into a table.
 			c.WaitFullyReplicated()
