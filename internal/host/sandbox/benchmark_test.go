@@ -95,3 +95,16 @@ func BenchmarkColdStart(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRestoreAndKeep restores Python copies that all stay alive. Give it a
+// count, such as -benchtime 5000x, and run several at once to model several hosts.
+func BenchmarkRestoreAndKeep(b *testing.B) {
+	image := benchmarkFunctions[0].openImage(b)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			restoreAndInvoke(b, image)
+		}
+	})
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "restores/s")
+}
