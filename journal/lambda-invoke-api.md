@@ -33,3 +33,7 @@ record is a 500, which every SDK retries under the same ID.
   the connection while the SDK was still sending. Errors now discard up to 24 MiB of the body first.
 - Three tests with a wrong token were accepted. The verifier was right: the Go SDK caches its signing key by access
   key ID, and had signed with the earlier token. The user guide now warns about it.
+- The retry test failed with Debian 12's AWS CLI 2.9.19: every retry started a new run. We had taken the header in
+  Debian's botocore as proof for Debian's CLI, but the CLI has its own copy, which sends no `amz-sdk-invocation-id`
+  (2.36.47 does). Nothing else in a request identifies a retry, and joining by payload could swallow a second real order.
+  The test is unchanged, CI installs the current CLI, and the guide names the limit.

@@ -1,6 +1,7 @@
 //go:build awsclients
 
-// These tests need the aws command, boto3 for python3, and npm with access to a registry.
+// These tests need an aws command that sends amz-sdk-invocation-id (2.9.19 does not), boto3 for
+// python3, and npm with access to a registry.
 
 package e2e
 

@@ -76,6 +76,9 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 	if err != nil {
 		return err
 	}
+	if err := stream.Context().Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
 	eventHash := sha256.Sum256(request.Event)
 	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.Wait)
 	replies.EventHash = eventHash[:]

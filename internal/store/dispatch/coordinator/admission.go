@@ -120,6 +120,11 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
 	switch {
+	case len(inv.callers) == 0:
+		// The gateway has already answered 503. A store that is this far behind only catches up by
+		// starting less.
+		c.metrics.abandonments.Inc()
+		c.removeInvocation(inv)
 	case state.version == nil:
 		c.announceRefusal(inv, stateUnknownFunction)
 	case state.isOverBudget:

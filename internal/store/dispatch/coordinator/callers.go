@@ -69,7 +69,8 @@ func (c *Coordinator) Get(caller *Caller) {
 	})
 }
 
-// Detach stops the replies to a caller. It has no effect on the invocation.
+// Detach stops the replies to a caller. An invocation whose lookup ends without a caller is
+// dropped; any other goes on.
 func (c *Coordinator) Detach(caller *Caller) {
 	caller.isDone = true
 	if inv := c.invocations[caller.Key]; inv != nil {

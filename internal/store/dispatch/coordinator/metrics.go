@@ -18,6 +18,7 @@ type Metrics struct {
 	acceptances         prometheus.Counter
 	unplacedAcceptances prometheus.Counter
 	attachments         prometheus.Counter
+	abandonments        prometheus.Counter
 	adoptions           prometheus.Counter
 	rejectedReleases    prometheus.Counter
 	supersededReports   prometheus.Counter
@@ -47,6 +48,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		acceptances:         newCounter("burst_ledger_accepted_total", "Committed acceptances."),
 		unplacedAcceptances: newCounter("burst_ledger_accepted_unplaced_total", "Acceptances proposed before a scheduler had answered."),
 		attachments:         newCounter("burst_ledger_attached_total", "Requests answered from an existing invocation."),
+		abandonments:        newCounter("burst_ledger_abandoned_total", "New invocations dropped before placement because their gateway had stopped waiting."),
 		adoptions:           newCounter("burst_ledger_adopted_total", "Unfinished invocations inherited from an earlier leader."),
 		rejectedReleases:    newCounter("burst_ledger_rejected_releases_total", "Releases that a host rejected without running them."),
 		supersededReports:   newCounter("burst_ledger_superseded_reports_total", "Repeated or fenced reports from hosts."),

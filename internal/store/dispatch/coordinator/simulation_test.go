@@ -48,6 +48,7 @@ func TestSimulation(t *testing.T) {
 		{"acceptances", metrics.acceptances},
 		{"acceptances without a slot", metrics.unplacedAcceptances},
 		{"attachments", metrics.attachments},
+		{"abandoned requests", metrics.abandonments},
 		{"adoptions", metrics.adoptions},
 		{"rejected releases", metrics.rejectedReleases},
 		{"superseded reports", metrics.supersededReports},
