@@ -1,0 +1,48 @@
+# Replacing a leader within 300 ms
+
+## Problem
+
+A shard must be back within 300 ms of a silent failure, yet hundreds of node processes may starve one
+machine. Raft's own timer fires at a random point between one and two timeouts, so a bound of 300 ms
+would need a timeout near 100 ms, and would still allow split votes.
+
+## Design
+
+Followers are never ticked. The event loop calls `ForgetLeader` and `Campaign` itself:
+
+- The placement fixes the successor, which campaigns after one timeout (140 ms). The other follower waits
+  40 ms more, unless it sees that the successor's log is behind.
+- A reset followed by a refused connection skips the timeout.
+- Silence is counted in the loop's own ticks, so a starved follower does not blame its leader.
+- A store that hears nothing from a peer says so in its pulses. Otherwise a leader that can only send
+  would hold its followers until CheckQuorum.
+
+## The adaptive timeout
+
+The first version raised a peer's timeout to 1.5 times its longest recent gap, shrinking by 40 ms a second.
+`burst verify --seed 1` with store faults at 300 invocations/s showed the flaw: a partition of 0.8 s made
+the next one, 7 s later, last 769 ms instead of 151 ms. One gap is an incident and not a property of the
+machine. The timeout now grows only after two gaps within 1.5 s, to 1.5 times the shorter one, and shrinks
+by 100 ms of gap a second. In the three later runs of that seed, no burst of 503s that began with a
+partition lasted longer than 189 ms.
+
+## Slow disks
+
+A leader applies only what it has synced, so a stalled disk stalls its groups, and it hands them over after
+the failure timeout. At first it chose any follower that was not flagged as stalled. Stores that share a
+disk stall together and their flags race, which moved leaders for nothing. Pulses now carry how long the
+write has been pending, and the target's must be short.
+
+## Returning stores
+
+Leaders moved back 1 s after a store returned, which is inside a router's reconnect backoff of up to 1.2 s,
+and long before an idle router notices a connection that a power loss has left half open. This was found by
+reading, not measured. Stores now announce that a peer has reconnected, routers then ping it, and leaders
+move after 2 s.
+
+## Wiped stores
+
+In local clusters, 503s lasted 170 to 680 ms shortly after a wiped store came back, while it received chunks
+and snapshots on the disk that all three stores shared. After the change to zero-filled log files
+([store-commit-path.md](store-commit-path.md)) the longest burst in six wipes was 58 ms. The machine's other
+load also fell between those runs, from a load average of 70-215 to 40, so the cause is not proven.

@@ -1,0 +1,81 @@
+# A store that returns with an empty or rolled-back disk
+
+## Problem
+
+Raft assumes that a replica remembers its votes and its acknowledged entries. With three replicas A, B
+and C, a forgetful B breaks it in three ways:
+
+1. A and B commit an entry that C lacks. B forgets it and elects C.
+2. B and C depose A. B forgets the term and forms a quorum with A.
+3. The leader's match index for B is now too high. `etcd-io/raft` never lowers it within a term, and B
+   panics on the commit index of the next heartbeat.
+
+A rolled-back disk cannot be recognized locally, so the remedy has to run at every start.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| A wiped store gets a new ID and joins as a learner; other stores poll their peers (the starting design) | Two mechanisms. The change of configuration needs a leader, so it also needs its own answer to a whole-cluster restart with one empty disk. Not built. |
+| A new ID at every start | Every restart copies the whole store, and a whole-cluster restart has no quorum. Not built. |
+| Poll, then do not vote until caught up | Deadlocks when all three restart: the two that are behind cannot elect the third, and cannot catch up without a leader. Not built. |
+| Poll, then vote as if the log ended at the best reported position | Chosen. |
+
+An empty disk is a disk rolled back to the beginning, so the last option covers it too, and a store's Raft
+ID is simply a hash of its name. Bootstrap needs no flag: founders write the same first state and then
+run the same poll.
+
+Details that the first sketch lacked:
+
+- The floor can come from entries that their holder had not synced and then lost. A replica without a
+  leader therefore polls again every 500 ms and replaces its floor.
+- An acknowledgement from the previous process must not arrive after the poll. A new stream from a store
+  supersedes its older ones, and polls travel on that stream.
+- For case 3, removing and re-adding the follower in the leader's tracker would reset the match index, but
+  the intermediate configuration can commit with too small a quorum. The leader starts a new term
+  instead. In the logs of local clusters that took 5 to 60 ms, and it happens only after a real loss.
+- A heartbeat's commit index is ignored unless the follower's log ends in the leader's term. A rolled-back
+  log can have a divergent suffix below that index.
+
+## Cost
+
+A restarted replica needs both peers. With one store dead, restarting a second one stops the shared groups,
+where plain Raft would go on. There is no safe shortcut: the live peer may be a deposed leader, and only the
+dead one knows. `--trust-disk` skips the missing answer after 2 s. It is off because it gives up exactly
+the guarantee above.
+
+## Evidence
+
+Removing one piece at a time:
+
+| Removed | Failing tests |
+| --- | --- |
+| The floor | `TestForgetfulStoreDoesNotElectAStaleLeader`, `TestWholeClusterRestartsAfterPowerLoss` |
+| Waiting for both answers | The same two |
+| The log's fsync | The same two, and `TestHistoryIsLinearizableUnderFaults` |
+| Adopting the highest term | None at first. `TestRolledBackStoreDoesNotFollowADeposedLeader` was written for it and fails. |
+
+The four default random schedules caught only the missing fsync, so the scripted scenarios carry this part.
+
+The first long run, 160 seeds of 20 faults, had three failures. Two could not bind a restarted store's
+port. Seed 50 had a history that was not linearizable, and its log showed "a follower has lost
+acknowledged entries" before the first fault. The explanation that fits all three: parallel test clusters
+shared 127.0.0.1, so a new cluster could take the port of another one's killed store, and both had the
+same store names. The overlap itself was not captured. The harness now gives each store its own loopback
+address, and the cluster's identity includes the founders' addresses, so that such stores reject each
+other. The same 160 seeds then passed.
+
+## Full disks
+
+Pebble cannot continue after a failed log write. Exiting would need a supervisor, and reopening the
+database in the process would need every state machine to survive it. Instead a file system wrapper
+repeats a write that fails with ENOSPC, which makes a full disk the same case as a stalled one. On a
+200 MB tmpfs, filled under load and restarted while full, no invocation failed, and the cluster was fully
+replicated at the first check, 5 s after the filler was deleted.
+
+## Backups
+
+Shards are copied before the catalog, so that no shard names an epoch or a generation that the restored
+catalog would assign again. The price is that the catalog can know a deploy that a shard's copy lacks, so a
+restore marks every function as not yet propagated. Copying the catalog first would have fixed the deploys
+and broken the epochs.
