@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/bundle"
 )
 
 // maxProblemBytes bounds how much of an error response is read.
@@ -35,6 +36,7 @@ type Config struct {
 
 // Client is a connection to a cluster.
 type Client struct {
+	bundles       bundle.Cache
 	endpoints     []string
 	authorization string
 	httpClient    *http.Client

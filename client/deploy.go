@@ -49,7 +49,7 @@ func (c *Client) deployOnce(ctx context.Context, deployment Deployment) (version
 	parts := multipart.NewWriter(bodyWriter)
 	writeResult := make(chan error, 1)
 	go func() {
-		err := writeDeployParts(ctx, parts, deployment)
+		err := c.writeDeployParts(ctx, parts, deployment)
 		bodyWriter.CloseWithError(err)
 		writeResult <- err
 	}()
@@ -66,7 +66,7 @@ func (c *Client) deployOnce(ctx context.Context, deployment Deployment) (version
 	return version, err
 }
 
-func writeDeployParts(ctx context.Context, parts *multipart.Writer, deployment Deployment) error {
+func (c *Client) writeDeployParts(ctx context.Context, parts *multipart.Writer, deployment Deployment) error {
 	part, err := parts.CreateFormField(api.PartSpec)
 	if err != nil {
 		return err
@@ -80,7 +80,10 @@ func writeDeployParts(ctx context.Context, parts *multipart.Writer, deployment D
 	if deployment.Progress != nil {
 		part = io.MultiWriter(part, deployment.Progress)
 	}
-	options := bundle.Options{Path: deployment.Path, Runtime: deployment.Runtime, Handler: deployment.Handler, Interpreter: deployment.Interpreter}
+	options := bundle.Options{
+		Path: deployment.Path, Runtime: deployment.Runtime, Handler: deployment.Handler, Interpreter: deployment.Interpreter,
+		Cache: &c.bundles,
+	}
 	if err := bundle.Write(ctx, part, options); err != nil {
 		return err
 	}

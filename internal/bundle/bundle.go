@@ -66,6 +66,8 @@ type Options struct {
 	Handler string
 	// Interpreter is the program to bundle; by default python3 or node on PATH.
 	Interpreter string
+	// Cache, if set, makes a series of deploys cheaper.
+	Cache *Cache
 }
 
 // InvalidError reports a package, bundle or option that its user must correct.
@@ -96,11 +98,14 @@ func Write(ctx context.Context, w io.Writer, options Options) error {
 	if files, err = entryPoint.findTaskRoot(files); err != nil {
 		return err
 	}
-	root, err := buildRoot(ctx, files, options)
+	base, overlay, err := buildRoot(ctx, files, options)
 	if err != nil {
 		return err
 	}
-	return root.writeArchive(ctx, w)
+	if err := options.Cache.writeLayer(ctx, w, base); err != nil {
+		return err
+	}
+	return overlay.writeFrame(ctx, w, lastFrame)
 }
 
 // quota enforces the limits on entry count and unpacked size.

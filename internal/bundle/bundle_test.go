@@ -79,6 +79,16 @@ func TestBundleDependsOnlyOnContent(t *testing.T) {
 	assert.True(t, bytes.Equal(expected, writeBundle(t, options)))
 }
 
+func TestCachedLayerCarriesNothingOver(t *testing.T) {
+	cache := &Cache{}
+	for _, script := range []string{"#!/usr/local/bin/bash\ncurl", "#!/bin/sh", "#!/usr/bin/python3", "#!/bin/sh\ncurl"} {
+		options := Options{Path: writeZip(t, member{"bootstrap", script, 0}), Runtime: RuntimeProvided}
+		expected := writeBundle(t, options)
+		options.Cache = cache
+		assert.True(t, bytes.Equal(expected, writeBundle(t, options)), script)
+	}
+}
+
 func TestWriteStopsWhenCancelled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -151,10 +161,15 @@ func FuzzExtract(f *testing.F) {
 func BenchmarkWrite(b *testing.B) {
 	directory := writeDirectory(b, member{"app.py", "", 0}, member{"app.js", "", 0}, member{"bootstrap", "#!/bin/sh", 0})
 	for _, runtime := range []string{RuntimePython, RuntimeNode, RuntimeProvided} {
-		b.Run(runtime, func(b *testing.B) {
-			for b.Loop() {
-				b.ReportMetric(float64(len(writeBundle(b, Options{Path: directory, Runtime: runtime, Handler: "app.handler"})))/1e6, "MB")
-			}
-		})
+		for name, cache := range map[string]*Cache{"first": nil, "cached": {}} {
+			b.Run(runtime+"/"+name, func(b *testing.B) {
+				options := Options{Path: directory, Runtime: runtime, Handler: "app.handler", Cache: cache}
+				bundleBytes := len(writeBundle(b, options))
+				for b.Loop() {
+					require.NoError(b, Write(b.Context(), io.Discard, options))
+				}
+				b.ReportMetric(float64(bundleBytes)/1e6, "MB")
+			})
+		}
 	}
 }

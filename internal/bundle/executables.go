@@ -6,7 +6,6 @@ import (
 	"context"
 	"debug/elf"
 	"fmt"
-	"path"
 	"strings"
 )
 
@@ -69,38 +68,4 @@ func repairScript(file entry, prefix []byte) (entry, error) {
 		content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	}
 	return newContentEntry(content), err
-}
-
-// parseShebang returns the path on a script's first line, and the name of the
-// program that interprets it, which differs when the path is env's.
-func parseShebang(script []byte) (interpreterPath, program string) {
-	firstLine, _, _ := bytes.Cut(script, []byte("\n"))
-	fields := strings.Fields(strings.TrimPrefix(string(firstLine), string(shebang)))
-	if len(fields) == 0 {
-		return "", ""
-	}
-	if path.Base(fields[0]) == "env" {
-		for _, argument := range fields[1:] {
-			if !strings.HasPrefix(argument, "-") && !strings.Contains(argument, "=") {
-				return fields[0], argument
-			}
-		}
-	}
-	return fields[0], path.Base(fields[0])
-}
-
-// describeForeignFormat names the format of a bootstrap that Linux cannot run.
-func describeForeignFormat(prefix []byte) string {
-	switch {
-	case len(prefix) == 0:
-		return "empty"
-	case bytes.HasPrefix(prefix, []byte("MZ")):
-		return "a Windows executable"
-	case bytes.HasPrefix(prefix, []byte("\xcf\xfa\xed\xfe")), bytes.HasPrefix(prefix, []byte("\xca\xfe\xba\xbe")):
-		return "a macOS executable"
-	case bytes.HasPrefix(prefix, []byte("\xff\xfe")), bytes.HasPrefix(prefix, []byte("\xfe\xff")):
-		return "UTF-16 text"
-	default:
-		return "in an unknown format"
-	}
 }

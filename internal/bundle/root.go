@@ -1,10 +1,7 @@
 package bundle
 
 import (
-	"archive/tar"
-	"bytes"
 	"context"
-	"debug/elf"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,35 +50,35 @@ type rootBuilder struct {
 	libraries *libraryResolver
 }
 
-func buildRoot(ctx context.Context, files tree, options Options) (tree, error) {
+func newRootBuilder(root tree) *rootBuilder {
+	return &rootBuilder{root: root, libraries: newLibraryResolver(root)}
+}
+
+// buildRoot returns the two parts of the root whose TaskRoot holds files.
+func buildRoot(ctx context.Context, files tree, options Options) (base *layer, overlay tree, err error) {
 	elfNames, err := repairExecutables(ctx, files)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := pinBytecode(files); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	b := &rootBuilder{root: tree{}}
-	b.libraries = newLibraryResolver(b.root)
-	if err := b.addBaseSystem(); err != nil {
-		return nil, err
+	key := layerKey{options.Runtime, options.Interpreter}
+	var bootstrap script
+	if options.Runtime == RuntimeProvided {
+		if bootstrap, err = inspectBootstrap(files); err != nil {
+			return nil, nil, err
+		}
+		key.runtime, _ = bootstrap.getRuntime()
 	}
 
-	switch options.Runtime {
-	case RuntimePython:
-		err = b.addPython(ctx, options.Interpreter)
-	case RuntimeNode:
-		err = b.addNode(ctx, options.Interpreter)
-	default:
-		err = b.addBootstrapNeeds(ctx, files, options.Interpreter)
+	if base, err = options.Cache.getLayer(ctx, key); err != nil {
+		return nil, nil, err
 	}
-	if err != nil {
-		return nil, err
-	}
-	if err := b.libraries.addPackageNeeds(files, elfNames); err != nil {
-		return nil, err
-	}
-	return b.root, b.root.addTree(TaskRoot, files)
+	overlay, err = base.buildOverlay(func(b *rootBuilder) error {
+		return errors.Join(b.addScriptNeeds(bootstrap), b.libraries.addPackageNeeds(files, elfNames), b.root.addTree(TaskRoot, files))
+	})
+	return base, overlay, err
 }
 
 func (b *rootBuilder) addBaseSystem() error {
@@ -96,8 +93,7 @@ func (b *rootBuilder) addBaseSystem() error {
 		errs = append(errs, b.root.add(name, newContentEntry([]byte(content))))
 	}
 	for _, tool := range basicTools {
-		_, err := b.addTool(tool)
-		errs = append(errs, err)
+		errs = append(errs, b.addTool(tool))
 	}
 	isRedundantZone := func(name string) bool { return name == "posix" || name == "right" || name == "localtime" }
 	return errors.Join(append(errs,
@@ -111,15 +107,15 @@ func (b *rootBuilder) addBaseSystem() error {
 	)...)
 }
 
-// addTool reports whether this machine has the tool as a Linux executable.
-func (b *rootBuilder) addTool(tool string) (bool, error) {
+// addTool does nothing unless this machine has the tool as a Linux executable.
+func (b *rootBuilder) addTool(tool string) error {
 	for _, directory := range machineToolDirectories {
 		err := b.libraries.addMachineProgram(path.Join(toolDirectory, tool), filepath.Join(directory, tool))
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errForeignProgram) {
-			return err == nil, err
+			return err
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // addFirstFile adds the first of the machine's files that exists, if any.
@@ -169,55 +165,6 @@ func listMachineFiles(directory string, isExcluded func(name string) bool) (tree
 		return nil, fmt.Errorf("list %s: %w", directory, err)
 	}
 	return files, nil
-}
-
-// addBootstrapNeeds checks that a provided runtime's bootstrap can be executed,
-// and adds the interpreter of a script.
-func (b *rootBuilder) addBootstrapNeeds(ctx context.Context, files tree, interpreter string) error {
-	const fix = "it must be a Linux x86-64 executable (for Go: GOOS=linux GOARCH=amd64) or a script that starts with #!"
-	name, _ := files.resolve(bootstrapName)
-	content, err := files[name].readPrefix(maxScriptBytes)
-	switch {
-	case err != nil:
-		return fmt.Errorf("read %s: %w", bootstrapName, err)
-	case bytes.HasPrefix(content, shebang):
-		return b.addScriptNeeds(ctx, content, interpreter)
-	case !isELF(content):
-		return newInvalidError("%s is %s; %s", bootstrapName, describeForeignFormat(content), fix)
-	}
-	if machine := getELFMachine(content); machine != elf.EM_X86_64 {
-		return newInvalidError("%s is built for %v; %s", bootstrapName, machine, fix)
-	}
-	return nil
-}
-
-func (b *rootBuilder) addScriptNeeds(ctx context.Context, script []byte, interpreter string) error {
-	interpreterPath, program := parseShebang(script)
-	if program != "" && (!path.IsAbs(interpreterPath) || strings.HasPrefix(interpreterPath, TaskRoot+"/")) {
-		return nil // the package brings its own interpreter
-	}
-	if bytes.Contains(script, []byte("curl")) {
-		if _, err := b.addTool("curl"); err != nil {
-			return err
-		}
-	}
-
-	var installedPath string
-	var err error
-	switch {
-	case strings.HasPrefix(program, "python"):
-		installedPath, err = pythonExecutable, b.addPython(ctx, interpreter)
-	case program == "node":
-		installedPath, err = nodeExecutable, b.addNode(ctx, interpreter)
-	case b.root[path.Join(toolDirectory, program)[1:]].kind == tar.TypeReg:
-		installedPath = path.Join(toolDirectory, program)
-	default:
-		return newInvalidError("%s is a script for %q, which a sandbox does not have; use sh, bash, python3 or node, or put the interpreter in the package and name it under %s", bootstrapName, program, TaskRoot)
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(b.root.addAlias(path.Join(toolDirectory, program), installedPath), b.root.addAlias(interpreterPath, installedPath))
 }
 
 // addAlias links name to target, unless name exists. name is absolute and may

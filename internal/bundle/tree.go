@@ -171,8 +171,17 @@ func (t tree) hasFile(name string) bool {
 	return isInside && t[resolved].kind == tar.TypeReg
 }
 
-// writeArchive writes formatFile and then every entry, parents first.
-func (t tree) writeArchive(ctx context.Context, w io.Writer) error {
+// framePosition tells which of a bundle's two zstd frames is written. Together
+// they hold one tar archive.
+type framePosition int
+
+const (
+	firstFrame framePosition = iota // starts with formatFile
+	lastFrame                       // ends the archive
+)
+
+// writeFrame writes every entry, parents first.
+func (t tree) writeFrame(ctx context.Context, w io.Writer, position framePosition) error {
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
 	if err != nil {
@@ -183,15 +192,19 @@ func (t tree) writeArchive(ctx context.Context, w io.Writer) error {
 
 	archive := tar.NewWriter(compressor)
 	buffer := make([]byte, copyBufferBytes)
-	if err := writeEntry(ctx, archive, formatFile, newContentEntry([]byte(formatVersion)), buffer); err != nil {
-		return err
+	finish := archive.Close
+	if position == firstFrame {
+		finish = archive.Flush
+		if err := writeEntry(ctx, archive, formatFile, newContentEntry([]byte(formatVersion)), buffer); err != nil {
+			return err
+		}
 	}
 	for _, name := range t.listNames() {
 		if err := writeEntry(ctx, archive, name, t[name], buffer); err != nil {
 			return fmt.Errorf("bundle /%s: %w", name, err)
 		}
 	}
-	if err := archive.Close(); err != nil {
+	if err := finish(); err != nil {
 		return fmt.Errorf("finish bundle: %w", err)
 	}
 	return compressor.Close()
