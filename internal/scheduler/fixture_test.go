@@ -45,18 +45,20 @@ type fakeHost struct {
 
 	mu           sync.Mutex
 	reservations map[uint64]bool // true once released
+	settled      map[uint64]bool // released or cancelled
 	state        session.VersionState
 }
 
 func (h *fakeHost) Reserve(reservationID uint64, _ *wire.Version) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.reserveLocked(reservationID)
+	return h.settled[reservationID] || h.reserveLocked(reservationID)
 }
 
 // release starts a run that never ends, in the reserved slot or a free one.
 func (h *fakeHost) release(reservationID uint64) (started bool) {
 	h.update(func() {
+		h.settled[reservationID] = true
 		if started = h.reserveLocked(reservationID); started {
 			h.reservations[reservationID] = true
 		}
@@ -75,6 +77,7 @@ func (h *fakeHost) reserveLocked(reservationID uint64) bool {
 
 func (h *fakeHost) CancelReservation(reservationID uint64) {
 	h.update(func() {
+		h.settled[reservationID] = true
 		if !h.reservations[reservationID] {
 			delete(h.reservations, reservationID)
 		}
@@ -148,7 +151,7 @@ func startCluster(t *testing.T, size clusterSize) *cluster {
 		c.schedulers[n.member.Name] = n
 	}
 	for index := range size.cellCount * size.hostsPerCell {
-		h := &fakeHost{reservations: make(map[uint64]bool), node: addNode(&wire.Member{
+		h := &fakeHost{reservations: make(map[uint64]bool), settled: make(map[uint64]bool), node: addNode(&wire.Member{
 			Name:  fmt.Sprintf("host-%d", index),
 			Role:  wire.Role_ROLE_HOST,
 			Cell:  fmt.Sprintf("cell-%d", index/size.hostsPerCell),

@@ -45,7 +45,8 @@ type VersionState struct {
 // Host is the part of a host that schedulers control. Only Prefetch and Prewarm may block.
 type Host interface {
 	// Reserve takes a slot for version and starts its restore, or returns false. A repeated
-	// reservationID returns true and takes no second slot. An unreleased reservation must expire.
+	// reservationID returns true and takes no slot, even after its release or cancellation, because
+	// a hedged request reaches the host through two schedulers. An unreleased reservation must expire.
 	Reserve(reservationID uint64, version *wire.Version) bool
 	// CancelReservation frees a reservation that has not been released. Unknown IDs are ignored.
 	CancelReservation(reservationID uint64)
