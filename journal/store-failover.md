@@ -24,7 +24,8 @@ The first version raised a peer's timeout to 1.5 times its longest recent gap, s
 the next one, 7 s later, last 769 ms instead of 151 ms. One gap is an incident and not a property of the
 machine. The timeout now grows only after two gaps within 1.5 s, to 1.5 times the shorter one, and shrinks
 by 100 ms of gap a second. In the three later runs of that seed, no burst of 503s that began with a
-partition lasted longer than 189 ms.
+partition lasted longer than 189 ms. That is weak evidence: with the longer wait described below, the
+second partition probably hit a store that led no shard yet. `gaps_test.go` checks the rule itself.
 
 ## Slow disks
 

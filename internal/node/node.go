@@ -118,7 +118,8 @@ func (n *node) addClusterView() (err error) {
 	for index, store := range n.stores {
 		seeds[index] = store.Address
 	}
-	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, Logger: n.logger}); err != nil {
+	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
+	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})

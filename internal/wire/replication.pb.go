@@ -79,6 +79,51 @@ func (StoreState) EnumDescriptor() ([]byte, []int) {
 	return file_replication_proto_rawDescGZIP(), []int{0}
 }
 
+type WatchLeadersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store may tell other watchers first.
+	IsDeferrable  bool `protobuf:"varint,1,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchLeadersRequest) Reset() {
+	*x = WatchLeadersRequest{}
+	mi := &file_replication_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchLeadersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchLeadersRequest) ProtoMessage() {}
+
+func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchLeadersRequest.ProtoReflect.Descriptor instead.
+func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WatchLeadersRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
+}
+
 type LeaderAnnouncement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest version has the current store list.
@@ -96,7 +141,7 @@ type LeaderAnnouncement struct {
 
 func (x *LeaderAnnouncement) Reset() {
 	*x = LeaderAnnouncement{}
-	mi := &file_replication_proto_msgTypes[0]
+	mi := &file_replication_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +153,7 @@ func (x *LeaderAnnouncement) String() string {
 func (*LeaderAnnouncement) ProtoMessage() {}
 
 func (x *LeaderAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[0]
+	mi := &file_replication_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +166,7 @@ func (x *LeaderAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderAnnouncement.ProtoReflect.Descriptor instead.
 func (*LeaderAnnouncement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{0}
+	return file_replication_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LeaderAnnouncement) GetDirectoryVersion() uint64 {
@@ -173,7 +218,7 @@ type StoreDirectory struct {
 
 func (x *StoreDirectory) Reset() {
 	*x = StoreDirectory{}
-	mi := &file_replication_proto_msgTypes[1]
+	mi := &file_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +230,7 @@ func (x *StoreDirectory) String() string {
 func (*StoreDirectory) ProtoMessage() {}
 
 func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[1]
+	mi := &file_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +243,7 @@ func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDirectory.ProtoReflect.Descriptor instead.
 func (*StoreDirectory) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{1}
+	return file_replication_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreDirectory) GetVersion() uint64 {
@@ -245,7 +290,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +302,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +315,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Founding) GetShardCount() uint32 {
@@ -312,7 +357,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +369,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +382,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -371,7 +416,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +428,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +441,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -419,7 +464,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +476,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +489,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -482,7 +527,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +539,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +552,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -555,7 +600,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +612,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +625,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -636,7 +681,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +693,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +706,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -703,7 +748,7 @@ type PeerPulse struct {
 
 func (x *PeerPulse) Reset() {
 	*x = PeerPulse{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +760,7 @@ func (x *PeerPulse) String() string {
 func (*PeerPulse) ProtoMessage() {}
 
 func (x *PeerPulse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +773,7 @@ func (x *PeerPulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPulse.ProtoReflect.Descriptor instead.
 func (*PeerPulse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerPulse) GetDirectoryVersion() uint64 {
@@ -776,7 +821,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +833,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +846,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -826,7 +871,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +883,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +896,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -904,7 +949,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +961,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +974,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -982,7 +1027,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1039,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1052,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1058,7 +1103,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1115,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1128,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1120,7 +1165,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1177,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1190,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1187,7 +1232,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1244,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1257,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1245,7 +1290,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1302,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1315,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1289,7 +1334,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1346,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1359,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1336,7 +1381,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1393,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1406,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1399,7 +1444,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1456,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1469,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1482,7 +1527,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1539,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1552,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1542,7 +1587,9 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\"\xaa\x03\n" +
+	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\":\n" +
+	"\x13WatchLeadersRequest\x12#\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xaa\x03\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
@@ -1673,9 +1720,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x12STORE_STATE_ACTIVE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DRAINING\x10\x02\x12\x14\n" +
 	"\x10STORE_STATE_DEAD\x10\x03\x12\x17\n" +
-	"\x13STORE_STATE_REMOVED\x10\x042y\n" +
-	"\fStoreRouting\x12?\n" +
-	"\fWatchLeaders\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
+	"\x13STORE_STATE_REMOVED\x10\x042\x87\x01\n" +
+	"\fStoreRouting\x12M\n" +
+	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
 	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2\xb9\x01\n" +
 	"\tStorePeer\x129\n" +
 	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory\x123\n" +
@@ -1700,80 +1747,81 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_replication_proto_goTypes = []any{
-	(StoreState)(0),            // 0: burst.v1.StoreState
-	(*LeaderAnnouncement)(nil), // 1: burst.v1.LeaderAnnouncement
-	(*StoreDirectory)(nil),     // 2: burst.v1.StoreDirectory
-	(*Founding)(nil),           // 3: burst.v1.Founding
-	(*StoreEntry)(nil),         // 4: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),     // 5: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),         // 6: burst.v1.ReplicaSet
-	(*AppliedState)(nil),       // 7: burst.v1.AppliedState
-	(*PeerFrame)(nil),          // 8: burst.v1.PeerFrame
-	(*PeerHello)(nil),          // 9: burst.v1.PeerHello
-	(*PeerPulse)(nil),          // 10: burst.v1.PeerPulse
-	(*StoreReport)(nil),        // 11: burst.v1.StoreReport
-	(*ReplicaReport)(nil),      // 12: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),       // 13: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),       // 14: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),       // 15: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),     // 16: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),       // 17: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil), // 18: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil), // 19: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil), // 20: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),        // 21: burst.v1.StoreStatus
-	(*GroupStatus)(nil),        // 22: burst.v1.GroupStatus
-	nil,                        // 23: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                        // 24: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                        // 25: burst.v1.StoreDirectory.PlacementsEntry
-	(*Store)(nil),              // 26: burst.v1.Store
-	(*Empty)(nil),              // 27: burst.v1.Empty
+	(StoreState)(0),             // 0: burst.v1.StoreState
+	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
+	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
+	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
+	(*Founding)(nil),            // 4: burst.v1.Founding
+	(*StoreEntry)(nil),          // 5: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 6: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 7: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 8: burst.v1.AppliedState
+	(*PeerFrame)(nil),           // 9: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 10: burst.v1.PeerHello
+	(*PeerPulse)(nil),           // 11: burst.v1.PeerPulse
+	(*StoreReport)(nil),         // 12: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 13: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 14: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 15: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 16: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 17: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 18: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 19: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 20: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 21: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 22: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 23: burst.v1.GroupStatus
+	nil,                         // 24: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 25: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 26: burst.v1.StoreDirectory.PlacementsEntry
+	(*Store)(nil),               // 27: burst.v1.Store
+	(*Empty)(nil),               // 28: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	26, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	23, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	24, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	3,  // 3: burst.v1.StoreDirectory.founding:type_name -> burst.v1.Founding
-	4,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	25, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	27, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	24, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	25, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	4,  // 3: burst.v1.StoreDirectory.founding:type_name -> burst.v1.Founding
+	5,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	26, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
 	0,  // 6: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	6,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	9,  // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	10, // 9: burst.v1.PeerFrame.pulse:type_name -> burst.v1.PeerPulse
-	2,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	13, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	26, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 13: burst.v1.PeerHello.founding:type_name -> burst.v1.Founding
-	11, // 14: burst.v1.PeerPulse.report:type_name -> burst.v1.StoreReport
-	12, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	14, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	14, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	6,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	16, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	7,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	9,  // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	21, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	22, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	4,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	5,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	27, // 26: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.Empty
-	27, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	27, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	8,  // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	15, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	27, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	19, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	18, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	1,  // 34: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	27, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	2,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	27, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	20, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	27, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	15, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	7,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	11, // 9: burst.v1.PeerFrame.pulse:type_name -> burst.v1.PeerPulse
+	3,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
+	14, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	27, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	4,  // 13: burst.v1.PeerHello.founding:type_name -> burst.v1.Founding
+	12, // 14: burst.v1.PeerPulse.report:type_name -> burst.v1.StoreReport
+	13, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	15, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	15, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	7,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	17, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	8,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	10, // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	22, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	23, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	5,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	6,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	1,  // 26: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	28, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	28, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	9,  // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	16, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	28, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	20, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	19, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 34: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	28, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	28, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	28, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	21, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	28, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	16, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
 	34, // [34:42] is the sub-list for method output_type
 	26, // [26:34] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -1793,7 +1841,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -31,7 +31,7 @@ const (
 type StoreRoutingClient interface {
 	// WatchLeaders sends the store's current announcement, then one per change, and repeats the last
 	// one at least every 5 seconds.
-	WatchLeaders(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LeaderAnnouncement], error)
+	WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LeaderAnnouncement], error)
 	// Ping does nothing. Sending it makes TCP notice a connection whose other end is gone.
 	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -44,13 +44,13 @@ func NewStoreRoutingClient(cc grpc.ClientConnInterface) StoreRoutingClient {
 	return &storeRoutingClient{cc}
 }
 
-func (c *storeRoutingClient) WatchLeaders(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LeaderAnnouncement], error) {
+func (c *storeRoutingClient) WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LeaderAnnouncement], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &StoreRouting_ServiceDesc.Streams[0], StoreRouting_WatchLeaders_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Empty, LeaderAnnouncement]{ClientStream: stream}
+	x := &grpc.GenericClientStream[WatchLeadersRequest, LeaderAnnouncement]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (c *storeRoutingClient) Ping(ctx context.Context, in *Empty, opts ...grpc.C
 type StoreRoutingServer interface {
 	// WatchLeaders sends the store's current announcement, then one per change, and repeats the last
 	// one at least every 5 seconds.
-	WatchLeaders(*Empty, grpc.ServerStreamingServer[LeaderAnnouncement]) error
+	WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[LeaderAnnouncement]) error
 	// Ping does nothing. Sending it makes TCP notice a connection whose other end is gone.
 	Ping(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedStoreRoutingServer()
@@ -94,7 +94,7 @@ type StoreRoutingServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStoreRoutingServer struct{}
 
-func (UnimplementedStoreRoutingServer) WatchLeaders(*Empty, grpc.ServerStreamingServer[LeaderAnnouncement]) error {
+func (UnimplementedStoreRoutingServer) WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[LeaderAnnouncement]) error {
 	return status.Error(codes.Unimplemented, "method WatchLeaders not implemented")
 }
 func (UnimplementedStoreRoutingServer) Ping(context.Context, *Empty) (*Empty, error) {
@@ -122,11 +122,11 @@ func RegisterStoreRoutingServer(s grpc.ServiceRegistrar, srv StoreRoutingServer)
 }
 
 func _StoreRouting_WatchLeaders_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Empty)
+	m := new(WatchLeadersRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(StoreRoutingServer).WatchLeaders(m, &grpc.GenericServerStream[Empty, LeaderAnnouncement]{ServerStream: stream})
+	return srv.(StoreRoutingServer).WatchLeaders(m, &grpc.GenericServerStream[WatchLeadersRequest, LeaderAnnouncement]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -9,14 +10,20 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// announcementDelay merges the changes of one failover into few messages for each watcher.
-const announcementDelay = 3 * time.Millisecond
+const (
+	// announcementDelay merges the changes of one failover into few messages for each watcher.
+	announcementDelay = 3 * time.Millisecond
+	// deferrableSpacing spreads the messages to deferrable watchers, over 50 ms for 2,000 of them. Sent
+	// at once, they would delay the gateways' messages and the new leaders' first commits.
+	deferrableSpacing = 25 * time.Microsecond
+)
 
 // announcer implements wire.StoreRoutingServer.
 type announcer struct {
 	wire.UnimplementedStoreRoutingServer
-	current atomic.Pointer[publication]
-	closed  chan struct{}
+	current         atomic.Pointer[publication]
+	closed          chan struct{}
+	deferrableCount atomic.Int64
 }
 
 type publication struct {
@@ -39,7 +46,11 @@ func (a *announcer) close() { close(a.closed) }
 
 func (*announcer) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
 
-func (a *announcer) WatchLeaders(_ *wire.Empty, stream wire.StoreRouting_WatchLeadersServer) error {
+func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.StoreRouting_WatchLeadersServer) error {
+	if request.IsDeferrable {
+		a.deferrableCount.Add(1)
+		defer a.deferrableCount.Add(-1)
+	}
 	for {
 		current := a.current.Load()
 		if current.announcement != nil {
@@ -50,6 +61,9 @@ func (a *announcer) WatchLeaders(_ *wire.Empty, stream wire.StoreRouting_WatchLe
 		}
 		select {
 		case <-current.replaced:
+			if request.IsDeferrable {
+				time.Sleep(rand.N(time.Duration(a.deferrableCount.Load()) * deferrableSpacing))
+			}
 		case <-time.After(router.AnnouncementInterval):
 		case <-a.closed:
 			return errStopped

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	databaseName  = "raft"
-	memTableBytes = 32 << 20
+	databaseName        = "raft"
+	damagedDatabaseName = "raft.corrupt"
+	memTableBytes       = 32 << 20
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
 	// verificationTimeout bounds the check of block checksums at start. Later reads check the rest.
@@ -51,8 +52,9 @@ func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error
 		return db, err
 	}
 	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
-	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", path+".corrupt")
-	if err := errors.Join(config.FileSystem.RemoveAll(path+".corrupt"), config.FileSystem.Rename(path, path+".corrupt")); err != nil {
+	keptPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
+	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", keptPath)
+	if err := errors.Join(config.FileSystem.RemoveAll(keptPath), config.FileSystem.Rename(path, keptPath)); err != nil {
 		return nil, fmt.Errorf("set aside damaged database %s: %w", path, err)
 	}
 	return openDatabase(ctx, config)

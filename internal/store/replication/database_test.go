@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -60,6 +61,15 @@ func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
 		_, exists := readValue(reopened, []byte{kindRecord, count})
 		require.True(t, exists, "record %d", count)
 	}
+}
+
+func TestStoreWithDamagedDatabaseFoundsNoCluster(t *testing.T) {
+	disk, endpoint := vfs.NewMem(), transporttest.NewEndpoint(t, "store-0")
+	require.NoError(t, disk.MkdirAll("/data/"+damagedDatabaseName, 0o700))
+	stores := []*wire.Store{{Name: endpoint.Name(), Address: endpoint.Address()}}
+	node, err := New(Config{Endpoint: endpoint, DataDirectory: "/data", FileSystem: disk, Stores: stores})
+	require.NoError(t, err)
+	require.ErrorContains(t, node.Run(t.Context()), "restore a backup")
 }
 
 func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {

@@ -75,6 +75,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		needsAnnouncement:   true,
 	}
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
+	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
 	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second

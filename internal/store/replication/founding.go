@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,6 +35,11 @@ func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory
 			return newest, nil
 		}
 		if isListed && len(silentNames) == 0 {
+			damagedPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
+			if _, err := config.FileSystem.Stat(damagedPath); err == nil {
+				return nil, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
+					"restore a backup, or delete that directory to found an empty cluster", damagedPath)
+			}
 			return makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), nil
 		}
 		if time.Since(logTime) > discoveryLogInterval {

@@ -86,8 +86,10 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	isEmpty := !readMessage(db, directoryKey, directory)
 	n.directory.Store(directory)
 	if isEmpty {
-		if directory, err = discoverDirectory(ctx, n.config); err != nil {
-			return nil // ctx has ended.
+		if directory, err = discoverDirectory(ctx, n.config); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()), nil)
 		n.directory.Store(directory)

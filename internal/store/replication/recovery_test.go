@@ -164,6 +164,23 @@ func TestWholeClusterRestartsAfterPowerLoss(t *testing.T) {
 	}
 }
 
+func TestWholeClusterSurvivesTornWritesUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{UnsyncedDataPercent: 50}, useShortTimeout)
+	checkHistory := c.startClients(1)
+	for round := range byte(5) {
+		c.writeAll(100+round, bytes.Repeat([]byte{round}, 40<<10))
+		for index := range 3 {
+			c.Kill(index)
+		}
+		for index := range 3 {
+			c.Restart(index)
+		}
+		c.requireAll(100+round, bytes.Repeat([]byte{round}, 40<<10))
+	}
+	checkHistory()
+}
+
 func TestTrustDiskRestartsWithoutALostPeer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) { store.Config.TrustDisk = true })

@@ -40,8 +40,10 @@ const (
 type Config struct {
 	Endpoint *transport.Endpoint
 	// Seeds are addresses of stores. One reachable seed is enough.
-	Seeds  []string
-	Logger *slog.Logger
+	Seeds []string
+	// IsDeferrable lets stores announce a new leader to other nodes first. Hosts set it.
+	IsDeferrable bool
+	Logger       *slog.Logger
 }
 
 // Router tracks the stores and their leaders. It is safe for concurrent use.

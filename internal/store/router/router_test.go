@@ -29,7 +29,7 @@ type fakeStore struct {
 	handle func(context.Context) error
 }
 
-func (s *fakeStore) WatchLeaders(_ *wire.Empty, stream wire.StoreRouting_WatchLeadersServer) error {
+func (s *fakeStore) WatchLeaders(_ *wire.WatchLeadersRequest, stream wire.StoreRouting_WatchLeadersServer) error {
 	for terms := map[uint32]uint64(nil); ; {
 		if err := stream.Send(&wire.LeaderAnnouncement{DirectoryVersion: 1, Stores: *s.stores, ShardCount: shardCount, Terms: terms}); err != nil {
 			return err

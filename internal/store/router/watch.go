@@ -90,7 +90,7 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 	timeout := time.AfterFunc(streamTimeout, cancel)
 	defer timeout.Stop()
 	client := wire.NewStoreRoutingClient(r.config.Endpoint.Conn(address, transport.ClassControl))
-	stream, err := client.WatchLeaders(ctx, &wire.Empty{}, grpc.WaitForReady(true))
+	stream, err := client.WatchLeaders(ctx, &wire.WatchLeadersRequest{IsDeferrable: r.config.IsDeferrable}, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}

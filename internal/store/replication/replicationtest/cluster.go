@@ -36,6 +36,8 @@ type Config struct {
 	// NewStore is called at every start of a store, before its endpoint serves. It returns the
 	// constructor of the store's state machines.
 	NewStore func(store *Store) func(groupID uint32) replication.StateMachine
+	// UnsyncedDataPercent is the share of unsynced blocks that survive a Kill, as in a torn write.
+	UnsyncedDataPercent int
 	// EndpointOptions apply to the stores' endpoints.
 	EndpointOptions []transporttest.Option
 }
@@ -160,7 +162,7 @@ func (c *Cluster) AddStore() int {
 func (c *Cluster) Kill(index int) {
 	// Nothing may be acknowledged after the copy of the disk is taken.
 	c.stores[index].Endpoint.Close()
-	disk := c.CopyDisk(index)
+	disk := c.disks[index].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.config.UnsyncedDataPercent, RNG: rand.New(rand.NewPCG(1, uint64(index)))})
 	c.stores[index].stop()
 	c.disks[index] = disk
 }
