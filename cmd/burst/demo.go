@@ -13,9 +13,10 @@ import (
 // The demo's load leaves most of the machine free, so its latencies show the system and not a run queue.
 const (
 	demoDuration        = 5 * time.Second
-	demoStartsPerCore   = 100
+	demoStartsPerCore   = 40
 	demoMinHostCount    = 3
-	demoMaxHostCount    = 16
+	demoMaxHostCount    = 8
+	demoCoresPerHost    = 4
 	demoBytesPerHost    = 1 << 30
 	demoRunningFraction = 0.02
 )
@@ -27,10 +28,10 @@ func newDemoCommand() *cobra.Command {
 		Short: "Start a local cluster, deploy two functions, run a burst with a host crash, and report",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			coreCount := min(runtime.GOMAXPROCS(0), 2*demoMaxHostCount)
-			hostCount := max(demoMinHostCount, min(coreCount/2, int(bench.GetAvailableMemory()/demoBytesPerHost)))
+			coreCount := min(runtime.GOMAXPROCS(0), demoCoresPerHost*demoMaxHostCount)
+			hostCount := max(demoMinHostCount, min(coreCount/demoCoresPerHost, int(bench.GetAvailableMemory()/demoBytesPerHost)))
 			s := &run.settings
-			s.StartCount, s.Duration = demoStartsPerCore*min(coreCount, 2*hostCount), demoDuration
+			s.StartCount, s.Duration = demoStartsPerCore*min(coreCount, demoCoresPerHost*hostCount), demoDuration
 			s.RunningCount = int(demoRunningFraction * float64(s.StartCount))
 			run.target.options.Hosts = hostCount
 			run.target.isAlwaysTemporary, run.output.ignoreTiming = true, true
