@@ -1,6 +1,6 @@
 // Imports nothing, so that `npx eslint@9 .` works without a node_modules directory.
 const globals = [
-  "AbortController", "Buffer", "TextDecoder", "TextEncoder", "URL", "WebAssembly", "clearInterval", "clearTimeout",
+  "AbortController", "AbortSignal", "Buffer", "TextDecoder", "TextEncoder", "URL", "WebAssembly", "clearInterval", "clearTimeout",
   "console", "fetch", "performance", "process", "queueMicrotask", "setImmediate", "setInterval", "setTimeout",
   "structuredClone",
 ];

@@ -1,5 +1,5 @@
 // Package examples makes the example functions deployable from an installed burst binary, which
-// has neither the checkout nor a Go toolchain. The Python source is embedded. The Go handler is
+// has neither the checkout nor a Go toolchain. The scripts are embedded. The Go handler is
 // linked in, and the running executable doubles as its bootstrap.
 package examples
 
@@ -18,6 +18,9 @@ const bootstrapName = "bootstrap"
 //go:embed seat-hold/app.py
 var seatHoldSource []byte
 
+//go:embed seat-hold-node/index.js
+var seatHoldNodeSource []byte
+
 // Example names an example function and the way to deploy it.
 type Example struct {
 	Name    string
@@ -27,9 +30,10 @@ type Example struct {
 
 // The examples read the same environment and give the same answer to the same event.
 var (
-	SeatHold = Example{Name: "seat-hold", Runtime: "python", Handler: "app.handler"}
-	Payment  = Example{Name: "payment", Runtime: "provided"}
-	All      = []Example{SeatHold, Payment}
+	SeatHold     = Example{Name: "seat-hold", Runtime: "python", Handler: "app.handler"}
+	SeatHoldNode = Example{Name: "seat-hold-node", Runtime: "nodejs", Handler: "index.handler"}
+	Payment      = Example{Name: "payment", Runtime: "provided"}
+	All          = []Example{SeatHold, SeatHoldNode, Payment}
 )
 
 // Find returns the example with the given name.
@@ -39,7 +43,7 @@ func Find(name string) (Example, error) {
 			return example, nil
 		}
 	}
-	return Example{}, fmt.Errorf("example %q must be %s or %s", name, SeatHold.Name, Payment.Name)
+	return Example{}, fmt.Errorf("example %q must be %s, %s or %s", name, SeatHold.Name, SeatHoldNode.Name, Payment.Name)
 }
 
 // ServeIfBootstrap serves the payment example, and does not return, if this executable was started
@@ -57,8 +61,11 @@ func (e Example) WritePackage(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	if e == SeatHold {
+	switch e {
+	case SeatHold:
 		return os.WriteFile(filepath.Join(directory, "app.py"), seatHoldSource, 0o644)
+	case SeatHoldNode:
+		return os.WriteFile(filepath.Join(directory, "index.js"), seatHoldNodeSource, 0o644)
 	}
 	executable, err := os.ReadFile("/proc/self/exe")
 	if err != nil {

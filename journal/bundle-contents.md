@@ -31,6 +31,11 @@ Parallel compression, with a 512 KiB window, costs 1% in size. About 150 ms of P
 and a redeploy stored 1.9 MB of new chunks for Python and 4.4 MB for Node.js. A 1.2 GiB zip deployed in 17 s, and
 the client's peak memory was 174 MB.
 
+The machine's files are the first zstd frame of a bundle and the package is the second, so a client that deploys many
+functions keeps the first for a minute. That alone takes a small Python package from 436 ms to 1.2 ms. The 19.8 MB
+are still sent each time. Sending a reference instead would need the gateway and the building host to hold runtimes,
+and with a random builder among 2,000 hosts, 6,000 deploys would find few of them there. It was not built.
+
 Two details matter more than they look:
 
 - **Debug sections.** pyenv's `libpython` is 23 MB with them. Cutting a machine's ELF file at the end of its last

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
 
@@ -158,5 +159,28 @@ func (c *Cluster) Down() error {
 	if err != nil {
 		return err
 	}
-	return killNodes(description.Nodes)
+	// A killed host leaves its cgroups behind. Hosts that died earlier had the same parent.
+	cgroupParents := map[string]bool{}
+	for _, node := range description.Nodes {
+		if node.IsRunning() {
+			cgroupParents[cgroup.FindPoolParent(node.PID)] = true
+		}
+	}
+	delete(cgroupParents, "")
+	if err := killNodes(description.Nodes); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
+	defer cancel()
+	for parent := range cgroupParents {
+		err := pollUntil(ctx, func() (bool, error) {
+			err := cgroup.RemoveStalePools(parent)
+			return err == nil, err
+		})
+		if err != nil {
+			return fmt.Errorf("remove the hosts' cgroups under %s: %w", parent, err)
+		}
+	}
+	return nil
 }

@@ -191,3 +191,13 @@ done`
 		assert.Equal(t, "INITIALIZED", restored.call("{}"))
 	}
 }
+
+func TestNodeTimeOriginFollowsTheRestore(t *testing.T) {
+	t.Parallel()
+	restore := node.newInlineFunction(t, ".js", `
+performance.timeOrigin;
+exports.handler = async () => performance.timeOrigin + performance.now();`).takeSnapshot()
+	time.Sleep(100 * time.Millisecond) // the copy's monotonic clock does not count this
+	earliest := time.Now().UnixMilli() - 1
+	assert.GreaterOrEqual(t, decodeJSON[float64](t, restore().call("{}")), float64(earliest))
+}

@@ -12,7 +12,8 @@ const { createPlatformError, loadHandler } = require("./loader.js");
 const { reseed } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
-const { gc, setImmediate } = globalThis; // the function may replace them
+const { gc, performance, setImmediate } = globalThis; // the function may replace them
+const getWallTime = Date.now;
 
 const WARM_UP_COUNT = 16; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
@@ -95,6 +96,18 @@ async function runPendingCallbacks() {
   await new Promise(setImmediate);
 }
 
+/**
+ * Keeps timeOrigin + now() the wall time, which tracing libraries rely on. The
+ * monotonic clock does not count the time between the snapshot and the restore.
+ */
+function defineTimeOrigin() {
+  let timeOrigin;
+  Object.defineProperty(performance, "timeOrigin", {
+    configurable: true,
+    get: () => (timeOrigin ??= getWallTime() - performance.now()),
+  });
+}
+
 async function waitForRestore() {
   await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
   await runPendingCallbacks();
@@ -104,6 +117,7 @@ async function waitForRestore() {
   gc();
   gc();
   await runPendingCallbacks();
+  defineTimeOrigin();
 
   client.send(RESTORE_NEXT);
   client.receiveReply();

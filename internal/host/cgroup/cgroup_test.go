@@ -56,7 +56,8 @@ func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {
 	foreign := filepath.Join(parent, "system.slice")
 	require.NoError(t, os.Mkdir(foreign, 0o755))
 
-	removeStaleSubtrees(parent)
+	assert.Equal(t, parent, FindPoolParent(os.Getpid()))
+	require.NoError(t, RemoveStalePools(parent))
 	assert.NoDirExists(t, dead.directory)
 	assert.DirExists(t, foreign)
 	assert.NoError(t, live.remove())

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,7 +21,7 @@ type subtree struct {
 
 // createSubtree also removes the subtrees of dead processes under parent.
 func createSubtree(parent string) (*subtree, error) {
-	removeStaleSubtrees(parent)
+	_ = RemoveStalePools(parent) // what is still busy is left to the next pool
 	for {
 		directory, err := os.MkdirTemp(parent, subtreePrefix)
 		if err != nil {
@@ -52,17 +53,36 @@ func lockSubtree(directory string) (*subtree, error) {
 	return &subtree{directory: directory, lock: lock}, nil
 }
 
-// removeStaleSubtrees leaves what it cannot remove to the next pool.
-func removeStaleSubtrees(parent string) {
-	children, _ := os.ReadDir(parent)
+// FindPoolParent returns the cgroup that holds the pool of the process pid, or
+// "" if it has none.
+func FindPoolParent(pid int) string {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	targets, _ := process.FileDescriptorTargets()
+	for _, target := range targets {
+		if strings.HasPrefix(filepath.Base(target), subtreePrefix) {
+			return filepath.Dir(target) // the pool's lock
+		}
+	}
+	return ""
+}
+
+// RemoveStalePools removes the pools under parent whose process has died. It
+// fails while one of their sandboxes is still exiting.
+func RemoveStalePools(parent string) error {
+	children, _ := os.ReadDir(parent) // a parent that is gone has no pools
+	var errs []error
 	for _, child := range children {
 		if !strings.HasPrefix(child.Name(), subtreePrefix) {
 			continue
 		}
 		if stale, err := lockSubtree(filepath.Join(parent, child.Name())); err == nil {
-			_ = stale.remove()
+			errs = append(errs, stale.remove())
 		}
 	}
+	return errors.Join(errs...)
 }
 
 // remove fails for any group that still has a process.
