@@ -29,5 +29,5 @@ content security policy allows nothing but the gateway. Looking at the first scr
 faults that the assertions had passed: "1,000 MB" in place of "1 GB", and receiving hosts that could hardly be told
 from cold ones, because an idle tile is dim. Those now have an outline.
 
-`docs/dashboard.png` is a real run: `burst bench burst` with 1,800 starts in 25 s on 20 hosts on one machine, and one
+`docs/dashboard.png` is a real run: `burst bench burst` with 1,900 starts in 25 s on 20 hosts on one machine, and one
 host killed.
