@@ -6,8 +6,9 @@ import (
 )
 
 // A lone fault installs one page, because most key-dependent accesses have no neighbours. Repeated
-// faults in one chunk-sized range install the range. A fault at the start of a range that follows an
-// installed one is sequential access, and installs a window of ranges that doubles each time.
+// faults in one chunk-sized range install the range, and so does a fault at the start of a file. A fault
+// at the start of a range that follows an installed one is sequential access, and installs a window of
+// ranges that doubles each time.
 const (
 	faultsPerInstall = 2
 	// tracedFaultsPerInstall is higher, so that a trace holds few pages that nothing touched.
@@ -64,7 +65,8 @@ func (v *Volume) countFaultLocked(page, start manifest.Page) uint16 {
 			return min(2*previous.windowLength, uint16(maxWindowBytes/v.manifest.ChunkSize()))
 		}
 	}
-	if state.faultCount >= tracedFaultsPerInstall || state.faultCount >= faultsPerInstall && v.trace == nil {
+	isFileStart := page.Index == 0 && v.manifest.Node(page.Node).Size > manifest.PageSize
+	if isFileStart || state.faultCount >= tracedFaultsPerInstall || state.faultCount >= faultsPerInstall && v.trace == nil {
 		return 1
 	}
 	return 0

@@ -68,6 +68,16 @@ func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash)
 	}()
 }
 
+// waitDelivery returns when the subscription has no more to do for hash, or ctx ends.
+func (s *prefetchSource) waitDelivery(ctx context.Context, hash chunk.Hash) {
+	s.mutex.Lock()
+	subscribed := s.deliveries[hash]
+	s.mutex.Unlock()
+	if subscribed != nil {
+		_ = waitClosed(ctx, subscribed.done)
+	}
+}
+
 // takeDelivery returns nil if hash is not subscribed.
 func (s *prefetchSource) takeDelivery(hash chunk.Hash) *delivery {
 	s.mutex.Lock()

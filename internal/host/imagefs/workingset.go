@@ -13,7 +13,9 @@ import (
 const (
 	// startPackCount packs (4 MiB) precede the first start. The rest overlap with it.
 	startPackCount = 64
-	// packConcurrency is the number of packs that are awaited, decompressed or installed at once.
+	// Up to packWindow packs are awaited at once, because stripes arrive at different rates, and
+	// packConcurrency of those are decompressed and installed at once.
+	packWindow      = 512
 	packConcurrency = 4
 	// maxEagerTableChunks is the largest chunk table (1 MiB) that is fetched ahead of faults.
 	maxEagerTableChunks = 16
@@ -32,7 +34,7 @@ func (v *Volume) AddWorkingSets(hashes []chunk.Hash) {
 	go func() {
 		roots := v.loadWorkingSetRoots(hashes)
 		v.source.startPrefetch(v.ctx, listSetChunks(roots))
-		v.installPacks(v.indexWorkingSets(roots), false)
+		v.installPacks(v.indexWorkingSets(roots), false, make(chan struct{}, packConcurrency))
 	}()
 }
 
@@ -84,9 +86,13 @@ func (v *Volume) installInitialSets(roots []workingSetRoot) {
 	packs := v.indexWorkingSets(roots)
 	close(v.indexed)
 	startCount := min(len(packs), startPackCount)
-	v.installPacks(packs[:startCount], true)
-	close(v.startable)
-	v.installPacks(packs[startCount:], false)
+	workSlots := make(chan struct{}, packConcurrency)
+	go func() {
+		defer close(v.startable)
+		v.installPacks(packs[:startCount], true, workSlots)
+	}()
+	v.installPacks(packs[startCount:], false, workSlots)
+	<-v.startable
 	if len(v.manifest.TableChunks) <= maxEagerTableChunks {
 		v.reportSkippedHint(v.manifest.LoadTable(v.ctx))
 	}
@@ -122,14 +128,18 @@ func (v *Volume) indexWorkingSets(roots []workingSetRoot) (packs []blockKey) {
 }
 
 // installPacks stops fetching at the first error, so that a lost working set costs one timeout.
-func (v *Volume) installPacks(packs []blockKey, isStart bool) {
+func (v *Volume) installPacks(packs []blockKey, isStart bool, workSlots chan struct{}) {
 	group, ctx := errgroup.WithContext(v.ctx)
-	group.SetLimit(packConcurrency)
+	group.SetLimit(packWindow)
 	for _, key := range packs {
 		group.Go(func() error {
 			defer v.clearPendingPages(key)
+			hash := key.set.PackChunks[key.index]
+			v.source.waitDelivery(ctx, hash)
+			workSlots <- struct{}{}
+			defer func() { <-workSlots }()
 			if ctx.Err() != nil {
-				v.source.takeDelivery(key.set.PackChunks[key.index])
+				v.source.takeDelivery(hash)
 				return nil
 			}
 			return v.installPack(key, isStart)
