@@ -20,7 +20,6 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/cache"
-	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -28,6 +27,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/fill"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -43,7 +43,7 @@ const (
 	// DefaultSlots is the default limit on a host's sandboxes.
 	DefaultSlots = 256
 	// DefaultChunkSize is the default number of bytes that a data chunk covers.
-	DefaultChunkSize = chunk.Size
+	DefaultChunkSize = 16 << 10
 	// DefaultCacheBytes is the default size of a host's chunk cache.
 	DefaultCacheBytes = cache.DefaultCapacityBytes
 
@@ -61,9 +61,8 @@ type Config struct {
 	Slots int
 	// CacheBytes limits the chunks on disk.
 	CacheBytes int64
-	// ChunkSize applies to the versions that this host builds. A size below DefaultChunkSize moves fewer
-	// bytes per fault, but needs more requests per fill and a larger chunk table. Lower it only where
-	// links are the bottleneck; see journal/fault-path.md.
+	// ChunkSize applies to the versions that this host builds. A larger size moves more bytes per fault,
+	// but needs fewer requests for sequential reads and fills; see journal/fault-path.md.
 	ChunkSize int
 	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
 	Cell    string
@@ -72,8 +71,10 @@ type Config struct {
 	CPUFeatures cpufeature.Set
 	// UseCgroups enforces each function's memory limit with cgroups.
 	UseCgroups bool
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// OwnsProcess lets the host tune the Go runtime, because no other role shares the process.
+	OwnsProcess bool
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Host is one node's host role.
@@ -89,6 +90,8 @@ type Host struct {
 	runs       *runs.Table[*versions.Sandbox]
 	lease      *membership.Lease
 	sessions   *session.Client
+	// processors is nil unless the host owns the process.
+	processors *parallelism.Controller
 	memory     memoryMonitor
 }
 
@@ -100,6 +103,9 @@ func New(config Config) (*Host, error) {
 	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &Host{config: config}
+	if config.OwnsProcess {
+		h.processors = parallelism.New()
+	}
 	if err := h.openMachineResources(); err != nil {
 		return nil, fmt.Errorf("start host: %w", errors.Join(err, h.closeMachineResources()))
 	}
@@ -114,7 +120,7 @@ func New(config Config) (*Host, error) {
 	stageSeconds := newStageHistogram(config.Metrics)
 	h.versions = versions.New(versions.Config{
 		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, PublishWorkingSet: h.publishWorkingSet,
-		OnChange: h.sessions.MarkChanged, StageSeconds: stageSeconds, Logger: config.Logger,
+		Processors: h.processors, OnChange: h.sessions.MarkChanged, StageSeconds: stageSeconds, Logger: config.Logger,
 	})
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
 		Capacity: config.Slots, Restore: h.versions.Restore, CanRestore: h.canRestore, OnChange: h.sessions.MarkChanged,
@@ -240,6 +246,7 @@ func (h *Host) maintain(ctx context.Context) {
 		}
 		now := time.Now()
 		h.runs.Tick()
+		h.processors.Adjust()
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
 		h.relieveMemoryPressure()

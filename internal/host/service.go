@@ -36,6 +36,7 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	if first.GetSpec() == nil {
 		return status.Error(codes.InvalidArgument, "the first message of a build has no spec")
 	}
+	defer s.processors.Boost()()
 	reader := &bundleReader{stream: stream}
 	response, err := s.builder.Build(stream.Context(), first.GetSpec(), reader)
 	if err == nil {

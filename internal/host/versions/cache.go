@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	FileSystem *imagefs.FileSystem
 	Sandboxes  *sandbox.Manager
 	Delivery   Delivery
+	// Processors, if set, is boosted while a version opens.
+	Processors *parallelism.Controller
 	// PublishWorkingSet adds pages, learned from traffic, to version's working sets.
 	PublishWorkingSet func(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error
 	// OnChange is called, with no lock held, when a version's State changes.

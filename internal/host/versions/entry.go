@@ -91,6 +91,7 @@ func (e *entry) run() {
 
 func (e *entry) open() (err error) {
 	config, version, startedAt := &e.cache.config, e.version.Load(), time.Now()
+	defer config.Processors.Boost()()
 	e.volume, err = config.FileSystem.OpenVolume(e.ctx, imagefs.VolumeConfig{
 		Manifest:    e.manifest,
 		WorkingSets: listWorkingSets(version),

@@ -1,0 +1,98 @@
+// Package parallelism sizes the Go scheduler to the load of a process that mostly passes messages.
+//
+// While a processor is idle, the runtime wakes a thread for every goroutine that becomes runnable.
+// A page fault crosses about ten goroutines, and those wake-ups cost more than their work, most of all
+// in a virtual machine. With no more processors than the load needs, one thread runs the whole chain.
+// journal/fault-path.md has the measurements.
+package parallelism
+
+import (
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// targetUtilization leaves room for queueing, and lets a saturated process grow quickly.
+	targetUtilization = 0.5
+	// monitorSlackNs lets the kernel delay each of the 20 µs sleeps of the runtime's monitor thread.
+	monitorSlackNs = "200000"
+)
+
+// Controller sets GOMAXPROCS. It is safe for concurrent use, and a nil Controller does nothing.
+type Controller struct {
+	maxProcessors int
+
+	mutex      sync.Mutex
+	boostCount int
+	measuredAt time.Time
+	cpuTime    time.Duration
+}
+
+// New returns a controller that never exceeds the present GOMAXPROCS.
+func New() *Controller {
+	slowMonitorThread()
+	return &Controller{maxProcessors: runtime.GOMAXPROCS(0), measuredAt: time.Now(), cpuTime: getCPUTime()}
+}
+
+// Boost makes all processors available at once, until the first Adjust after end is called.
+func (c *Controller) Boost() (end func()) {
+	if c == nil {
+		return func() {}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.boostCount++
+	runtime.GOMAXPROCS(c.maxProcessors)
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.boostCount--
+	}
+}
+
+// Adjust follows the CPU use since the previous call. Call it several times a second.
+func (c *Controller) Adjust() {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, cpuTime := time.Now(), getCPUTime()
+	busyCores := float64(cpuTime-c.cpuTime) / float64(now.Sub(c.measuredAt)+1)
+	c.measuredAt, c.cpuTime = now, cpuTime
+	if c.boostCount == 0 {
+		runtime.GOMAXPROCS(chooseProcessorCount(runtime.GOMAXPROCS(0), c.maxProcessors, busyCores))
+	}
+}
+
+// chooseProcessorCount shrinks only when the load is well below the next step, because every change
+// stops the world.
+func chooseProcessorCount(currentCount, maxCount int, busyCores float64) int {
+	const shrinkMargin = 1.25
+	needed := busyCores / targetUtilization
+	return min(maxCount, max(1, int(math.Ceil(needed)), min(currentCount, int(math.Ceil(needed*shrinkMargin)))))
+}
+
+func getCPUTime() time.Duration {
+	var usage unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &usage)
+	return time.Duration(usage.Nano())
+}
+
+// slowMonitorThread raises the timer slack of sysmon, the first thread that the runtime creates. That
+// thread polls for as long as any goroutine runs. Failure costs only the gain.
+func slowMonitorThread() {
+	tasks, err := os.Open("/proc/self/task")
+	if err != nil {
+		return
+	}
+	defer tasks.Close()
+	if threadIDs, _ := tasks.Readdirnames(2); len(threadIDs) == 2 {
+		_ = os.WriteFile("/proc/"+threadIDs[1]+"/timerslack_ns", []byte(monitorSlackNs), 0)
+	}
+}

@@ -1,0 +1,35 @@
+package parallelism
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChooseProcessorCount(t *testing.T) {
+	for _, test := range []struct {
+		currentCount int
+		busyCores    float64
+		expected     int
+	}{{8, 0, 1}, {1, 0.45, 1}, {2, 0.45, 2}, {2, 0.35, 1}, {1, 1, 2}, {2, 2, 4}, {6, 6, 8}} {
+		require.Equal(t, test.expected, chooseProcessorCount(test.currentCount, 8, test.busyCores), "%+v", test)
+	}
+}
+
+func TestBoostOutlastsAdjust(t *testing.T) {
+	initialCount := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(initialCount)
+	controller := New()
+	isShrunk := func() bool {
+		controller.Adjust()
+		return runtime.GOMAXPROCS(0) == 1
+	}
+	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)
+	end := controller.Boost()
+	controller.Adjust()
+	require.Equal(t, initialCount, runtime.GOMAXPROCS(0))
+	end()
+	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)
+}
