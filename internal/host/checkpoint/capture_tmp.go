@@ -44,7 +44,7 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 		file.Target, err = os.Readlink(source)
 	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
 		file.Size = uint64(stat.Size)
-		file.Extents, err = c.storeExtents(source)
+		err = c.storeContents(source, &file)
 	}
 	if !utf8.ValidString(file.Path + file.Target) {
 		return newUnsupportedError("file %q, whose name is not UTF-8", file.Path)
@@ -54,28 +54,51 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 	return err
 }
 
-func (c *capture) storeExtents(source string) ([]Extent, error) {
-	file, err := os.Open(source)
+// minLargeFileBytes is the size from which reading a file on demand is cheaper
+// than copying it into every sandbox.
+const minLargeFileBytes = 256 << 10
+
+func (c *capture) storeContents(sourcePath string, file *TemporaryFile) error {
+	source, err := os.Open(sourcePath)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer file.Close()
-	var extents []Extent
+	defer source.Close()
+	if file.Size < minLargeFileBytes || file.IsUnlinked {
+		return forEachExtent(source, func(extent Range) error {
+			offset, err := c.data.store(c.ctx, 1, source, extent)
+			file.Extents = append(file.Extents, Extent{Position: extent.Start, Length: extent.Length(), Offset: offset})
+			return err
+		})
+	}
+	file.LargeFile = fmt.Sprintf(".burst-large-%d", len(c.process.TemporaryFiles))
+	path := filepath.Join(c.data.directory, LargeFileDirectory, file.LargeFile)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	destination, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	err = forEachExtent(source, func(extent Range) error { return copySparse(c.ctx, destination, extent.Start, source, extent) })
+	return errors.Join(err, destination.Truncate(int64(file.Size)), destination.Close())
+}
+
+// forEachExtent visits the parts of file that are not holes.
+func forEachExtent(file *os.File, visit func(Range) error) error {
 	for end := int64(0); ; {
 		start, err := file.Seek(end, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
-			return extents, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		if end, err = file.Seek(start, unix.SEEK_HOLE); err != nil {
-			return nil, err
+			return err
 		}
-		offset, err := c.data.store(c.ctx, 1, file, Range{uint64(start), uint64(end)})
-		if err != nil {
-			return nil, err
+		if err := visit(Range{uint64(start), uint64(end)}); err != nil {
+			return err
 		}
-		extents = append(extents, Extent{Position: uint64(start), Length: uint64(end - start), Offset: offset})
 	}
 }
 

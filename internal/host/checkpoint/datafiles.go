@@ -53,6 +53,11 @@ func (d *dataFiles) store(ctx context.Context, number int, source io.ReaderAt, f
 	if err != nil {
 		return 0, err
 	}
+	return offset, copySparse(ctx, d.files[number-1], offset, source, from)
+}
+
+// copySparse copies a range of source to offset in destination, except for pages of zeros.
+func copySparse(ctx context.Context, destination *os.File, offset uint64, source io.ReaderAt, from Range) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for worker := range min(copyConcurrency, 1+from.Length()/copyBlockBytes) {
 		group.Go(func() error {
@@ -64,14 +69,14 @@ func (d *dataFiles) store(ctx context.Context, number int, source io.ReaderAt, f
 				if err != nil && !errors.Is(err, syscall.EIO) {
 					return err
 				}
-				if err := errors.Join(ctx.Err(), writeSparse(d.files[number-1], block[:byteCount], int64(offset+start))); err != nil {
+				if err := errors.Join(ctx.Err(), writeSparse(destination, block[:byteCount], int64(offset+start))); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	return offset, group.Wait()
+	return group.Wait()
 }
 
 func writeSparse(file *os.File, data []byte, offset int64) error {

@@ -21,6 +21,9 @@ import (
 // DescriptionFile holds the Process, as JSON.
 const DescriptionFile = "process.json"
 
+// LargeFileDirectory holds the large files of /tmp, which a copy reads on demand.
+const LargeFileDirectory = "tmp"
+
 // DataFileSuffix ends the name of every data file.
 const DataFileSuffix = ".burst-data"
 
@@ -217,7 +220,9 @@ type TemporaryFile struct {
 	ModifiedAt unix.Timespec
 	Size       uint64   `json:",omitempty"`
 	Extents    []Extent `json:",omitempty"`
-	IsUnlinked bool     `json:",omitempty"`
+	// LargeFile, instead of Extents, names a file of LargeFileDirectory.
+	LargeFile  string `json:",omitempty"`
+	IsUnlinked bool   `json:",omitempty"`
 }
 
 // DataFileName returns the name of a data file. number starts at 1.

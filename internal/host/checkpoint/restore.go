@@ -12,7 +12,8 @@ import (
 
 // Environment is the state in which a restore program starts. The process has
 // its final root and namespaces, and every capability in its user namespace.
-// All its descriptors are between 3 and ReservedDescriptors.
+// All its descriptors are between 3 and ReservedDescriptors. Its /tmp holds the
+// files of LargeFileDirectory, and it owns them.
 type Environment struct {
 	Report, RuntimeAPI, Log uint64
 	FirstDataFile           uint64 // the other data files follow it

@@ -24,6 +24,10 @@ func (r *restorer) createTemporaryFiles() {
 		case unix.S_IFDIR:
 			r.Call(unix.SYS_MKDIR, path, 0o700)
 		case unix.S_IFREG:
+			if file.LargeFile != "" {
+				r.Call(unix.SYS_RENAME, r.String("/tmp/"+file.LargeFile), path)
+				continue
+			}
 			r.Call(unix.SYS_CREAT, path, 0o700)
 			r.Call(unix.SYS_FTRUNCATE, 0, file.Size)
 			for _, extent := range file.Extents {

@@ -277,3 +277,23 @@ func TestNodeSurvivesGarbageCollectionAndUsesItsThreadPool(t *testing.T) {
 				require("child_process").execSync("echo ok").toString() === "ok\n"`))
 	}
 }
+
+func TestLargeTemporaryFilesAreSharedUntilWritten(t *testing.T) {
+	t.Parallel()
+	image := python.withInit(`
+data = os.urandom(8 << 20)
+os.mkdir("/tmp/model")
+with open("/tmp/model/weights", "wb") as file:
+    file.write(data)`).openImage(t)
+	for range 2 {
+		invoke[any](t, restore(t, image), `
+get_used_bytes = lambda: (lambda s: (s.f_blocks - s.f_bfree) * s.f_frsize)(os.statvfs("/tmp"))
+assert os.listdir("/tmp") == ["model"] and os.stat("/tmp/model/weights").st_uid == os.getuid()
+os.rename("/tmp/model", "/tmp/moved")
+assert open("/tmp/moved/weights", "rb").read() == data and get_used_bytes() < 1 << 20
+with open("/tmp/moved/weights", "r+b") as file:
+    file.write(b"new")
+assert open("/tmp/moved/weights", "rb").read() == b"new" + data[3:]
+os.remove("/tmp/moved/weights")`)
+	}
+}

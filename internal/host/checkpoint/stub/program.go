@@ -157,10 +157,21 @@ func (p *Program) Strings(texts []string) uint64 {
 	return p.Words(addresses...)
 }
 
-// Patch returns the parts of the program, with data in place of the bytes at address.
-func (p *Program) Patch(address uint64, data []byte) [][]byte {
-	offset := int(address - p.base)
-	return [][]byte{p.memory[:offset], data, p.memory[offset+len(data):]}
+// Edit replaces the bytes at Address with Data.
+type Edit struct {
+	Address uint64
+	Data    []byte
+}
+
+// Patch returns the parts of a copy of the program with edits, which are in
+// ascending order.
+func (p *Program) Patch(edits []Edit) (parts [][]byte) {
+	next := 0
+	for _, edit := range edits {
+		offset := int(edit.Address - p.base)
+		parts, next = append(parts, p.memory[next:offset], edit.Data), offset+len(edit.Data)
+	}
+	return append(parts, p.memory[next:])
 }
 
 func (i Instruction) get() *instruction {

@@ -38,7 +38,9 @@ type Process struct {
 type ExecError struct{ error }
 
 // Run sends the process its only program.
-func (p *Process) Run(entry *Entry) error { return sendProgram(p.control, entry.instantiate()...) }
+func (p *Process) Run(entry *Entry) error {
+	return sendProgram(p.control, entry.instantiate(p.HostUserID)...)
+}
 
 // WaitPrepared waits until the process leads its process group and is ready for
 // Run, which may also be called earlier.

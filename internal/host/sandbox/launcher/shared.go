@@ -114,7 +114,7 @@ func replaceRoot() error {
 
 func populateRoot() error {
 	var err error
-	for _, name := range mountPoints {
+	for _, name := range append([]string{lowerMountPoint}, mountPoints...) {
 		err = errors.Join(err, os.Mkdir(name, 0o755))
 	}
 	for name, minor := range devices {

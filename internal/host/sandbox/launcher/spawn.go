@@ -44,6 +44,9 @@ const (
 	fdTimeNamespace
 )
 
+// lowerMountPoint receives the large files of /tmp. It stays outside the root.
+const lowerMountPoint = "lower"
+
 var mountPoints = []string{"tmp", "proc", "dev"}
 
 // Spawn creates the processes of a sandbox. The second one joins cgroups by
