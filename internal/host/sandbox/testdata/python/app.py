@@ -2,11 +2,12 @@
 
 import os
 import textwrap
+from typing import Any
 
 exec(os.environ.get("INIT", ""))
 
 
-def handler(event, context):
+def handler(event: Any, context: Any) -> Any:
     if not event:
         return None
     exec("def run(context):\n" + textwrap.indent(event, " "), globals())
