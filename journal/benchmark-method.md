@@ -57,3 +57,26 @@ cluster's own function list tells a part what is deployed. The same list makes t
 The first real run had 4 hosts and 25% spare slots. The crash took exactly those 25%, 9% of the first
 tries got 429, and p99 start was 2.7 s of waiting for slots. A local cluster now also keeps 10% spare
 after the crash. From 9 hosts up that changes nothing.
+
+## Overload
+
+`burst bench overload` at `bb9eee5` on an otherwise idle 32-core AMD EPYC: 4 hosts with 10 slots each,
+6,000 events of 1 MB in 60 s, links capped at 1 Gbit/s. Three runs:
+
+| Figure | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Goodput | 91.9% | 91.2% | 92.7% |
+| Second function, accepted at first try (all 600 finished) | 97.3% | 95.8% | 95.2% |
+| Accepted right after the overload | 100% | 100% | 100% |
+| Largest gateway / store | 228 / 667 MB | 227 / 533 MB | 228 / 555 MB |
+| Decisions over 50 ms without a replication allowance, of 6,610 | 11 | 10 | 11 |
+
+The slow decisions are a miss. At that commit a refused event still crossed the link to the shard's
+leader, 430 Mbit/s from each gateway, ahead of small requests. An earlier run with 20 slots, on a busy
+machine, gave the second function only 67.5%: a cell under 50 slots kept none for other functions.
+
+## The demo's size
+
+At 100 starts per core on 16 hosts, three demos in a row on a fresh machine gave a p99 start of 489,
+22.5 and 13.5 ms. The first is the one that a new user sees, probably because a virtual machine's
+untouched memory is slow. The demo now uses 40 starts per core and at most 8 hosts.
