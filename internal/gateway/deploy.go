@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
@@ -95,9 +96,15 @@ func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, erro
 	return part, nil
 }
 
-// chooseBuilder returns a random host and the CPU features that all hosts share. It prefers a host
-// that has only those, since not every CPU can hide features.
-func chooseBuilder(view *membership.View) (builder *wire.Member, sharedFeatures uint64, err error) {
+// maxBuilderCount bounds the hosts that one deploy request asks.
+const maxBuilderCount = 8
+
+// errBuildDeclined reports a host that ended a build before any of the bundle was read.
+var errBuildDeclined = errors.New("host declined the build")
+
+// chooseBuilders returns hosts in random order, and the CPU features that all hosts share. It prefers
+// hosts that have only those, since not every CPU can hide features.
+func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatures uint64, err error) {
 	hosts := slices.DeleteFunc(slices.Clone(view.Hosts()), (*wire.Member).GetDraining)
 	if len(hosts) == 0 {
 		return nil, 0, errors.New("no host is available to build the snapshot")
@@ -110,15 +117,25 @@ func chooseBuilder(view *membership.View) (builder *wire.Member, sharedFeatures 
 	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), hasMore); len(baselineHosts) > 0 {
 		hosts = baselineHosts
 	}
-	return hosts[rand.N(len(hosts))], sharedFeatures, nil
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
 }
 
-func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	builder, features, err := chooseBuilder(g.Members.View())
+func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle io.Reader) (response *wire.BuildResponse, err error) {
+	builders, features, err := chooseBuilders(g.Members.View())
 	if err != nil {
 		return nil, err
 	}
 	spec.CpuFeatures = features
+	for _, builder := range builders {
+		if response, err = g.buildOnHost(ctx, builder, spec, bundle); !errors.Is(err, errBuildDeclined) {
+			break
+		}
+	}
+	return response, err
+}
+
+func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go g.Members.Follow(ctx, func(view *membership.View) {
@@ -142,6 +159,10 @@ func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *
 	}
 	// After a failed Send, CloseAndRecv returns the host's reason.
 	sendErr := stream.Send(&wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}})
+	if header, _ := stream.Header(); header == nil {
+		_, err := stream.CloseAndRecv()
+		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())
+	}
 	for sendErr == nil {
 		piece, err := io.ReadAll(io.LimitReader(bundle, bundlePieceBytes))
 		if err != nil {

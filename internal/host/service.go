@@ -53,13 +53,21 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	return status.Errorf(code, "build on %s: %v", s.config.Endpoint.Name(), err)
 }
 
-// bundleReader reads the bundle from the messages that follow the spec.
+// bundleReader reads the bundle from the messages that follow the spec. Its first Read tells the
+// gateway that the build is admitted.
 type bundleReader struct {
-	stream wire.Host_BuildServer
-	unread []byte
+	stream     wire.Host_BuildServer
+	unread     []byte
+	isAdmitted bool
 }
 
 func (r *bundleReader) Read(buffer []byte) (int, error) {
+	if !r.isAdmitted {
+		r.isAdmitted = true
+		if err := r.stream.SendHeader(nil); err != nil {
+			return 0, err
+		}
+	}
 	for len(r.unread) == 0 {
 		request, err := r.stream.Recv()
 		if err != nil {

@@ -33,6 +33,7 @@ type HostClient interface {
 	// Release hands a committed invocation to its host. A repeat has no effect and gets the same answer.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 	// Build takes a spec, then the bundle in pieces. The chunks are durable when it returns.
+	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[BuildRequest, BuildResponse], error)
 	// DropCaches discards all chunks and idle sandboxes.
@@ -89,6 +90,7 @@ type HostServer interface {
 	// Release hands a committed invocation to its host. A repeat has no effect and gets the same answer.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Build takes a spec, then the bundle in pieces. The chunks are durable when it returns.
+	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error
 	// DropCaches discards all chunks and idle sandboxes.

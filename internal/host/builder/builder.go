@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ import (
 const (
 	maxRunningBuilds = 4
 	maxWaitingBuilds = 64
+	// minFreeBytes is enough for a small function and its interpreter.
+	minFreeBytes = 256 << 20
 )
 
 // ErrBusy reports a host whose build queue is full.
@@ -111,6 +114,9 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 	}
 	defer b.running.Release(1)
 
+	if err := checkFreeSpace(b.config.Directory); err != nil {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp(b.config.Directory, "")
 	if err != nil {
 		return nil, err
@@ -126,6 +132,17 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 		version: &wire.Version{Function: spec.Function, Config: spec.Config},
 	}
 	return current.run(ctx, bundleReader)
+}
+
+func checkFreeSpace(directory string) error {
+	var usage syscall.Statfs_t
+	if err := syscall.Statfs(directory, &usage); err != nil {
+		return fmt.Errorf("measure free space in %s: %w", directory, err)
+	}
+	if freeBytes := usage.Bavail * uint64(usage.Bsize); freeBytes < minFreeBytes {
+		return fmt.Errorf("%s has %d free bytes, expected %d: %w", directory, freeBytes, minFreeBytes, syscall.ENOSPC)
+	}
+	return nil
 }
 
 func (b *build) run(ctx context.Context, bundleReader io.Reader) (*wire.BuildResponse, error) {
