@@ -18,7 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
@@ -67,7 +67,13 @@ type Manifest struct {
 	Root
 	source   chunk.Source
 	nodes    []Node
-	segments []atomic.Pointer[[]chunk.Hash]
+	segments []tableSegment
+}
+
+// tableSegment is one chunk of the chunk table. Its mutex lets concurrent readers share a fetch.
+type tableSegment struct {
+	mutex  sync.Mutex
+	hashes []chunk.Hash
 }
 
 // LoadRoot reads the root chunk of the manifest with the given hash.
@@ -106,7 +112,7 @@ func (r *Root) LoadTree(ctx context.Context, source chunk.Source) (*Manifest, er
 	if err != nil {
 		return nil, fmt.Errorf("decode tree of manifest %s: %w", r.Hash, err)
 	}
-	segments := make([]atomic.Pointer[[]chunk.Hash], len(r.TableChunks))
+	segments := make([]tableSegment, len(r.TableChunks))
 	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments}, nil
 }
 
@@ -159,16 +165,19 @@ func (r *Root) ListDataChunks(ctx context.Context, source chunk.Source) ([]chunk
 }
 
 func (m *Manifest) getSegment(ctx context.Context, index int) ([]chunk.Hash, error) {
-	if segment := m.segments[index].Load(); segment != nil {
-		return *segment, nil
+	segment := &m.segments[index]
+	segment.mutex.Lock()
+	defer segment.mutex.Unlock()
+	if segment.hashes != nil {
+		return segment.hashes, nil
 	}
 	expectedCount := min(hashesPerSegment, m.dataChunkCount-index*hashesPerSegment)
-	segment, err := readHashes(ctx, m.source, m.TableChunks[index:index+1], expectedCount)
+	hashes, err := readHashes(ctx, m.source, m.TableChunks[index:index+1], expectedCount)
 	if err != nil {
 		return nil, fmt.Errorf("read chunk table segment %d: %w", index, err)
 	}
-	m.segments[index].Store(&segment)
-	return segment, nil
+	segment.hashes = hashes
+	return hashes, nil
 }
 
 func divideUp[T int | int64](dividend, divisor T) T {

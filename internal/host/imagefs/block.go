@@ -60,6 +60,7 @@ func (v *Volume) loadBlock(b *block) {
 	if b.key.set != nil {
 		*b.data, b.err = b.key.set.ReadPack(v.ctx, *b.data, b.key.index)
 	} else {
+		v.prefetchTable()
 		*b.data, b.err = v.manifest.ReadChunk(v.ctx, (*b.data)[:0], b.key.index)
 	}
 }

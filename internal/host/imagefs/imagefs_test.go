@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -161,7 +162,9 @@ func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
 	volume := f.openVolume(imagefs.VolumeConfig{
 		WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory")),
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
-			subscriptionCount.Add(1)
+			if !slices.Equal(hashes, f.TableChunks) {
+				subscriptionCount.Add(1)
+			}
 			for index := len(hashes) - 1; index >= 0; index-- {
 				stored, _ := f.Store.Get(ctx, hashes[index])
 				deliver(index, stored)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,8 @@ type Volume struct {
 	manifest *manifest.Manifest
 	blocks   blockCache
 	stall    stallClock
+	// prefetchTable calls startTablePrefetch once.
+	prefetchTable func()
 
 	// indexed is closed when pendingPages covers the initial working sets.
 	indexed chan struct{}
@@ -73,6 +76,7 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 		workingSetPages: map[chunk.Hash][]manifest.Page{},
 		ranges:          map[manifest.Page]rangeState{},
 	}
+	v.prefetchTable = sync.OnceFunc(v.startTablePrefetch)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, v.cancel)()
 
@@ -82,7 +86,7 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 	var sets []workingSetRoot
 	if err == nil {
 		sets = <-setsLoaded
-		v.source.startPrefetch(v.ctx, planSubscription(root, sets))
+		v.source.startPrefetch(v.ctx, slices.Concat(root.TreeChunks, listSetChunks(sets)))
 		v.manifest, err = root.LoadTree(v.ctx, v.source)
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package imagefs
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,11 @@ const (
 	// packConcurrency of those are decompressed and installed at once.
 	packWindow      = 512
 	packConcurrency = 4
-	// maxEagerTableChunks is the largest chunk table (1 MiB) that is fetched ahead of faults.
-	maxEagerTableChunks = 16
+	// maxEagerTableChunks is the largest chunk table (2 MiB) that is fetched whole.
+	maxEagerTableChunks = 32
+	// tableDelay keeps the chunk table, which can be as large as a working set, off the links while
+	// other hosts still wait for their first start. A fault ends the delay.
+	tableDelay = 500 * time.Millisecond
 )
 
 type workingSetRoot struct {
@@ -65,15 +69,6 @@ func (v *Volume) loadWorkingSetRoots(hashes []chunk.Hash) []workingSetRoot {
 	return slices.DeleteFunc(roots, func(root workingSetRoot) bool { return root.WorkingSetRoot == nil })
 }
 
-// planSubscription lists what a start needs, in the order in which it is needed.
-func planSubscription(root *manifest.Root, sets []workingSetRoot) []chunk.Hash {
-	hashes := slices.Concat(root.TreeChunks, listSetChunks(sets))
-	if len(root.TableChunks) <= maxEagerTableChunks {
-		hashes = append(hashes, root.TableChunks...)
-	}
-	return hashes
-}
-
 func listSetChunks(sets []workingSetRoot) []chunk.Hash {
 	var indexes, packs []chunk.Hash
 	for _, set := range sets {
@@ -93,10 +88,21 @@ func (v *Volume) installInitialSets(roots []workingSetRoot) {
 	}()
 	v.installPacks(packs[startCount:], false, workSlots)
 	<-v.startable
-	if len(v.manifest.TableChunks) <= maxEagerTableChunks {
-		v.reportSkippedHint(v.manifest.LoadTable(v.ctx))
-	}
 	close(v.installed)
+	time.AfterFunc(tableDelay, v.prefetchTable)
+}
+
+// startTablePrefetch subscribes to the whole chunk table, which faults would otherwise fetch one
+// segment at a time.
+func (v *Volume) startTablePrefetch() {
+	if len(v.manifest.TableChunks) > maxEagerTableChunks || v.ctx.Err() != nil {
+		return
+	}
+	v.source.startPrefetch(v.ctx, v.manifest.TableChunks)
+	go func() {
+		// After an error, the next fault that needs a segment fetches it.
+		_ = v.manifest.LoadTable(v.ctx)
+	}()
 }
 
 // indexWorkingSets verifies working sets, marks their pages as pending and returns their packs.
