@@ -10,9 +10,7 @@ import (
 // Backup writes the cluster's functions, invocations and results to output, and returns the byte
 // count. After an error, what was written is unusable.
 func (c *Client) Backup(ctx context.Context, output io.Writer) (int64, error) {
-	response, err := c.tryEndpoints(ctx, func() (*http.Response, error) {
-		return c.send(ctx, http.MethodGet, "/v1/backup", nil, nil)
-	})
+	response, err := c.sendIdempotent(ctx, http.MethodGet, "/v1/backup", nil)
 	if err != nil {
 		return 0, err
 	}

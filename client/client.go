@@ -40,7 +40,7 @@ type Client struct {
 	endpoints     []string
 	authorization string
 	httpClient    *http.Client
-	requestCount  atomic.Uint64
+	callCount     atomic.Uint64
 }
 
 // New checks config and returns a client. It opens no connection.
@@ -74,10 +74,19 @@ func NewHTTPClient() *http.Client {
 // Close closes idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// send makes one request to the next endpoint.
-func (c *Client) send(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
-	endpoint := c.endpoints[(c.requestCount.Add(1)-1)%uint64(len(c.endpoints))]
-	request, err := http.NewRequestWithContext(ctx, method, endpoint+path, body)
+// newRotation returns the endpoints for the tries of one call. Calls start at successive endpoints,
+// and each call visits them all before it repeats one.
+func (c *Client) newRotation() (next func() string) {
+	index := c.callCount.Add(1) - 1
+	return func() string {
+		endpoint := c.endpoints[index%uint64(len(c.endpoints))]
+		index++
+		return endpoint
+	}
+}
+
+func (c *Client) send(ctx context.Context, method, requestURL string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, requestURL, body)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +97,12 @@ func (c *Client) send(ctx context.Context, method, path string, header http.Head
 	return c.httpClient.Do(request)
 }
 
-// tryEndpoints repeats attempt, at most once per endpoint, while it fails to get a response.
-func (c *Client) tryEndpoints(ctx context.Context, attempt func() (*http.Response, error)) (response *http.Response, err error) {
+// sendIdempotent tries each endpoint at most once, until one responds.
+func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
+	nextEndpoint := c.newRotation()
 	for range c.endpoints {
-		if response, err = attempt(); !isNetworkError(err) || ctx.Err() != nil {
+		response, err = c.send(ctx, method, nextEndpoint()+path, nil, bytes.NewReader(body))
+		if !isNetworkError(err) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -112,9 +123,7 @@ func (c *Client) callJSON(ctx context.Context, method, path string, input, outpu
 			return err
 		}
 	}
-	response, err := c.tryEndpoints(ctx, func() (*http.Response, error) {
-		return c.send(ctx, method, path, nil, bytes.NewReader(body))
-	})
+	response, err := c.sendIdempotent(ctx, method, path, body)
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,9 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
 		return version, err
 	}
+	nextEndpoint := c.newRotation()
 	for range max(deployAttemptCount, len(c.endpoints)) {
-		version, err = c.deployOnce(ctx, deployment)
+		version, err = c.deployOnce(ctx, nextEndpoint(), deployment)
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		isTemporary := isNetworkError(err) || isProblem && problem.Status == http.StatusServiceUnavailable
 		if !isTemporary || ctx.Err() != nil {
@@ -44,7 +45,7 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	return version, err
 }
 
-func (c *Client) deployOnce(ctx context.Context, deployment Deployment) (version api.Version, err error) {
+func (c *Client) deployOnce(ctx context.Context, endpoint string, deployment Deployment) (version api.Version, err error) {
 	body, bodyWriter := io.Pipe()
 	parts := multipart.NewWriter(bodyWriter)
 	writeResult := make(chan error, 1)
@@ -55,7 +56,7 @@ func (c *Client) deployOnce(ctx context.Context, deployment Deployment) (version
 	}()
 
 	header := http.Header{"Content-Type": {parts.FormDataContentType()}}
-	response, err := c.send(ctx, http.MethodPost, formatFunctionPath(deployment.Function)+"/versions", header, body)
+	response, err := c.send(ctx, http.MethodPost, endpoint+formatFunctionPath(deployment.Function)+"/versions", header, body)
 	if err == nil {
 		err = decodeResponse(response, &version)
 	}

@@ -68,6 +68,10 @@ func (e *RefusedError) Unwrap() error { return e.Problem }
 
 // Submit sends request once, and waits up to wait for its result.
 func (c *Client) Submit(ctx context.Context, request Request, wait time.Duration) (*Invocation, error) {
+	return c.submitOnce(ctx, c.newRotation()(), request, wait)
+}
+
+func (c *Client) submitOnce(ctx context.Context, endpoint string, request Request, wait time.Duration) (*Invocation, error) {
 	header := http.Header{}
 	if request.ID != "" {
 		if err := api.ValidateInvocationID(request.ID); err != nil {
@@ -76,21 +80,17 @@ func (c *Client) Submit(ctx context.Context, request Request, wait time.Duration
 		header.Set(api.HeaderIdempotencyKey, request.ID)
 	}
 	path := formatFunctionPath(request.Function) + "/invocations" + formatWait(wait)
-	return readInvocation(c.send(ctx, http.MethodPost, path, header, bytes.NewReader(request.Event)))
+	return readInvocation(c.send(ctx, http.MethodPost, endpoint+path, header, bytes.NewReader(request.Event)))
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.
 func (c *Client) Get(ctx context.Context, function, id string, wait time.Duration) (*Invocation, error) {
-	return readInvocation(c.tryEndpoints(ctx, func() (*http.Response, error) {
-		return c.send(ctx, http.MethodGet, formatInvocationPath(function, id)+formatWait(wait), nil, nil)
-	}))
+	return readInvocation(c.sendIdempotent(ctx, http.MethodGet, formatInvocationPath(function, id)+formatWait(wait), nil))
 }
 
 // GetLogs returns the end of what a completed invocation wrote to standard output and error.
 func (c *Client) GetLogs(ctx context.Context, function, id string) ([]byte, error) {
-	response, err := c.tryEndpoints(ctx, func() (*http.Response, error) {
-		return c.send(ctx, http.MethodGet, formatInvocationPath(function, id)+"/logs", nil, nil)
-	})
+	response, err := c.sendIdempotent(ctx, http.MethodGet, formatInvocationPath(function, id)+"/logs", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -116,10 +116,11 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 	if request.ID == "" {
 		request.ID = uuid.NewString()
 	}
+	nextEndpoint := c.newRotation()
 	var unreachableSince time.Time
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, wait+pollSlack)
-		invocation, err := c.Submit(attemptCtx, request, wait)
+		invocation, err := c.submitOnce(attemptCtx, nextEndpoint(), request, wait)
 		cancel()
 
 		var delay time.Duration
