@@ -51,3 +51,17 @@ A lost machine also makes many leases overdue at once, so the number overdue can
 apart. Renewals that arrive *late* can: dead hosts send none. Two members more than half a lease late
 within one lease now postpone all expiry by up to four leases. Granting longer leases instead would be
 unsafe, because the next leader would not know of them.
+
+## Rerun delay
+
+`burst bench burst` with 8 hosts and 500 starts, on the shared machine at a load average of 90, one run
+each. The delay runs from just before the fault command to the rerun's entry.
+
+| Fault | Reruns | Median | Longest | Limit |
+| --- | --- | --- | --- | --- |
+| Host killed | 25 | 77 ms | 150 ms | 300 ms |
+| Host paused | 23 | 2,365 ms | 2,383 ms | 3 s |
+| Host isolated | 25 | 2,816 ms | 2,828 ms | 3 s |
+
+Pausing or killing a scheduler in the same load reran nothing, and every invocation was accepted at the
+first try, the slowest in 30 ms.

@@ -59,3 +59,16 @@ average of 3,900 was hedged 1,618 times by schedulers and 3,006 times by stores.
 that is 23% more reservations when CPU was the bottleneck. The budget did not hold the stores back,
 because a scheduler that looks silent is bypassed without it. Both delays now follow twice the 95th
 percentile of the answers.
+
+## A cold start from silence
+
+On 128 hosts, the whole tail of the `cold` profile lay in its first 300 ms. Two suspects in placement:
+
+- **Two versions arriving on one host** would halve each one's link. Counting a host's deliveries in the
+  estimate, and delivering ahead only to hosts with a free link, changed nothing in the simulation (128
+  hosts, 20,000 starts from silence: p99.5 of 24 ms at 4 MB and 87 ms at 12 MB, before and after).
+  Ordering by utilization already separates the versions. The change was reverted.
+- **Delivery ahead competes with the first hosts** for the same roots. With 48 hosts and 600 starts in
+  0.6 s on one machine, p99 start was 1,823, 1,845 and 1,159 ms with it and 1,516, 1,675 and 922 ms without.
+  That machine was saturated by other work and the runs did not alternate, so this is only a hint that
+  delivery ahead costs time where all hosts share their CPUs.

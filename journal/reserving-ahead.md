@@ -32,3 +32,7 @@ spread over a dozen new sandboxes.
 One 32-core machine under other load, 16 hosts, 2,500 starts in 5 s: 2,462 of about 2,700 placements took
 a reservation made ahead, and 25 expired unused. On one store, 86% of placements took under 0.25 ms. This
 kernel has no `netem`, so the gain in latency could not be measured locally.
+
+On 22 virtual machines with 128 hosts, 20,022 of the 20,200 invocations of a burst took one, and 99 expired.
+The median decision fell from 22 to 9.3 ms and all were accepted at the first try. Raft and the ledger
+improved between the same two runs, so that gain is not this change's alone.
