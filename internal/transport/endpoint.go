@@ -102,7 +102,7 @@ func Listen(config Config) (*Endpoint, error) {
 	e.listener = config.Link.WrapListener(listener, &e.isolation)
 
 	// The read buffer size is zero because the TLS layer below already buffers.
-	tlsCredentials := credentials.NewTLS(config.Credentials.NewTLSConfig())
+	tlsCredentials := coalescingCredentials{credentials.NewTLS(config.Credentials.NewTLSConfig())}
 	e.server = grpc.NewServer(
 		grpc.Creds(tlsCredentials),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
