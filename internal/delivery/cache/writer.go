@@ -10,7 +10,11 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
 
-const writeRetryDelay = 200 * time.Millisecond
+const (
+	// writeDelay lets chunks accumulate, so that a fetch does not wake the writer's thread each time.
+	writeDelay      = 50 * time.Millisecond
+	writeRetryDelay = 200 * time.Millisecond
+)
 
 // writeQueued moves chunks from the queue to the disk until ctx ends.
 func (c *Cache) writeQueued(ctx context.Context) {
@@ -21,16 +25,21 @@ func (c *Cache) writeQueued(ctx context.Context) {
 		case err != nil:
 			c.metrics.writeErrors.Inc()
 			warnings.Do(func() { c.config.Logger.Warn("chunk cache cannot write to disk", "error", err) })
-			select {
-			case <-time.After(writeRetryDelay):
-			case <-ctx.Done():
-			}
+			sleep(ctx, writeRetryDelay)
 		case isEmpty:
 			select {
 			case <-c.wake:
+				sleep(ctx, writeDelay)
 			case <-ctx.Done():
 			}
 		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
 	}
 }
 

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// bulkWindowBytes is divided among the servers that are sending bulk chunks. It is 12 ms of a
+	// bulkWindowBytes is divided among the servers that are sending bulk chunks. It is 25 ms of a
 	// 1 Gbit/s link, which bounds the delay that bulk chunks add to other traffic.
-	bulkWindowBytes    = 1536 << 10
+	bulkWindowBytes    = 3 << 20
 	minPeerWindowBytes = 64 << 10
-	maxPeerWindowBytes = 256 << 10
+	maxPeerWindowBytes = 512 << 10
 )
 
 // ClientStream is the reader's end of an exchange.
