@@ -56,7 +56,9 @@ type Cache struct {
 	config               Config
 	metrics              metrics
 	probation, protected *chunklog.Log
-	wake                 chan struct{}
+	batchBytes           int
+	// These signal the writer.
+	chunkQueued, batchQueued chan struct{}
 
 	// diskMu is held while the logs are modified, and guards ghosts.
 	diskMu sync.Mutex
@@ -80,7 +82,10 @@ func Open(config Config) (*Cache, error) {
 		config.CapacityBytes = DefaultCapacityBytes
 	}
 	segmentBytes := min(config.CapacityBytes/targetSegmentCount, maxSegmentBytes)
-	c := &Cache{config: config, wake: make(chan struct{}, 1)}
+	c := &Cache{
+		config: config, batchBytes: int(min(segmentBytes, maxBatchBytes)),
+		chunkQueued: make(chan struct{}, 1), batchQueued: make(chan struct{}, 1),
+	}
 	var err error
 	if c.ghosts, err = simplelru.NewLRU[chunk.Hash, struct{}](int(min(config.CapacityBytes/chunk.Size+1, maxGhostCount)), nil); err != nil {
 		return nil, err
@@ -179,10 +184,11 @@ func (c *Cache) enqueue(hash chunk.Hash, queued *queuedChunk) {
 		c.queue.RemoveOldest()
 		c.metrics.droppedChunks.Inc()
 	}
+	isBatchFull := c.queuedBytes >= c.batchBytes
 	c.queueMu.Unlock()
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	sendSignal(c.chunkQueued)
+	if isBatchFull {
+		sendSignal(c.batchQueued)
 	}
 }
 

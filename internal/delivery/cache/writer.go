@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// writeDelay lets chunks accumulate, so that a fetch does not wake the writer's thread each time.
+	// Chunks accumulate for writeDelay, so that a fetch does not wake the writer's thread each time, or
+	// until they amount to a segment or to maxBatchBytes.
 	writeDelay      = 50 * time.Millisecond
+	maxBatchBytes   = 1 << 20
 	writeRetryDelay = 200 * time.Millisecond
 )
 
@@ -25,20 +27,28 @@ func (c *Cache) writeQueued(ctx context.Context) {
 		case err != nil:
 			c.metrics.writeErrors.Inc()
 			warnings.Do(func() { c.config.Logger.Warn("chunk cache cannot write to disk", "error", err) })
-			sleep(ctx, writeRetryDelay)
+			waitForSignal(ctx, nil, writeRetryDelay)
 		case isEmpty:
 			select {
-			case <-c.wake:
-				sleep(ctx, writeDelay)
+			case <-c.chunkQueued:
+				waitForSignal(ctx, c.batchQueued, writeDelay)
 			case <-ctx.Done():
 			}
 		}
 	}
 }
 
-func sleep(ctx context.Context, duration time.Duration) {
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case <-time.After(duration):
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-signal:
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 }
