@@ -219,11 +219,14 @@ func TestEvictionNeverLosesANeededChunk(t *testing.T) {
 	const capacity = 128 << 10
 	f := startFleet(t, fleetConfig{hostCount: 4, cacheBytes: capacity})
 	deployed := f.deploy(1, 256, 4<<10)
-	for range 3 {
+	for round := range int64(3) {
 		f.runReads(f.hosts, deployed, subscribeAndFault)
+		// Eviction is asynchronous. The next round starts while it is under way on every host.
+		for _, host := range f.hosts {
+			f.waitUntil(func() bool { return f.getMetric(host, "burst_chunk_cache_evictions_total") > round*64 })
+		}
 	}
 	for _, host := range f.hosts {
-		require.Positive(t, f.getMetric(host, "burst_chunk_cache_evictions_total"))
 		f.waitUntil(func() bool {
 			reported := f.getMetric(host, "burst_chunk_cache_bytes")
 			return reported <= capacity && reported == measureDiskUse(host.directory)
