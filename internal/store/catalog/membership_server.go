@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -71,6 +72,9 @@ func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membersh
 	for revision := request.Revision; ; {
 		changed := s.state.membersChanged.getChannel()
 		update, memberCount := s.state.getViewUpdate(revision)
+		if l.termCtx.Err() != nil { // the state may have been discarded since
+			return router.NotLeaderError(router.CatalogGroup)
+		}
 		if err := s.sendUpdate(stream, update); err != nil {
 			return err
 		}
