@@ -47,8 +47,9 @@ const MaxProgramBytes = stub.EndAddress - stub.ProgramAddress
 const (
 	endOfUserSpace = 0x7ffffffff000
 	maxSignal      = 64
-	// sandboxNice keeps leases, Raft and page faults served when functions use every core.
-	sandboxNice = 10
+	// sandboxNice keeps leases, Raft and page faults served when functions use every
+	// core. At 10, one busy neighbour starves the sandboxes.
+	sandboxNice = 5
 )
 
 // Launcher is a process that forks sandboxes. It is not safe for concurrent use.
