@@ -76,6 +76,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	config.CacheBytes = host.DefaultCacheBytes
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
+	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch the chunks of a hot version only on faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
 	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory and process limits with cgroups")
 	return flags

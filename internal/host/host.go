@@ -71,6 +71,10 @@ type Config struct {
 	CPUFeatures cpufeature.Set
 	// UseCgroups enforces each function's memory limit with cgroups.
 	UseCgroups bool
+	// DisableFill leaves every chunk outside the working sets to its first fault. That saves the bytes
+	// that no invocation reads, but makes more faults wait for the origin. Set it only for functions
+	// that read a small part of a large snapshot; see journal/fault-path.md.
+	DisableFill bool
 	// OwnsProcess lets the host tune the Go runtime, because no other role shares the process.
 	OwnsProcess bool
 	Logger      *slog.Logger
@@ -182,7 +186,9 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { return h.swarm.Run(ctx) })
 	group.Go(func() error { return h.lease.Run(ctx) })
 	group.Go(func() error { return h.sessions.Run(ctx) })
-	group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
+	if !h.config.DisableFill {
+		group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
+	}
 	group.Go(func() error { h.maintain(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()

@@ -47,11 +47,12 @@ type Config struct {
 	TrustDisk       bool
 
 	// Hosts.
-	Slots      int
-	CacheBytes int64
-	ChunkSize  int
-	Cell       string
-	UseCgroups bool
+	Slots       int
+	CacheBytes  int64
+	ChunkSize   int
+	DisableFill bool
+	Cell        string
+	UseCgroups  bool
 }
 
 // HasRole reports whether the node has a role.

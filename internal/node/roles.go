@@ -108,7 +108,7 @@ func (n *node) addHost() error {
 	service, err := host.New(host.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, DataDirectory: n.config.DataDirectory,
 		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, ChunkSize: n.config.ChunkSize,
-		OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell,
+		DisableFill: n.config.DisableFill, OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell,
 		HTTPURL: n.httpURL, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
