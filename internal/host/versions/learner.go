@@ -13,7 +13,8 @@ const (
 	// maxWorkingSetCount bounds what a version can accumulate.
 	maxWorkingSetCount = 4
 	sampleCount        = 3
-	maxSampleDuration  = 3 * time.Second
+	// A sample ends with its invocation, or after a sampleInterval in which another invocation began.
+	sampleInterval = 3 * time.Second
 	// sampleWaitTimeout is how long the learner waits for a restore to take its next sample from.
 	sampleWaitTimeout = 5 * time.Second
 	// maxUnconfirmedPages is the most that is published without sampleCount samples.
@@ -118,14 +119,22 @@ func (l *learner) takeSample(ctx context.Context, timeout <-chan time.Time, prep
 	case offer := <-l.offers:
 		prepare()
 		close(offer.traced)
-		select {
-		case <-offer.ended:
-		case <-time.After(maxSampleDuration):
-		case <-ctx.Done():
-		}
+		l.waitSampleEnd(ctx, offer)
 		return l.tracer.StopTrace(), true
 	case <-timeout:
 	case <-ctx.Done():
 	}
 	return nil, false
+}
+
+func (l *learner) waitSampleEnd(ctx context.Context, offer *sample) {
+	for initialCount := l.invocationCount.Load(); l.invocationCount.Load() == initialCount; {
+		select {
+		case <-time.After(sampleInterval):
+		case <-offer.ended:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -77,6 +77,7 @@ func TestLearner(t *testing.T) {
 				for key := range test.restoreCount {
 					time.Sleep(time.Second)
 					end := l.observeInvocation(true)
+					time.Sleep(2 * sampleInterval)
 					cache.touchPages(listPages(0, test.commonCount))
 					cache.touchPages(listPages((key+1)*10_000, test.keyedCount))
 					end()
