@@ -65,6 +65,27 @@ When a host with 200 runs dies in a full fleet, 200 pollers would load the sched
 queue for each version probes with a single invocation, and each success releases two more. In the simulation, 8 s
 of waiting take fewer than 120 placement calls, and all 200 run within 200 ms of a host's return.
 
+## Refusing large events
+
+Under overload with 1 MB events, each refused event first travelled to the leader, at 430 Mbit/s from each gateway and
+ahead of other functions' small requests. A gateway cannot refuse by itself, because only the leader knows whether the
+ID exists. After a refusal it now offers the hash. The leader runs the whole admission on the offer and holds the slot
+while it asks for the event. Cancelling the slot and admitting the second request afresh would be simpler, but wastes a
+restore and lets another offer take the slot.
+
+`burst bench overload --duration 12s --state-mb 8`, seeds 1 to 3, alternating, on a 32-core machine with a load
+average above 100 from other work:
+
+| | Events sent at once | Offers |
+| --- | --- | --- |
+| Bytes on all links | 1.7, 1.7, 1.6 GB | 550, 538, 544 MB |
+| Decision p50 | 20.2, 21.6, 17.6 ms | 5.2, 4.9, 6.1 ms |
+| Decisions over their limit | 94, 107, 54 | 7, 4, 14 |
+| First responses of 503 | 148, 118, 81 | 56, 58, 71 |
+
+A saturated store also went on starting work for requests that had already got 503. It now drops those that lose their
+caller before placement. We have not measured that change.
+
 ## Adoption
 
 A new leader cannot tell which inherited records were released, so it repeats every release. At first it sent them

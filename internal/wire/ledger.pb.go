@@ -32,6 +32,8 @@ const (
 	InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION   InvocationStatus = 4
 	InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION InvocationStatus = 5
 	InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH     InvocationStatus = 6
+	// Answers an offer: a slot is held for a moment, so submit again with the event.
+	InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED InvocationStatus = 7
 )
 
 // Enum value maps for InvocationStatus.
@@ -44,6 +46,7 @@ var (
 		4: "INVOCATION_STATUS_UNKNOWN_FUNCTION",
 		5: "INVOCATION_STATUS_UNKNOWN_INVOCATION",
 		6: "INVOCATION_STATUS_EVENT_MISMATCH",
+		7: "INVOCATION_STATUS_EVENT_NEEDED",
 	}
 	InvocationStatus_value = map[string]int32{
 		"INVOCATION_STATUS_UNSPECIFIED":        0,
@@ -53,6 +56,7 @@ var (
 		"INVOCATION_STATUS_UNKNOWN_FUNCTION":   4,
 		"INVOCATION_STATUS_UNKNOWN_INVOCATION": 5,
 		"INVOCATION_STATUS_EVENT_MISMATCH":     6,
+		"INVOCATION_STATUS_EVENT_NEEDED":       7,
 	}
 )
 
@@ -95,8 +99,11 @@ type SubmitRequest struct {
 	ClientContext string `protobuf:"bytes,7,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
 	// Time left for the decision.
 	DecisionTimeoutUs uint32 `protobuf:"varint,8,opt,name=decision_timeout_us,json=decisionTimeoutUs,proto3" json:"decision_timeout_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An offer has the event's SHA-256 in place of the event, so that a refusal moves no payload. An
+	// offer by itself is never accepted.
+	OfferedEventHash []byte `protobuf:"bytes,9,opt,name=offered_event_hash,json=offeredEventHash,proto3" json:"offered_event_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -183,6 +190,13 @@ func (x *SubmitRequest) GetDecisionTimeoutUs() uint32 {
 		return x.DecisionTimeoutUs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetOfferedEventHash() []byte {
+	if x != nil {
+		return x.OfferedEventHash
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -1701,7 +1715,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\x8f\x02\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xbd\x02\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -1710,7 +1724,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12%\n" +
 	"\x0eclient_context\x18\a \x01(\tR\rclientContext\x12.\n" +
-	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\"|\n" +
+	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\x12,\n" +
+	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\"|\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1831,7 +1846,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNsB\x06\n" +
-	"\x04kind*\x8d\x02\n" +
+	"\x04kind*\xb1\x02\n" +
 	"\x10InvocationStatus\x12!\n" +
 	"\x1dINVOCATION_STATUS_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aINVOCATION_STATUS_ACCEPTED\x10\x01\x12\x1f\n" +
@@ -1839,7 +1854,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x19INVOCATION_STATUS_REFUSED\x10\x03\x12&\n" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
-	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x062\xcb\x03\n" +
+	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcb\x03\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x126\n" +

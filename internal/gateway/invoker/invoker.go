@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,8 @@ type Invoker struct {
 	clock   *clock.Clock
 	budget  *memoryBudget
 	metrics *metrics
+	// refusalTimes maps a function to the time.Time of its last refusal with a large event.
+	refusalTimes sync.Map
 }
 
 // New returns an Invoker.
@@ -130,18 +133,26 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 	shard := i.router.ShardFor(request.Function, request.ID)
 	isEarlierTryOpen := false
 	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		stream, err := wire.NewLedgerClient(conn).Submit(ctx, &wire.SubmitRequest{
-			Shard: shard, Function: request.Function, InvocationId: request.ID, Event: event.data,
-			ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
-			DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
-		})
-		if err == nil {
-			outcome.InvocationState, err = stream.Recv()
+		send := func(data, offeredHash []byte) (stream wire.Ledger_SubmitClient, err error) {
+			stream, err = wire.NewLedgerClient(conn).Submit(ctx, &wire.SubmitRequest{
+				Shard: shard, Function: request.Function, InvocationId: request.ID, Event: data, OfferedEventHash: offeredHash,
+				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
+				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
+			})
+			if err == nil {
+				outcome.InvocationState, err = stream.Recv()
+			}
+			isEarlierTryOpen = isEarlierTryOpen || err != nil && offeredHash == nil && !router.IsNotLeader(err)
+			return stream, err
+		}
+		stream, err := send(i.choosePayload(request))
+		if err == nil && outcome.Status == wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED {
+			stream, err = send(event.data, nil)
 		}
 		if err != nil {
-			isEarlierTryOpen = isEarlierTryOpen || !router.IsNotLeader(err)
 			return err
 		}
+		i.noteDecision(request, outcome.Status)
 		if isEarlierTryOpen && isRefusal(outcome.Status) {
 			return errEarlierTryOpen // so "this request never runs" cannot be promised
 		}

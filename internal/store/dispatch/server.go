@@ -79,9 +79,11 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 	if err := stream.Context().Err(); err != nil {
 		return status.FromContextError(err).Err()
 	}
-	eventHash := sha256.Sum256(request.Event)
 	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.Wait)
-	replies.EventHash = eventHash[:]
+	if replies.EventHash = request.OfferedEventHash; replies.EventHash == nil {
+		eventHash := sha256.Sum256(request.Event)
+		replies.EventHash = eventHash[:]
+	}
 	defer replies.close()
 	l.call(func() { l.coordinator.Submit(request, &replies.Caller) })
 	// The request outlives the wait for the result, but only the coordinator's budget may hold the event.

@@ -31,6 +31,7 @@ var (
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
+	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
 	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
 )
 
@@ -40,6 +41,7 @@ const (
 	stageLookup admissionStage = iota
 	stageToken
 	stagePlacement
+	stageEvent
 	stageProposal
 )
 
@@ -52,8 +54,11 @@ type admission struct {
 	// version is the function's version at admission. The ledger may choose a later one.
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
-	maxConcurrency  uint32
-	isOverBudget    bool
+	maxConcurrency uint32
+	isOverBudget   bool
+	// isOffer is set while the event is missing, and heldSlot while a slot waits for it.
+	isOffer         bool
+	heldSlot        *placement
 	decisionTimeout time.Duration
 	stopTimer       func() bool
 }
@@ -72,7 +77,11 @@ func (inv *invocation) endAdmission() {
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	if inv := c.invocations[caller.Key]; inv != nil {
-		c.attachCaller(inv, caller)
+		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !caller.isMismatch(inv.admission.draft.EventHash) {
+			c.completeOffer(inv, request, caller)
+		} else {
+			c.attachCaller(inv, caller)
+		}
 		return
 	}
 	inv := &invocation{key: caller.Key, callers: []*Caller{caller}}
@@ -80,14 +89,8 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		submitter:       caller,
 		isOverBudget:    !c.cacheEvent(inv, request.Event),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
-		draft: &wire.LedgerRecord{
-			Function:      request.Function,
-			InvocationId:  request.InvocationId,
-			EventHash:     caller.EventHash,
-			EventBytes:    uint32(len(request.Event)),
-			ClientContext: request.ClientContext,
-			ArrivalUnixNs: request.ArrivalUnixNs,
-		},
+		isOffer:         request.OfferedEventHash != nil,
+		draft:           buildDraft(request, caller),
 	}
 	c.invocations[inv.key] = inv
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
@@ -98,6 +101,17 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		}
 		c.admitInvocation(inv)
 	})
+}
+
+func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord {
+	return &wire.LedgerRecord{
+		Function:      request.Function,
+		InvocationId:  request.InvocationId,
+		EventHash:     caller.EventHash,
+		EventBytes:    uint32(len(request.Event)),
+		ClientContext: request.ClientContext,
+		ArrivalUnixNs: request.ArrivalUnixNs,
+	}
 }
 
 // cacheEvent charges event to the shard's memory budget, and reports whether it fits.
@@ -149,6 +163,8 @@ func (c *Coordinator) placeArrival(inv *invocation) {
 			c.refuseInvocation(inv, causeScheduler, nil)
 		case call.response.Placement == nil:
 			c.refuseInvocation(inv, causeCapacity, call.response)
+		case inv.admission.isOffer:
+			c.requestEvent(inv, call)
 		default:
 			c.proposeAcceptance(inv, call)
 		}

@@ -172,3 +172,10 @@ func TestNewLeaderFirstReleasesWhatItsPredecessorDidNot(t *testing.T) {
 	w.advanceTime(adoptionInterval)
 	require.Equal(t, runningCount+1, w.hosts[0].runningCount)
 }
+
+func TestOfferKeepsItsSlotForTheEvent(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 3, hostCount: 1, slotCount: 5}, 0, time.Second)
+	w.offerShare = 1
+	require.Equal(t, statusCounts{statusAccepted: 5, statusRefused: 15}, w.submitAndDecide(20, smallEvent))
+	require.Equal(t, 20, w.placeCount)
+}

@@ -43,7 +43,10 @@ func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 // maybeAcceptUnplaced commits the record while the placement goes on. A slow or failed scheduler is
 // no evidence of a full fleet.
 func (c *Coordinator) maybeAcceptUnplaced(inv *invocation) bool {
-	if !inv.isAtStage(stagePlacement) || c.unplacedCount >= maxUnplacedCount || c.env.Now().Sub(c.lastFullTime) < fullFleetInterval {
+	if !inv.isAtStage(stagePlacement) || inv.admission.isOffer {
+		return false
+	}
+	if c.unplacedCount >= maxUnplacedCount || c.env.Now().Sub(c.lastFullTime) < fullFleetInterval {
 		return false
 	}
 	inv.placement.done = nil

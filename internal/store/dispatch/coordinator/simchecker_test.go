@@ -102,13 +102,29 @@ func (w *world) sendRequest(key ledger.Key, event []byte, wait bool) *simRequest
 		deployedGeneration: w.checker.deployedGenerations[key.Function],
 	}
 	w.checker.requests[request.name] = request
-	caller := &Caller{Key: key, EventHash: event, Wait: wait, Reply: func(state *wire.InvocationState) { w.checker.checkReply(request, state) }}
+	w.deliverRequest(request, wait, event != nil && w.offerShare > 0 && w.drawChance(w.offerShare))
+	return request
+}
+
+// deliverRequest is the gateway. It follows an offer with the event if the leader asks for it.
+func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
+	key := request.key
+	caller := &Caller{Key: key, EventHash: request.event, Wait: wait, Reply: func(state *wire.InvocationState) {
+		if isOffer && state == stateEventNeeded {
+			w.deliverRequest(request, wait, false)
+			return
+		}
+		w.checker.checkReply(request, state)
+	}}
 	submit := &wire.SubmitRequest{
-		Function: key.Function, InvocationId: key.InvocationID, Event: event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
+		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
+	}
+	if isOffer {
+		submit.Event, submit.OfferedEventHash = nil, request.event
 	}
 	w.sendMessage(func() {
 		w.findShard(key).routeRequest(func(l *simLeader) {
-			if event == nil {
+			if request.event == nil {
 				l.coordinator.Get(caller)
 			} else {
 				l.coordinator.Submit(submit, caller)
@@ -118,7 +134,6 @@ func (w *world) sendRequest(key ledger.Key, event []byte, wait bool) *simRequest
 			}
 		})
 	})
-	return request
 }
 
 func (c *checker) checkReply(request *simRequest, state *wire.InvocationState) {

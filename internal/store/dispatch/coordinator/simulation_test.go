@@ -39,7 +39,10 @@ var simFunctions = []struct {
 func TestSimulation(t *testing.T) {
 	metrics := NewMetrics(nil)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		runSimulation(t, seed, metrics)
+		runSimulation(t, seed, 0, metrics)
+		if seed%2 == 0 {
+			runSimulation(t, seed, 0.5, metrics)
+		}
 	}
 	for _, path := range []struct {
 		name    string
@@ -57,6 +60,7 @@ func TestSimulation(t *testing.T) {
 		{"exhausted attempts", metrics.platformErrors},
 		{"refusals for capacity", metrics.refusals.WithLabelValues(causeCapacity.label)},
 		{"refusals for the backlog", metrics.refusals.WithLabelValues(causeBacklog.label)},
+		{"offers without an event", metrics.refusals.WithLabelValues(causeEvent.label)},
 		{"refusals for the cap", metrics.refusals.WithLabelValues(causeConcurrency.label)},
 	} {
 		count := testutil.ToFloat64(path.counter)
@@ -66,14 +70,15 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
-	expected, actual := runSimulation(t, 7, NewMetrics(nil)), runSimulation(t, 7, NewMetrics(nil))
+	expected, actual := runSimulation(t, 7, 0, NewMetrics(nil)), runSimulation(t, 7, 0, NewMetrics(nil))
 	require.Equal(t, expected.eventCount, actual.eventCount)
 	require.Equal(t, expected.shards[0].committed.state, actual.shards[0].committed.state)
 }
 
 // runSimulation offers load under faults, then stops the faults and lets everything finish.
-func runSimulation(t *testing.T, seed uint64, metrics *Metrics) *world {
+func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metrics) *world {
 	w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 2 + int(seed%7), maxAttempts: 3}, metrics)
+	w.offerShare = offerShare
 	drawRate := func(limit float64) float64 { return limit * w.random.Float64() * float64(w.random.IntN(2)) }
 	w.faults = faultRates{
 		loss: drawRate(0.1), duplication: drawRate(0.1), longDelay: drawRate(0.05), platformError: drawRate(0.4), stalePlacement: drawRate(0.3),

@@ -44,6 +44,8 @@ type world struct {
 	// schedulerDelay and commitDelay are added to every placement and every commit.
 	schedulerDelay, commitDelay time.Duration
 	placeCount                  int
+	// offerShare is the probability that a submit begins with an offer.
+	offerShare float64
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker
