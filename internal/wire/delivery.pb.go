@@ -185,7 +185,9 @@ type ChunkRequest struct {
 	Level uint32 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
 	Bulk  bool   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Origin only.
-	Report        *ReaderReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Report *ReaderReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// A server that lacks the chunk takes the direct route for it instead of going up the tree.
+	Direct        bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *ChunkRequest) GetReport() *ReaderReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *ChunkRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
 }
 
 // ReaderReport tells the origin why the reader has no other source.
@@ -760,13 +769,14 @@ const file_delivery_proto_rawDesc = "" +
 	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x1f\n" +
 	"\vbulk_credit\x18\x05 \x01(\x03R\n" +
 	"bulkCredit\x12\x14\n" +
-	"\x05probe\x18\x06 \x01(\bR\x05probe\"\x9a\x01\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probe\"\xb2\x01\n" +
 	"\fChunkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12.\n" +
-	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\"\xb5\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x12\x16\n" +
+	"\x06direct\x18\x06 \x01(\bR\x06direct\"\xb5\x01\n" +
 	"\fReaderReport\x12!\n" +
 	"\flost_holders\x18\x01 \x03(\tR\vlostHolders\x12%\n" +
 	"\x0esilent_holders\x18\x02 \x03(\tR\rsilentHolders\x12\x1d\n" +

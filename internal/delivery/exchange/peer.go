@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -34,6 +33,7 @@ type Query struct {
 	Hash, Version chunk.Hash
 	Level         uint32
 	IsBulk        bool
+	IsDirect      bool
 	Report        *wire.ReaderReport
 }
 
@@ -202,13 +202,15 @@ func (p *Peer) takeMessage() (ClientStream, *wire.ChunkRequests) {
 		return nil, nil
 	}
 	var group *wire.ChunkRequest
+	var groupOptions Query
 	for _, query := range p.unsent {
 		if p.queries[query.Hash] != query {
 			continue
 		}
-		if group == nil || group.Level != query.Level || group.Bulk != query.IsBulk || group.Report != query.Report ||
-			!bytes.Equal(group.Version, query.Version[:]) {
-			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Bulk: query.IsBulk, Report: query.Report}
+		options := query.Query
+		if options.Hash = (chunk.Hash{}); group == nil || options != groupOptions {
+			groupOptions = options
+			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Bulk: query.IsBulk, Direct: query.IsDirect, Report: query.Report}
 			message.Requests = append(message.Requests, group)
 		}
 		group.Hashes = append(group.Hashes, query.Hash[:]...)

@@ -44,7 +44,9 @@ type Request struct {
 	Reader string
 	Level  uint32
 	IsBulk bool
-	Report *wire.ReaderReport
+	// IsDirect asks for the route with the fewest hops.
+	IsDirect bool
+	Report   *wire.ReaderReport
 
 	session *session
 }
@@ -165,7 +167,8 @@ func (s *session) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
 		}
 		for _, hash := range hashes {
 			request := Request{
-				Hash: hash, Version: version, Reader: s.reader, Level: group.Level, IsBulk: group.Bulk, Report: group.Report, session: s,
+				Hash: hash, Version: version, Reader: s.reader, Level: group.Level,
+				IsBulk: group.Bulk, IsDirect: group.Direct, Report: group.Report, session: s,
 			}
 			s.pending[hash] = &pendingRequest{Request: request}
 			requests = append(requests, request)

@@ -157,11 +157,12 @@ func BenchmarkFaultChunkSize(b *testing.B) {
 	}
 }
 
-// BenchmarkLoneSubscriber has one host of an idle fleet fetch 3 MB, as for a rarely invoked version.
+// BenchmarkLoneSubscriber has one host of an idle fleet fetch a working set, as for a rarely invoked
+// version, on either side of the limit for the direct route.
 func BenchmarkLoneSubscriber(b *testing.B) {
-	for _, fanout := range []int{2, 4} {
-		b.Run(fmt.Sprintf("fanout=%d", fanout), func(b *testing.B) {
-			f, deployed := startBenchmarkFleet(b, tree.Shape{StripeCount: 16, Fanout: fanout}, 3e6, typicalChunkBytes)
+	for _, chunkCount := range []int{maxDirectCount, maxDirectCount + 1} {
+		b.Run(fmt.Sprintf("chunks=%d", chunkCount), func(b *testing.B) {
+			f, deployed := startBenchmarkFleet(b, tree.DefaultShape, chunkCount*typicalChunkBytes, typicalChunkBytes)
 			var milliseconds []float64
 			for b.Loop() {
 				f.resetCaches()

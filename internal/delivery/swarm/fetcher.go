@@ -46,10 +46,21 @@ type fetcher struct {
 	isClosed bool
 }
 
+// mode selects the priority and the route of a fetch.
+type mode struct {
+	isBulk, isDirect bool
+}
+
+var (
+	faultMode      = mode{isDirect: true}
+	directBulkMode = mode{isBulk: true, isDirect: true}
+	treeBulkMode   = mode{isBulk: true}
+)
+
 // waiter is a local read or another host's request.
 type waiter struct {
-	level  uint32
-	isBulk bool
+	level uint32
+	mode
 	// isPending and finish are called with the fetcher's mutex held, and must not block.
 	isPending func() bool
 	finish    func(stored []byte, err error)
@@ -58,8 +69,8 @@ type waiter struct {
 type fetch struct {
 	hash, version chunk.Hash
 	// level is the lowest level of any waiter. Only a source below it counts as working.
-	level    uint32
-	isBulk   bool
+	level uint32
+	mode
 	waiters  []waiter
 	attempts []attempt
 	// route lists the parents that have not been tried.
@@ -131,10 +142,11 @@ func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
 
 func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetch {
 	stripe := f.topology.plan.GetStripe(hash)
-	started := &fetch{hash: hash, version: version, level: first.level, isBulk: first.isBulk, route: stripe.FaultRoute, workingTime: time.Now()}
-	if first.isBulk {
-		started.route = stripe.BulkRoute
-	} else if stripe.Root == f.self && f.onRootMiss != nil {
+	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, route: stripe.TreeRoute, workingTime: time.Now()}
+	if first.isDirect {
+		started.route = stripe.DirectRoute
+	}
+	if !first.isBulk && stripe.Root == f.self && f.onRootMiss != nil {
 		f.onRootMiss(version)
 	}
 	started.timer = time.AfterFunc(reviewInterval, func() { f.review(started) })
@@ -173,7 +185,8 @@ func (f *fetcher) advanceLocked(current *fetch) {
 
 // send opens a request, which replaces any other to the same peer.
 func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
-	if !opened.peer.Send(exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, Report: report}) {
+	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Report: report}
+	if !opened.peer.Send(query) {
 		return false
 	}
 	c.removeAttempt(opened.peer)

@@ -209,7 +209,7 @@ func (f *fleet) getOriginRatio(deployed version) float64 {
 // findTopRoot returns the host that reads a chunk from the origin.
 func (f *fleet) findTopRoot(hash chunk.Hash) *testHost {
 	return f.hosts[slices.IndexFunc(f.hosts, func(host *testHost) bool {
-		return len(host.fetcher.getTopology().plan.GetStripe(hash).FaultRoute) == 0
+		return len(host.fetcher.getTopology().plan.GetStripe(hash).DirectRoute) == 0
 	})]
 }
 

@@ -46,6 +46,21 @@ func TestSingleHostReadsOrigin(t *testing.T) {
 	require.ErrorIs(t, err, chunk.ErrNotFound)
 }
 
+func TestSmallSubscriptionPassesOnlyThroughRoots(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 16})
+	deployed := f.deploy(1, maxDirectCount, 4<<10)
+	subscriber := f.hosts[0]
+	f.runReads(f.hosts[:1], deployed, subscribeAll)
+	for _, hash := range deployed.Hashes {
+		route := subscriber.fetcher.getTopology().plan.GetStripe(hash).DirectRoute
+		for _, host := range f.hosts[1:] {
+			if host.HasChunk(hash) {
+				require.Contains(t, route, tree.Source{Address: host.endpoint.Address(), Level: tree.TopLevel})
+			}
+		}
+	}
+}
+
 func TestSharedChunksAreReadOnce(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 4})
 	first := f.deploy(1, 64, 4<<10)

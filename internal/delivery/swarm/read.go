@@ -14,6 +14,9 @@ import (
 const (
 	// fillConcurrency keeps a background fill from queueing ahead of a working set.
 	fillConcurrency = 4
+	// maxDirectCount is the largest subscription, about 2 MB, that goes straight to the roots. Its time is
+	// mostly round trips, and a tree would also draw it through every host between the root and this one.
+	maxDirectCount = 96
 	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered.
 	maxSubscribedCount = 8192
 )
@@ -25,10 +28,10 @@ type arrival struct {
 	err    error
 }
 
-func newLocalWaiter(ctx context.Context, isBulk bool, index int, arrivals chan<- arrival) waiter {
+func newLocalWaiter(ctx context.Context, fetchMode mode, index int, arrivals chan<- arrival) waiter {
 	return waiter{
 		level:     tree.LocalLevel,
-		isBulk:    isBulk,
+		mode:      fetchMode,
 		isPending: func() bool { return ctx.Err() == nil },
 		finish:    func(stored []byte, err error) { arrivals <- arrival{index, stored, err} },
 	}
@@ -47,17 +50,17 @@ type faultSource struct {
 
 // Get implements chunk.Source.
 func (s faultSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	return s.node.getChunk(ctx, s.version, hash, false)
+	return s.node.getChunk(ctx, s.version, hash, faultMode)
 }
 
-func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, isBulk bool) ([]byte, error) {
+func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode mode) ([]byte, error) {
 	for {
 		if stored, found := n.cache.Get(hash); found {
 			return stored, nil
 		}
 		startTime := time.Now()
 		arrivals := make(chan arrival, 1)
-		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, isBulk, 0, arrivals)) {
+		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, fetchMode, 0, arrivals)) {
 			continue
 		}
 		select {
@@ -65,7 +68,7 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, isBulk bo
 			if arrived.err != nil {
 				return nil, fmt.Errorf("fetch chunk %s: %w", hash, arrived.err)
 			}
-			if !isBulk {
+			if !fetchMode.isBulk {
 				n.metrics.faultSeconds.Observe(time.Since(startTime).Seconds())
 			}
 			return arrived.stored, nil
@@ -75,7 +78,7 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, isBulk bo
 	}
 }
 
-// Subscribe fetches a working set down the striped trees. It requests the chunks in the given order,
+// Subscribe fetches a working set, down the striped trees unless it is small. It requests the chunks in the given order,
 // and calls deliver on the caller's goroutine, once for each index, in the order of arrival. The bytes
 // are verified and must not be modified. A slow deliver does not delay forwarding to other hosts.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
@@ -92,14 +95,18 @@ func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk
 
 func (n *Node) subscribeBatch(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
 	arrivals := make(chan arrival, len(hashes))
+	fetchMode := treeBulkMode
+	if len(hashes) <= maxDirectCount {
+		fetchMode = directBulkMode
+	}
 	var cachedIndexes []int
 	for index, hash := range hashes {
-		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, true, index, arrivals)) {
+		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, fetchMode, index, arrivals)) {
 			cachedIndexes = append(cachedIndexes, index)
 		}
 	}
 	for _, index := range cachedIndexes {
-		stored, err := n.getChunk(ctx, version, hashes[index], true)
+		stored, err := n.getChunk(ctx, version, hashes[index], fetchMode)
 		if err != nil {
 			return err
 		}
@@ -132,7 +139,7 @@ func (n *Node) FillRoots(ctx context.Context, version chunk.Hash, hashes []chunk
 		}
 		if plan.GetStripe(hash).Root == n.fetcher.self && !n.cache.Has(hash) {
 			group.Go(func() error {
-				_, err := n.getChunk(ctx, version, hash, true)
+				_, err := n.getChunk(ctx, version, hash, treeBulkMode)
 				return err
 			})
 		}

@@ -23,7 +23,7 @@ func (s *server) handleRequest(request exchange.Request) {
 	finish := func(stored []byte, _ error) {
 		request.Enqueue(func(context.Context) *wire.ChunkReply { return s.buildReply(stored) })
 	}
-	joining := waiter{level: request.Level, isBulk: request.IsBulk, isPending: request.IsPending, finish: finish}
+	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect}, isPending: request.IsPending, finish: finish}
 	if s.fetcher.join(request.Version, request.Hash, joining) {
 		return
 	}

@@ -61,8 +61,8 @@ type Source struct {
 // Stripe holds one host's routes for the chunks of one stripe. A route lists sources by preference
 // and descending level; the origin follows the last one.
 type Stripe struct {
-	// BulkRoute goes up the tree. FaultRoute skips to the cell's root, and from there to the top.
-	BulkRoute, FaultRoute []Source
+	// TreeRoute goes up the tree. DirectRoute skips to the cell's root, and from there to the top.
+	TreeRoute, DirectRoute []Source
 	// Root is the root of the stripe in the host's cell.
 	Root string
 	// Alternates are the roots of other cells that are most likely to hold a chunk whose origin
@@ -105,7 +105,7 @@ func (p *Plan) getStripeIndex(hash chunk.Hash) int {
 func (p *Plan) ListNeighbors() []string {
 	var addresses []string
 	for _, stripe := range p.stripes {
-		for _, route := range [][]Source{stripe.BulkRoute, stripe.FaultRoute} {
+		for _, route := range [][]Source{stripe.TreeRoute, stripe.DirectRoute} {
 			for _, source := range route[:min(len(route), 2)] {
 				addresses = append(addresses, source.Address)
 			}
@@ -119,7 +119,7 @@ func (p *Plan) ListNeighbors() []string {
 
 // ReadsOrigin reports whether the host is the top root of any stripe, or its backup.
 func (p *Plan) ReadsOrigin() bool {
-	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.FaultRoute) <= 1 })
+	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.DirectRoute) <= 1 })
 }
 
 // ListPossibleHolders returns the other hosts of this cell, and the root of the chunk's stripe in every
@@ -168,7 +168,7 @@ func (p *planner) planStripes() {
 	if p.ownCell < 0 {
 		for stripe, cellTree := range cellTrees {
 			route := p.appendRoots(nil, stripe, cellTree, 0)
-			p.stripes[stripe] = Stripe{BulkRoute: route, FaultRoute: route}
+			p.stripes[stripe] = Stripe{TreeRoute: route, DirectRoute: route}
 		}
 		return
 	}
@@ -199,22 +199,22 @@ func (p *planner) buildCellTrees() [][]int {
 
 func (p *planner) planStripe(stripe int, cellTree, hostTree []int) Stripe {
 	fanout, hosts := p.shape.Fanout, p.cells[p.ownCell].Hosts
-	var bulkRoute []Source
+	var treeRoute []Source
 	if position := slices.Index(hostTree, slices.Index(hosts, p.self)); position > fanout {
 		parent := getParent(position, fanout)
-		bulkRoute = []Source{{Address: hosts[hostTree[parent]].Address, Level: interiorLevel + getDepth(parent, fanout)}}
+		treeRoute = []Source{{Address: hosts[hostTree[parent]].Address, Level: interiorLevel + getDepth(parent, fanout)}}
 	}
 	cellPosition := slices.Index(cellTree, p.ownCell)
-	bulkRoute = p.appendRoots(bulkRoute, stripe, cellTree, cellPosition)
-	faultRoute := p.appendRoots(nil, stripe, cellTree, cellPosition)
+	treeRoute = p.appendRoots(treeRoute, stripe, cellTree, cellPosition)
+	directRoute := p.appendRoots(nil, stripe, cellTree, cellPosition)
 	if cellPosition > 0 {
-		faultRoute = p.appendRoots(faultRoute, stripe, cellTree, 0)
+		directRoute = p.appendRoots(directRoute, stripe, cellTree, 0)
 	}
 	for position := cellPosition; position > 0; {
 		position = getParent(position, fanout)
-		bulkRoute = p.appendRoots(bulkRoute, stripe, cellTree, position)
+		treeRoute = p.appendRoots(treeRoute, stripe, cellTree, position)
 	}
-	planned := Stripe{BulkRoute: bulkRoute, FaultRoute: faultRoute, Root: hosts[hostTree[0]].Address}
+	planned := Stripe{TreeRoute: treeRoute, DirectRoute: directRoute, Root: hosts[hostTree[0]].Address}
 	for _, cell := range cellTree[1:min(len(cellTree), 3)] {
 		if cell != p.ownCell {
 			planned.Alternates = append(planned.Alternates, p.getLayout(cell).getRootAddresses(stripe)[0])

@@ -47,7 +47,7 @@ func TestRoutesFormOneTreePerStripe(t *testing.T) {
 		shape := Shape{StripeCount: rapid.IntRange(1, 16).Draw(t, "stripes"), Fanout: rapid.IntRange(1, 5).Draw(t, "fanout")}
 		plans := planAll(cells, shape)
 		for stripe := range shape.StripeCount {
-			for _, getRoute := range []func(Stripe) []Source{func(s Stripe) []Source { return s.BulkRoute }, func(s Stripe) []Source { return s.FaultRoute }} {
+			for _, getRoute := range []func(Stripe) []Source{func(s Stripe) []Source { return s.TreeRoute }, func(s Stripe) []Source { return s.DirectRoute }} {
 				originReaderCount := 0
 				for address, plan := range plans {
 					route := getRoute(plan.stripes[stripe])
@@ -97,7 +97,7 @@ func TestRemovingAHostMovesFewRoots(t *testing.T) {
 func TestHostOutsideEveryCellReadsFromTheTop(t *testing.T) {
 	outsider := Host{Name: "outsider", Address: "outsider"}
 	require.Empty(t, NewPlan(nil, outsider, DefaultShape).ListNeighbors())
-	require.EqualValues(t, TopLevel, NewPlan(buildCells(8, 8), outsider, DefaultShape).stripes[0].FaultRoute[0].Level)
+	require.EqualValues(t, TopLevel, NewPlan(buildCells(8, 8), outsider, DefaultShape).stripes[0].DirectRoute[0].Level)
 }
 
 // fleetTrees is the union of the production plans of every host.
@@ -120,8 +120,8 @@ func buildFleetTrees(hostCount int, shape Shape) fleetTrees {
 		trees.maxNeighborCount = max(trees.maxNeighborCount, len(plans[address].ListNeighbors()))
 		for stripe, planned := range plans[address].stripes {
 			parent := hostCount
-			if len(planned.BulkRoute) > 0 {
-				parent, _ = slices.BinarySearch(addresses, planned.BulkRoute[0].Address)
+			if len(planned.TreeRoute) > 0 {
+				parent, _ = slices.BinarySearch(addresses, planned.TreeRoute[0].Address)
 			}
 			trees.children[stripe][parent] = append(trees.children[stripe][parent], int32(index))
 			childCounts[parent]++
