@@ -108,6 +108,7 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 			}
 		}
 	}
+	records.close()
 	if state.Index != previous.Index {
 		writeMessage(batch, makeGroupKey(kindApplied, a.groupID), state)
 		mustSucceed(batch.Commit(pebble.NoSync))

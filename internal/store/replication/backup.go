@@ -99,7 +99,9 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	}
 	for groupID, state := range states {
 		batch := db.NewIndexedBatch()
-		err := amend(groupID, newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation)))
+		records := newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation))
+		err := amend(groupID, records)
+		records.close()
 		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
 		}

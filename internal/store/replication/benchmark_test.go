@@ -55,17 +55,32 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 func proposeAtRate(b *testing.B, groups []*replication.Group, rate int) []time.Duration {
 	latencies := make([]time.Duration, b.N)
 	value := make([]byte, 300)
+	type submission struct {
+		index    int
+		time     time.Time
+		proposal *replication.Proposal
+	}
+	// A group answers in order, so one goroutine can wait for all of its commands.
 	var waiters sync.WaitGroup
+	queues := make([]chan submission, len(groups))
+	for i := range queues {
+		queues[i] = make(chan submission, b.N/len(groups)+1)
+		waiters.Go(func() {
+			for next := range queues[i] {
+				if _, err := next.proposal.Wait(b.Context()); !assert.NoError(b, err) {
+					return
+				}
+				latencies[next.index] = time.Since(next.time)
+			}
+		})
+	}
 	startTime := time.Now()
 	for i := range b.N {
 		time.Sleep(time.Until(startTime.Add(time.Duration(i) * time.Second / time.Duration(rate))))
-		submitTime := time.Now()
-		proposal := groups[i%len(groups)].Submit(makeRequest(0, operationWrite, byte(i), value))
-		waiters.Go(func() {
-			_, err := proposal.Wait(b.Context())
-			latencies[i] = time.Since(submitTime)
-			assert.NoError(b, err)
-		})
+		queues[i%len(groups)] <- submission{i, time.Now(), groups[i%len(groups)].Submit(makeRequest(0, operationWrite, byte(i), value))}
+	}
+	for _, queue := range queues {
+		close(queue)
 	}
 	waiters.Wait()
 	return latencies

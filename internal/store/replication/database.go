@@ -191,13 +191,21 @@ func readMessage(reader pebble.Reader, key []byte, message proto.Message) bool {
 	return exists
 }
 
-// readValue returns a copy of the value of key. Pebble's Get skips the Bloom filters of the last level,
-// which holds most records, and would read a block for every missing key.
+// lookupOptions replace Pebble's Get, which skips the Bloom filters of the last level. That level holds
+// most records, so Get would read a block for every missing key.
+var lookupOptions = pebble.IterOptions{UseL6Filters: true}
+
+// readValue returns a copy of the value of key.
 func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := reader.NewIter(&lookupOptions)
 	mustSucceed(err)
 	defer func() { mustSucceed(iterator.Close()) }()
+	return seekValue(iterator, key)
+}
+
+func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool) {
 	if !iterator.SeekPrefixGE(key) {
+		mustSucceed(iterator.Error())
 		return nil, false
 	}
 	value, err := iterator.ValueAndErr()

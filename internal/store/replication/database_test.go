@@ -36,11 +36,18 @@ func BenchmarkMissingKey(b *testing.B) {
 		})
 	}
 	require.NoError(b, db.Compact(b.Context(), prefix, makePrefixEnd(prefix), true))
-	reader := &recordReader{source: db, prefix: prefix}
-	for b.Loop() {
-		if _, exists := reader.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
-			b.Fatal("found a key that was never written")
-		}
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	writer := newRecordWriter(batch, prefix)
+	defer writer.close()
+	for name, reader := range map[string]Reader{"new iterator": &writer.recordReader, "reused iterator": writer} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, exists := reader.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
+					b.Fatal("found a key that was never written")
+				}
+			}
+		})
 	}
 }
 

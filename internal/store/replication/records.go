@@ -28,14 +28,34 @@ func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
 	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
 }
 
-// recordWriter implements ReadWriter. Reading requires an indexed batch.
+// recordWriter implements ReadWriter. Reading requires an indexed batch, and a call of close afterwards.
 type recordWriter struct {
 	recordReader
 	batch *pebble.Batch
+	// lookups serves every Get, because opening an iterator costs as much as a seek. Its view of the
+	// database stays current, as nothing else writes under prefix.
+	lookups *pebble.Iterator
 }
 
 func newRecordWriter(batch *pebble.Batch, prefix []byte) *recordWriter {
 	return &recordWriter{recordReader: recordReader{source: batch, prefix: prefix}, batch: batch}
+}
+
+func (w *recordWriter) Get(key []byte) ([]byte, bool) {
+	if w.lookups == nil {
+		var err error
+		w.lookups, err = w.batch.NewIter(&lookupOptions)
+		mustSucceed(err)
+	} else {
+		w.lookups.SetOptions(&lookupOptions) // makes the batch's later writes visible
+	}
+	return seekValue(w.lookups, slices.Concat(w.prefix, key))
+}
+
+func (w *recordWriter) close() {
+	if w.lookups != nil {
+		mustSucceed(w.lookups.Close())
+	}
 }
 
 func (w *recordWriter) Set(key, value []byte) {
