@@ -7,6 +7,7 @@
 package chunklog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -21,8 +22,9 @@ import (
 
 // Log is safe for concurrent use. The lock order is syncMu, writeMu, indexMu.
 type Log struct {
-	directory   string
-	segmentSize int64
+	directory     string
+	segmentSize   int64
+	hasIndexFiles bool
 
 	syncMu          sync.Mutex
 	syncedSegmentID uint64 // newest segment whose directory entry is durable
@@ -39,16 +41,17 @@ type Log struct {
 	size     int64
 }
 
+// location holds no pointer, so that the garbage collector skips an index of millions of chunks.
 type location struct {
-	segment *segment
-	offset  int64
-	length  uint32
-	tag     uint32
+	segmentID uint64
+	offset    int64
+	length    uint32
+	tag       uint32
 }
 
-func (l location) read(hash chunk.Hash) ([]byte, error) {
-	stored := make([]byte, l.length)
-	if _, err := l.segment.file.ReadAt(stored, l.offset); err != nil {
+func (s *segment) read(hash chunk.Hash, position location) ([]byte, error) {
+	stored := make([]byte, position.length)
+	if _, err := s.file.ReadAt(stored, position.offset); err != nil {
 		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
 	}
 	if err := chunk.Verify(hash, stored); err != nil {
@@ -73,6 +76,16 @@ type SegmentInfo struct {
 // Open indexes the segments in directory, which it creates if necessary. A new segment is started
 // when the current one would exceed segmentSize bytes.
 func Open(directory string, segmentSize int64) (*Log, error) {
+	return open(directory, segmentSize, false)
+}
+
+// OpenIndexed is Open for a large log. It keeps an index file beside each full segment, so that opening
+// the log again does not read the segments. SizeBytes excludes those files.
+func OpenIndexed(directory string, segmentSize int64) (*Log, error) {
+	return open(directory, segmentSize, true)
+}
+
+func open(directory string, segmentSize int64, hasIndexFiles bool) (*Log, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("open chunk log: %w", err)
 	}
@@ -80,7 +93,7 @@ func Open(directory string, segmentSize int64) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open chunk log: %w", err)
 	}
-	log := &Log{directory: directory, segmentSize: segmentSize, index: map[chunk.Hash]location{}}
+	log := &Log{directory: directory, segmentSize: segmentSize, hasIndexFiles: hasIndexFiles, index: map[chunk.Hash]location{}}
 	for _, entry := range entries {
 		name, isSegment := strings.CutSuffix(entry.Name(), segmentSuffix)
 		id, err := strconv.ParseUint(name, 16, 64)
@@ -114,11 +127,15 @@ func (l *Log) loadSegment(id uint64) error {
 	if err != nil {
 		return err
 	}
-	loaded.size, err = scanRecords(loaded.file, func(hash chunk.Hash, offset int64, length uint32) error {
-		position := location{segment: loaded, offset: offset, length: length}
+	scan := scanRecords
+	if l.hasIndexFiles {
+		scan = scanIndexedRecords
+	}
+	loaded.size, err = scan(loaded.file, func(hash chunk.Hash, offset int64, length uint32) error {
+		position := location{segmentID: id, offset: offset, length: length}
 		if _, isDuplicate := l.index[hash]; isDuplicate {
 			// A copy that a power loss damaged must not supersede its durable original.
-			if _, err := position.read(hash); err != nil {
+			if _, err := loaded.read(hash, position); err != nil {
 				return nil
 			}
 		}
@@ -132,13 +149,14 @@ func (l *Log) loadSegment(id uint64) error {
 func (l *Log) insertLocked(hash chunk.Hash, position location) {
 	l.removeLocked(hash)
 	l.index[hash] = position
-	position.segment.liveBytes += RecordOverhead + int64(position.length)
-	position.segment.hashes = append(position.segment.hashes, hash)
+	target := l.getSegmentLocked(position.segmentID)
+	target.liveBytes += RecordOverhead + int64(position.length)
+	target.hashes = append(target.hashes, hash)
 }
 
 func (l *Log) removeLocked(hash chunk.Hash) {
 	if position, found := l.index[hash]; found {
-		position.segment.liveBytes -= RecordOverhead + int64(position.length)
+		l.getSegmentLocked(position.segmentID).liveBytes -= RecordOverhead + int64(position.length)
 		delete(l.index, hash)
 	}
 }
@@ -150,9 +168,12 @@ func (l *Log) Append(hash chunk.Hash, stored []byte, tag uint32) error {
 	if l.closed {
 		return fmt.Errorf("append chunk %s: %w", hash, os.ErrClosed)
 	}
-	l.writeBuffer = appendRecord(l.writeBuffer[:0], hash, stored)
+	l.writeBuffer = append(appendHeader(l.writeBuffer[:0], hash, uint32(len(stored))), stored...)
 	recordSize := int64(len(l.writeBuffer))
 	if l.active == nil || l.active.size > 0 && l.active.size+recordSize > l.segmentSize {
+		if l.active != nil && l.hasIndexFiles {
+			_, _ = buildIndexFile(l.active.file) // Without it, the next Open scans the segment.
+		}
 		created, err := l.openSegment(l.lastSegmentID + 1)
 		if err != nil {
 			return fmt.Errorf("append chunk %s: %w", hash, err)
@@ -166,7 +187,7 @@ func (l *Log) Append(hash chunk.Hash, stored []byte, tag uint32) error {
 
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
-	l.insertLocked(hash, location{segment: target, offset: target.size + RecordOverhead, length: uint32(len(stored)), tag: tag})
+	l.insertLocked(hash, location{segmentID: target.id, offset: target.size + RecordOverhead, length: uint32(len(stored)), tag: tag})
 	target.size += recordSize
 	l.size += recordSize
 	return nil
@@ -178,11 +199,12 @@ func (l *Log) Read(hash chunk.Hash) ([]byte, error) {
 	for {
 		l.indexMu.Lock()
 		position, found := l.index[hash]
+		source := l.getSegmentLocked(position.segmentID)
 		l.indexMu.Unlock()
 		if !found {
 			return nil, chunk.ErrNotFound
 		}
-		stored, err := position.read(hash)
+		stored, err := source.read(hash, position)
 		if err == nil || l.removeAt(hash, position) {
 			return stored, err
 		}
@@ -194,7 +216,7 @@ func (l *Log) removeAt(hash chunk.Hash, position location) bool {
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
 	current := l.index[hash]
-	if current.segment != position.segment || current.offset != position.offset {
+	if current.segmentID != position.segmentID || current.offset != position.offset {
 		return false
 	}
 	l.removeLocked(hash)
@@ -250,23 +272,26 @@ func (l *Log) ListSegments() []SegmentInfo {
 func (l *Log) ListRecords(segmentID uint64) []Record {
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
-	index, found := l.findSegmentLocked(segmentID)
-	if !found {
+	listed := l.getSegmentLocked(segmentID)
+	if listed == nil {
 		return nil
 	}
-	listed := l.segments[index]
 	records := make([]Record, 0, len(listed.hashes))
 	for _, hash := range listed.hashes {
-		if position := l.index[hash]; position.segment == listed {
+		if position := l.index[hash]; position.segmentID == segmentID {
 			records = append(records, Record{Hash: hash, Tag: position.tag})
 		}
 	}
 	return records
 }
 
-func (l *Log) findSegmentLocked(segmentID uint64) (int, bool) {
-	index := slices.IndexFunc(l.segments, func(candidate *segment) bool { return candidate.id == segmentID })
-	return index, index >= 0
+// getSegmentLocked returns nil for a segment that has been deleted.
+func (l *Log) getSegmentLocked(segmentID uint64) *segment {
+	index, found := slices.BinarySearchFunc(l.segments, segmentID, func(candidate *segment, id uint64) int { return cmp.Compare(candidate.id, id) })
+	if !found {
+		return nil
+	}
+	return l.segments[index]
 }
 
 // SealSegment ensures that no later append goes to a segment.
@@ -285,18 +310,17 @@ func (l *Log) DeleteSegment(segmentID uint64) error {
 	l.SealSegment(segmentID)
 
 	l.indexMu.Lock()
-	index, found := l.findSegmentLocked(segmentID)
-	if !found {
+	deleted := l.getSegmentLocked(segmentID)
+	if deleted == nil {
 		l.indexMu.Unlock()
 		return nil
 	}
-	deleted := l.segments[index]
 	l.removeTailLocked(deleted, 0)
-	l.segments = slices.Delete(l.segments, index, index+1)
+	l.segments = slices.DeleteFunc(l.segments, func(candidate *segment) bool { return candidate == deleted })
 	l.size -= deleted.size
 	l.indexMu.Unlock()
 
-	if err := errors.Join(deleted.file.Close(), os.Remove(deleted.file.Name())); err != nil {
+	if err := errors.Join(deleted.file.Close(), os.RemoveAll(getIndexPath(deleted.file)), os.Remove(deleted.file.Name())); err != nil {
 		return fmt.Errorf("delete segment: %w", err)
 	}
 	return nil
@@ -305,7 +329,7 @@ func (l *Log) DeleteSegment(segmentID uint64) error {
 // removeTailLocked removes the chunks that lie at or after offset in a segment.
 func (l *Log) removeTailLocked(from *segment, offset int64) {
 	for _, hash := range from.hashes {
-		if position := l.index[hash]; position.segment == from && position.offset >= offset {
+		if position := l.index[hash]; position.segmentID == from.id && position.offset >= offset {
 			l.removeLocked(hash)
 		}
 	}

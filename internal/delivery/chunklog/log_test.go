@@ -1,11 +1,13 @@
 package chunklog_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -94,4 +96,74 @@ func TestDeleteSegmentKeepsCopiesElsewhere(t *testing.T) {
 	require.True(t, log.Has(chunks.Hashes[0]))
 	require.False(t, log.Has(chunks.Hashes[1]))
 	require.Equal(t, oldest.SizeBytes/2, log.SizeBytes())
+}
+
+func TestIndexFilesAreRebuiltWhenInvalid(t *testing.T) {
+	directory, chunks := t.TempDir(), chunktest.GenerateSet(1, 20, 100)
+	reopen := func() *chunklog.Log {
+		log, err := chunklog.OpenIndexed(directory, 400)
+		require.NoError(t, err)
+		return log
+	}
+	log := reopen()
+	for index, hash := range chunks.Hashes {
+		require.NoError(t, log.Append(hash, chunks.Stored[index], 0))
+	}
+	require.NoError(t, log.Close())
+	paths, err := filepath.Glob(filepath.Join(directory, "*.index"))
+	require.NoError(t, err)
+	require.Len(t, paths, 9)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[10]++
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	require.NoError(t, os.Truncate(paths[1], 5))
+	require.NoError(t, os.Remove(paths[2]))
+	// A power loss takes the end of the last full segment, but not its index file.
+	require.NoError(t, os.Truncate(filepath.Join(directory, "0000000000000009.chunks"), 200))
+
+	log = reopen()
+	defer log.Close()
+	for index, hash := range chunks.Hashes {
+		require.Equal(t, index != 17, log.Has(hash), "chunk %d", index)
+		if stored, err := log.Read(hash); index != 17 {
+			require.NoError(t, err)
+			require.Equal(t, chunks.Stored[index], stored)
+		}
+	}
+	require.NoError(t, log.DeleteSegment(1))
+	require.NoFileExists(t, paths[0])
+}
+
+// BenchmarkOpen opens 1 GB in chunks of 6.5 kB whose files are not in the page cache.
+func BenchmarkOpen(b *testing.B) {
+	directory, stored := b.TempDir(), make([]byte, 6500)
+	log, err := chunklog.OpenIndexed(directory, 64<<20)
+	require.NoError(b, err)
+	for index := range 1_000_000_000 / len(stored) {
+		require.NoError(b, log.Append(chunk.Hash{byte(index), byte(index >> 8), byte(index >> 16)}, stored, 0))
+	}
+	require.NoError(b, log.Close())
+	for name, open := range map[string]func(string, int64) (*chunklog.Log, error){"scan": chunklog.Open, "indexed": chunklog.OpenIndexed} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				evictFromPageCache(b, directory)
+				b.StartTimer()
+				log, err := open(directory, 64<<20)
+				require.NoError(b, err)
+				require.NoError(b, log.Close())
+			}
+		})
+	}
+}
+
+func evictFromPageCache(b *testing.B, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(b, err)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	}
 }

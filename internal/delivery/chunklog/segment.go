@@ -32,16 +32,18 @@ type segment struct {
 	hashes []chunk.Hash
 }
 
-func appendRecord(buffer []byte, hash chunk.Hash, stored []byte) []byte {
+func appendHeader(buffer []byte, hash chunk.Hash, length uint32) []byte {
 	buffer = append(buffer, recordMagic...)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(stored)))
-	buffer = append(buffer, hash[:]...)
-	return append(buffer, stored...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, length)
+	return append(buffer, hash[:]...)
 }
 
-// scanRecords calls visit with the position of each record's stored bytes, and returns the size of
-// the file. It stops at the first invalid header, such as a write that a crash interrupted.
-func scanRecords(file *os.File, visit func(hash chunk.Hash, offset int64, length uint32) error) (int64, error) {
+// recordVisitor receives the position of a record's stored bytes.
+type recordVisitor func(hash chunk.Hash, offset int64, length uint32) error
+
+// scanRecords calls visit for each record, and returns the size of the file. It stops at the first
+// invalid header, such as a write that a crash interrupted.
+func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return 0, err

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
@@ -18,6 +20,10 @@ const (
 	replicaSegmentBytes = 64 << 20
 	// maxLivePercent is the share of live bytes below which a segment is rewritten.
 	maxLivePercent = 75
+	// A scrub is paced after scrubBurstBytes, so that it takes little from Raft's disk and processor.
+	scrubBytesPerSecond = 32 << 20
+	scrubBurstBytes     = 512 << 20
+	scrubBatchBytes     = 1 << 20
 )
 
 // replica holds the chunks on this store's disk. A chunk's tag is the time of its last upload, in
@@ -34,7 +40,7 @@ type replica struct {
 }
 
 func openReplica(directory string, metrics *metrics) (*replica, error) {
-	log, err := chunklog.Open(directory, replicaSegmentBytes)
+	log, err := chunklog.OpenIndexed(directory, replicaSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -134,11 +140,17 @@ func (r *replica) listHashes() []chunk.Hash {
 
 // scrub verifies every chunk.
 func (r *replica) scrub(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes)
+	byteCount := 0
 	for _, hash := range r.listHashes() {
+		stored, _ := r.read(hash) // read handles a corrupt chunk.
+		if byteCount += len(stored); byteCount >= scrubBatchBytes {
+			_ = limiter.WaitN(ctx, byteCount) // fails only when ctx ends
+			byteCount = 0
+		}
 		if ctx.Err() != nil {
 			return
 		}
-		_, _ = r.read(hash) // read handles a corrupt chunk.
 	}
 }
 
