@@ -1,0 +1,51 @@
+# Restore speed
+
+Unless a figure says otherwise, it comes from a quiet 32-core AMD EPYC virtual machine with Linux 7.3, at commit 1bcfd7b,
+with all isolation and cgroups on. Images are in the page cache of a local disk, not on FUSE. Each cell lists three runs
+in order, and each run takes new snapshots.
+
+    go test -run '^$' -bench 'Latency|Throughput|Cold' ./internal/host/sandbox
+
+## Results
+
+| | Python, 300 MiB table | Go, 32 MiB heap | Node, 1 million objects |
+| --- | --- | --- | --- |
+| Restore to first response, p50 (ms) | 2.1, 2.4, 2.5 | 2.8, 3.1, 2.9 | 5.5, 5.7, 9.9 |
+| Goal (ms) | 3 | 1.5, **missed** | 6, missed once |
+| p99 (ms) | 3.2, 3.7, 3.5 | 4.3, 5.5, 4.6 | 7.4, 8.8, 12.8 |
+| Private memory and page tables (KiB) | 744, 780, 760 | 664, 844, 728 | 1,192, 1,200, 5,456 |
+| Restore, invoke and kill, one host (per s) | 2,954, 2,880, 2,734 | 2,650, 2,777, 2,465 | 1,671, 1,217, 1,224 |
+| Cold start in the same sandbox (ms) | 1,196, 1,160, 1,182 | 40, 36, 36 | 831, 744, 705 |
+
+The third Node snapshot wrote to three times as much memory in every copy. I did not find out why; leftover garbage
+collection work, as below, is the likely cause.
+
+## CRIU
+
+The same Python initialization, checkpointed by CRIU 4.1.1 from Debian 13, with no namespaces. The process answered on a
+named pipe, because that CRIU cannot dump a TCP listener on this kernel. The time runs from starting `criu restore -d` to
+the first response; the `criu lazy-pages` daemon was started beforehand and not timed. Each figure is the median of 11.
+
+| | ms |
+| --- | --- |
+| `criu restore` | 248, 234, 265 |
+| `criu restore --lazy-pages` | 81, 72, 77 |
+| burst | 2.1, 2.4, 2.5 |
+
+## Where the time goes
+
+On the shared development machine, at a moment when it was 94% idle, a Python restore took 4.0 ms: 0.05 ms to take a
+prepared sandbox, 1.4 ms for the stub's 66 mappings and its mounts, and the rest in the interpreter. A second invocation
+of the same copy took 0.44 ms, so about 2 ms is first-touch page faults, of which 160 copy a page. In Go a second
+invocation took 1.0 ms, two thirds of the goal with no restore at all.
+
+## What was tried
+
+| Change | Effect alone |
+| --- | --- |
+| Populate the pages that earlier copies wrote (`MADV_POPULATE_WRITE`), while the process has one thread | Alternating, 150 restores each, development machine, p50: Python 3.90 to 3.90 ms, Node 8.26 to 8.24 ms, Go 4.64 to 3.89 ms. **Dropped**: it needs a learning step in every host, and would still leave Go far from its goal. I had expected the exception to be the cost of a fault; for Python it is evidently the page. |
+| A full garbage collection before Node's snapshot | V8 was in the middle of incremental marking, and every copy finished it. p50 fell from 49 ms to 8 ms and private memory from 10.4 MiB to under 1 MiB (development machine, under different loads). |
+| `GOMAXPROCS` by memory size, not the builder's 32 cores | The restore program of the Go function shrank from 33 kB to 21 kB with its thread count. Its time was not measured alone. |
+
+Two choices follow the prototype's measurements and were not measured again: neighbouring mappings are merged, and
+mappings are spread over eight data files to divide the inode lock.
