@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,7 +15,17 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const publishTimeout = time.Minute
+const (
+	publishTimeout  = time.Minute
+	maxPublishDelay = 2 * time.Second
+)
+
+// drawPublishDelay returns a delay whose density grows exponentially. If all hostCount hosts learn the
+// same working set at once, about one publishes without delay, and the others find that it has.
+func drawPublishDelay(hostCount int) time.Duration {
+	fraction := 1 + math.Log(1-rand.Float64())/math.Log(float64(hostCount+1))
+	return time.Duration(max(0, fraction) * float64(maxPublishDelay))
+}
 
 func (h *Host) completeRun(ctx context.Context, request *wire.CompleteRequest) error {
 	return h.config.Router.Call(ctx, request.Run.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
@@ -26,6 +38,11 @@ func (h *Host) completeRun(ctx context.Context, request *wire.CompleteRequest) e
 func (h *Host) publishWorkingSet(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
+	select {
+	case <-time.After(drawPublishDelay(max(1, len(h.config.Members.View().Hosts())))):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	key := &wire.VersionKey{Function: version.Function, Manifest: version.Manifest}
 	var current *wire.Version
 	err := h.config.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {

@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// A version is hot once its cell has missed hotMissCount chunks, as estimated from this host's
-	// share of the misses, with no pause longer than maxMissGap.
-	hotMissCount = 128
-	maxMissGap   = 5 * time.Second
+	// A version is hot once its cell has missed minMissCount chunks and one in chunksPerMiss of all its
+	// chunks, with no pause longer than maxMissGap. A host estimates that from its share of the misses.
+	minMissCount  = 256
+	chunksPerMiss = 25
+	maxMissGap    = 5 * time.Second
 	// refillInterval keeps a cache that evicts a filled version from reading it again and again.
 	refillInterval = 10 * time.Minute
 	// cacheShareDivisor makes a fill take at most half of the cache, before compression.
@@ -45,21 +46,24 @@ type Config struct {
 
 // Filler is safe for concurrent use.
 type Filler struct {
-	config Config
-	queue  chan chunk.Hash
+	config  Config
+	queue   chan chunk.Hash
+	getTime func() time.Time
 
 	mutex   sync.Mutex
 	demands expiring.Map[chunk.Hash, demand]
 }
 
 type demand struct {
-	missCount          int
+	missCount int
+	// requiredCount is the cell's miss count that pays for a fill, or zero until the size is known.
+	requiredCount      int
 	missedAt, filledAt time.Time
 }
 
 // New returns a filler, which fetches nothing until Run is called.
 func New(config Config) *Filler {
-	f := &Filler{config: config, queue: make(chan chunk.Hash, maxQueuedCount)}
+	f := &Filler{config: config, queue: make(chan chunk.Hash, maxQueuedCount), getTime: time.Now}
 	f.Reset()
 	return f
 }
@@ -75,13 +79,13 @@ func (f *Filler) Reset() {
 func (f *Filler) CountMiss(version chunk.Hash) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now := time.Now()
+	now := f.getTime()
 	current, _ := f.demands.Get(version)
 	if now.Sub(current.missedAt) > maxMissGap {
 		current.missCount = 0
 	}
 	current.missCount, current.missedAt = current.missCount+1, now
-	if now.Sub(current.filledAt) > refillInterval && current.missCount*f.config.GetRootCount() >= hotMissCount {
+	if now.Sub(current.filledAt) > refillInterval && current.missCount*f.config.GetRootCount() >= max(minMissCount, current.requiredCount) {
 		select {
 		case f.queue <- version:
 			current.filledAt = now
@@ -89,6 +93,20 @@ func (f *Filler) CountMiss(version chunk.Hash) {
 		}
 	}
 	f.demands.Set(version, current)
+}
+
+// confirmDemand reports whether the cell has missed requiredCount chunks. If not, CountMiss queues the
+// version again once it has.
+func (f *Filler) confirmDemand(version chunk.Hash, requiredCount int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	current, _ := f.demands.Get(version)
+	if current.missCount*f.config.GetRootCount() >= requiredCount {
+		return true
+	}
+	current.requiredCount, current.filledAt = requiredCount, time.Time{}
+	f.demands.Set(version, current)
+	return false
 }
 
 // Run fills hot versions until ctx ends.
@@ -116,6 +134,9 @@ func (f *Filler) fillVersion(ctx context.Context, delivery Delivery, version chu
 	root, err := manifest.LoadRoot(ctx, source, version)
 	if err != nil {
 		return err
+	}
+	if !f.confirmDemand(version, root.DataChunkCount()/chunksPerMiss) {
+		return nil
 	}
 	shareBytes := int64(root.DataChunkCount()) * int64(root.ChunkSize()) / int64(f.config.GetRootCount())
 	if shareBytes > f.config.CacheBytes/cacheShareDivisor {

@@ -13,8 +13,13 @@ const (
 	// maxWorkingSetCount bounds what a version can accumulate.
 	maxWorkingSetCount = 4
 	sampleCount        = 3
-	// A sample ends with its invocation, or after a sampleInterval in which another invocation began.
-	sampleInterval = 3 * time.Second
+	// A sample ends with its invocation, or after sampleInterval if another invocation has begun.
+	sampleInterval = 2 * time.Second
+	// Until its handler has a working set, a version is slow on every new host. Its first sample
+	// therefore also ends after quietInterval without a fault, and is final if it has at most
+	// maxImmediatePages.
+	quietInterval     = 250 * time.Millisecond
+	maxImmediatePages = 512
 	// sampleWaitTimeout is how long the learner waits for a restore to take its next sample from.
 	sampleWaitTimeout = 5 * time.Second
 	// maxUnconfirmedPages is the most that is published without sampleCount samples.
@@ -22,7 +27,7 @@ const (
 	// minFirstHandlerPages is the least that is worth publishing for a version whose only working
 	// set ends before the handler. Any other version needs minFurtherPages for each invocation.
 	minFirstHandlerPages = 8
-	minFurtherPages      = 64
+	minFurtherPages      = 48
 )
 
 // pageTracer is the part of an imagefs.Volume that the learner uses.
@@ -30,6 +35,7 @@ type pageTracer interface {
 	StartTrace()
 	StopTrace() []manifest.Page
 	EvictPages([]manifest.Page)
+	StallTime() time.Duration
 }
 
 // learner finds the pages that every invocation needs and no working set has.
@@ -79,19 +85,21 @@ func (l *learner) learnPages(ctx context.Context, isSuperseded func() bool) []ma
 	if l.workingSetCount >= maxWorkingSetCount {
 		return nil
 	}
-	candidates, _ := l.takeSample(ctx, nil, func() {})
-	minPages := minFirstHandlerPages
+	candidates, _ := l.takeSample(ctx, nil, l.workingSetCount <= 1, func() {})
+	minPages, confirmationCount := minFirstHandlerPages, sampleCount-1
 	if l.workingSetCount > 1 {
 		minPages = minFurtherPages
 		if len(candidates) < minFurtherPages*int(l.invocationCount.Load()) {
 			return nil
 		}
+	} else if len(candidates) <= maxImmediatePages {
+		confirmationCount = 0
 	}
-	for range sampleCount - 1 {
+	for range confirmationCount {
 		if len(candidates) < minPages || isSuperseded() {
 			return nil
 		}
-		pages, isTaken := l.takeSample(ctx, time.After(sampleWaitTimeout), func() {
+		pages, isTaken := l.takeSample(ctx, time.After(sampleWaitTimeout), false, func() {
 			l.tracer.EvictPages(slices.SortedFunc(slices.Values(candidates), manifest.ComparePages))
 			l.tracer.StartTrace()
 		})
@@ -114,12 +122,12 @@ func (l *learner) learnPages(ctx context.Context, isSuperseded func() bool) []ma
 }
 
 // takeSample waits for a first invocation, calls prepare before it starts, and returns the trace.
-func (l *learner) takeSample(ctx context.Context, timeout <-chan time.Time, prepare func()) (pages []manifest.Page, isTaken bool) {
+func (l *learner) takeSample(ctx context.Context, timeout <-chan time.Time, endsWhenQuiet bool, prepare func()) (pages []manifest.Page, isTaken bool) {
 	select {
 	case offer := <-l.offers:
 		prepare()
 		close(offer.traced)
-		l.waitSampleEnd(ctx, offer)
+		l.waitSampleEnd(ctx, offer, endsWhenQuiet)
 		return l.tracer.StopTrace(), true
 	case <-timeout:
 	case <-ctx.Done():
@@ -127,14 +135,21 @@ func (l *learner) takeSample(ctx context.Context, timeout <-chan time.Time, prep
 	return nil, false
 }
 
-func (l *learner) waitSampleEnd(ctx context.Context, offer *sample) {
-	for initialCount := l.invocationCount.Load(); l.invocationCount.Load() == initialCount; {
+func (l *learner) waitSampleEnd(ctx context.Context, offer *sample, endsWhenQuiet bool) {
+	startedAt, initialCount, initialStall := time.Now(), l.invocationCount.Load(), l.tracer.StallTime()
+	for previousStall := initialStall; ; {
 		select {
-		case <-time.After(sampleInterval):
+		case <-time.After(quietInterval):
 		case <-offer.ended:
 			return
 		case <-ctx.Done():
 			return
 		}
+		stall := l.tracer.StallTime()
+		isQuiet := stall > initialStall && stall == previousStall
+		if endsWhenQuiet && isQuiet || l.invocationCount.Load() > initialCount && time.Since(startedAt) >= sampleInterval {
+			return
+		}
+		previousStall = stall
 	}
 }

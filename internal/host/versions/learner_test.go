@@ -27,6 +27,12 @@ func (c *fakePageCache) StopTrace() (pages []manifest.Page) {
 	return pages
 }
 
+func (c *fakePageCache) StallTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(len(c.trace))
+}
+
 func (c *fakePageCache) EvictPages(pages []manifest.Page) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,7 +69,7 @@ func TestLearner(t *testing.T) {
 		"extends a poor warm-up":           {workingSetCount: 2, restoreCount: 3, commonCount: 500, keyedCount: 16, expected: listPages(0, 500)},
 		"ignores keyed pages":              {workingSetCount: 2, restoreCount: 3, keyedCount: 500},
 		"ignores a small gain":             {workingSetCount: 2, restoreCount: 3, commonCount: 20},
-		"publishes one small sample":       {workingSetCount: 1, restoreCount: 1, commonCount: 50, expected: listPages(0, 50)},
+		"publishes one small sample":       {workingSetCount: 1, restoreCount: 1, commonCount: 800, expected: listPages(0, 800)},
 		"distrusts one large sample":       {workingSetCount: 1, restoreCount: 1, commonCount: 50, keyedCount: 5000},
 		"yields to another host":           {workingSetCount: 1, restoreCount: 3, commonCount: 50, isSuperseded: true},
 		"stops at the most sets permitted": {workingSetCount: maxWorkingSetCount, restoreCount: 3, commonCount: 500},
@@ -86,4 +92,20 @@ func TestLearner(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSmallFirstSampleDoesNotWaitForLongHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := &fakePageCache{resident: map[manifest.Page]bool{}}
+		l := newLearner(cache, 1)
+		learned := make(chan []manifest.Page)
+		go func() { learned <- l.learnPages(t.Context(), func() bool { return false }) }()
+		synctest.Wait()
+		defer l.observeInvocation(true)()
+		synctest.Wait()
+		startedAt := time.Now()
+		cache.touchPages(listPages(0, 100))
+		require.Equal(t, listPages(0, 100), <-learned)
+		require.Equal(t, 2*quietInterval, time.Since(startedAt))
+	})
 }
