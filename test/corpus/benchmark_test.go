@@ -2,6 +2,7 @@ package corpus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -39,5 +40,22 @@ func BenchmarkFirstInvocation(b *testing.B) {
 			b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "p50-ms")
 			b.ReportMetric(faultCount/float64(len(durations)), "faults/op")
 		})
+	}
+}
+
+// BenchmarkReuse measures the Runtime API and the bootstraps without the cluster.
+func BenchmarkReuse(b *testing.B) {
+	for name, f := range map[string]*function{
+		"python": python.newInlineFunction(b, ".py", "def handler(event, context): return event"),
+		"node":   node.newInlineFunction(b, ".js", "exports.handler = async (event) => event;"),
+	} {
+		restored := f.takeSnapshot()()
+		for size, event := range map[string]string{"small": `{"seat": 12}`, "6MB": `"` + strings.Repeat("x", 6e6) + `"`} {
+			b.Run(name+"/"+size, func(b *testing.B) {
+				for b.Loop() {
+					restored.call(event)
+				}
+			})
+		}
 	}
 }
