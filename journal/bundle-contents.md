@@ -55,3 +55,21 @@ Two details matter more than they look:
 - AWS's tutorial shell bootstrap waits in `curl`, a subprocess, which a snapshot cannot hold. Restarting the script
   in each copy would hide that, but would break the rule that initialization runs once. The deploy fails and names
   the subprocess, and two lines of bash fix the script.
+
+## Commands on a quiet machine
+
+`test/time-commands.sh` at commit 8d2954a, three runs on an otherwise idle 32-core AMD EPYC virtual machine, 4 hosts
+and 3 stores, no link cap. The first run, on a machine that had just started, was the worst for the large deploys.
+
+| | Median | Worst | Goal |
+| --- | --- | --- | --- |
+| `cluster up` | 0.69 s | 0.69 s | |
+| Deploy, small Python / Node.js | 1.0 / 1.3 s | 1.3 / 2.0 s | |
+| Deploy, 300 MB (initialization alone is 0.74 s) | 2.0 s | 4.3 s | 3.7 s; the worst run missed it |
+| Redeploy with one line changed, 2.5 MB new | 2.0 s | 2.5 s | |
+| Deploy, 1 GiB package | 8.5 s | 15.6 s | |
+| Reused sandbox, p50, Python / Node.js | 4.1 / 4.9 ms | 4.8 / 4.9 ms | 3 ms; missed |
+| 6 MB event and result, p50 | 234 ms | 241 ms | |
+
+The Runtime API and the bootstrap account for 0.17 to 0.18 ms of a reused invocation, and about 100 ms of the 6 MB
+one (`BenchmarkReuse` in `test/corpus`, on a busy machine).

@@ -44,6 +44,26 @@ of the built-in modules.
 | A complete `fetch("data:,")` | 714 (8.8 ms) | 358 |
 | Only load the module (adopted) | 815 | 308 |
 
+## A dry run at deploy
+
+Without a warm-up event the recorded working set ended where a copy asks for its event. In an `onsale` run on 512
+hosts, everything from there to the handler was fetched one fault at a time, and p99 start was 774 ms. No handler may
+run at deploy, so the bootstraps run a stand-in that uses the common parts of the interpreter. In Python it also reads
+the handler's code objects. No event is certain to stop short of the handler in a `provided` runtime, so it has none.
+
+Compressed bytes for the `seat-hold` examples with 1 MiB of state, one deploy each. "Left to fault" is what a real
+event then added to the working set.
+
+| | Working set | Left to fault |
+| --- | --- | --- |
+| Python, no dry run | 316 kB | 662 kB |
+| Python, dry run | 1,277 kB | 56 kB |
+| Node.js, no dry run | 768 kB | 1,908 kB |
+| Node.js, dry run | 3,597 kB | 99 kB |
+
+The stand-in was written with these examples in view, so other handlers will have more left. It also reads 36 to 38%
+more than the real event needs, which is why a deploy with a warm-up event skips it.
+
 ## Reseeding OpenSSL in Node.js
 
 OpenSSL reseeds when the process ID changes, but a copy has the same ID in its own namespace, and JavaScript has no

@@ -201,3 +201,20 @@ exports.handler = async () => performance.timeOrigin + performance.now();`).take
 	earliest := time.Now().UnixMilli() - 1
 	assert.GreaterOrEqual(t, decodeJSON[float64](t, restore().call("{}")), float64(earliest))
 }
+
+func TestDryRunDoesNotCallTheHandler(t *testing.T) {
+	runInlineCases(t, map[string]inlineCase{
+		"python": {extension: ".py", source: `
+import os
+calls = []
+def count(): calls.append(os.getpid()); return len(calls)
+def handler(event, context): return [count() for _ in range(1)][0]`},
+		"node": {extension: ".js", source: "let count = 0; exports.handler = async () => ++count;"},
+	}, func(t *testing.T, f *function, _ string) {
+		restored := f.takeSnapshot()()
+		result, err := restored.Invoke(t.Context(), runtimeapi.Invocation{ID: "dry", Event: []byte(`{"a":1}`), Timeout: waitTimeout, IsDryRun: true})
+		require.NoError(t, err)
+		assert.Empty(t, result.FunctionError, "%s", result.Body)
+		assert.Equal(t, "1", restored.call("{}"))
+	})
+}

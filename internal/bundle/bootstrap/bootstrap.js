@@ -7,6 +7,7 @@
 const fs = require("node:fs");
 
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
+const { runDry } = require("./dry-run.js");
 const { configureLogging, Invocation, reportError } = require("./invocation.js");
 const { createPlatformError, loadHandler } = require("./loader.js");
 const { reseed } = require("./reseed.js");
@@ -20,6 +21,7 @@ const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
 
 let client;
+let dryHandler;
 let invocation;
 let startErrorPath = "/init/error";
 
@@ -37,7 +39,7 @@ function exitWithError(error, errorType) {
 function startInvocation(connection, handler, onSettled) {
   const { head, body } = connection.receiveReply();
   invocation = new Invocation(head, onSettled);
-  invocation.start(handler, body);
+  invocation.start(head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, body);
 }
 
 /**
@@ -132,6 +134,8 @@ async function waitForRestore() {
 async function main() {
   client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
   configureLogging();
+  const { log } = console;
+  dryHandler = (event, context) => runDry(event, context, log);
   process.on("uncaughtException", (error) => exitWithError(error));
   process.on("unhandledRejection", (reason) => exitWithError(createPlatformError("Runtime.UnhandledPromiseRejection", reason)));
   process.on("beforeExit", () => invocation?.finish());

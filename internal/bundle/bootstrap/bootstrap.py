@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 import snapshot_restore_py
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, format_post, get_header
 from burst_context import LambdaContext
+from burst_dry_run import run_dry
 from burst_reseed import find_reseeders
 
 Handler = Callable[[Any, LambdaContext], Any]
@@ -132,7 +133,7 @@ def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
         context = LambdaContext(_request_id, head)
     except (ValueError, AttributeError) as error:
         raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
-    result = handler(event, context)
+    result = run_dry(handler, event, context) if b"\r\nBurst-Dry-Run: " in head else handler(event, context)
     if isinstance(result, bytes):
         return result
     try:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
@@ -15,8 +16,15 @@ import (
 // restoreTimeout bounds a throwaway copy's restore, including its after-restore hooks.
 const restoreTimeout = time.Minute
 
+const (
+	// dryRunEvent has a value of each JSON type.
+	dryRunEvent   = `{"text": "a\u00e9", "integer": 12345, "list": [1.5, true, null], "object": {}}`
+	dryRunTimeout = 10 * time.Second
+)
+
 // recordWorkingSets proves that a restored copy asks for an event, and records the pages that it
-// needs as the first working set. The pages that the warm-up events add are the second.
+// needs to get there, and for a dry run, as the first working set.
+// The pages that the warm-up events add are the second.
 func (b *build) recordWorkingSets(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -52,7 +60,7 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 		return nil, fmt.Errorf("open the new snapshot: %w", err)
 	}
 	defer image.Close()
-	if err := useCopy(ctx, image, func(*sandbox.Sandbox) error { return nil }); err != nil {
+	if err := useCopy(ctx, image, func(process *sandbox.Sandbox) error { return b.runDry(ctx, process, volume) }); err != nil {
 		return nil, err
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
@@ -84,6 +92,22 @@ func useCopy(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbo
 		return fmt.Errorf("restore the new snapshot: %w", err)
 	}
 	return use(process)
+}
+
+// runDry takes a copy along the path from an event to the next poll, without running the handler. Only
+// our own bootstraps can do that, and a warm-up event does it more exactly. The result does not matter.
+func (b *build) runDry(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume) error {
+	if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided || len(b.spec.WarmupEvents) > 0 {
+		return nil
+	}
+	_, err := process.Invoke(ctx, runtimeapi.Invocation{
+		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: b.spec.Function, IsDryRun: true,
+		Timeout: dryRunTimeout, StallTime: volume.StallTime,
+	})
+	if err != nil {
+		b.Logger.Warn("dry run failed", "function", b.spec.Function, "error", err)
+	}
+	return nil
 }
 
 // runWarmup tolerates a function error, because a handler that fails still shows which pages it needs.

@@ -112,6 +112,9 @@ func formatEventHeader(invocation Invocation, now time.Time) []byte {
 	header = appendHeader(header, "Lambda-Runtime-Aws-Request-Id", invocation.ID)
 	header = appendHeader(header, "Lambda-Runtime-Invoked-Function-Arn", invocation.FunctionARN)
 	header = appendHeader(header, "Lambda-Runtime-Client-Context", invocation.ClientContext)
+	if invocation.IsDryRun {
+		header = appendHeader(header, "Burst-Dry-Run", "1")
+	}
 	return append(header, "\r\n\r\n"...)
 }
 

@@ -47,6 +47,10 @@ type Invocation struct {
 	FunctionARN   string
 	ClientContext string // decoded JSON
 
+	// IsDryRun makes our own bootstraps run a stand-in for the handler. Any other
+	// client ignores it and runs the handler.
+	IsDryRun bool
+
 	// StallTime, if set, returns a cumulative count of the time that the
 	// platform has kept the sandbox from running. Its growth during the
 	// invocation is added to Timeout.
