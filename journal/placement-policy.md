@@ -72,3 +72,24 @@ On 128 hosts, the whole tail of the `cold` profile lay in its first 300 ms. Two 
   0.6 s on one machine, p99 start was 1,823, 1,845 and 1,159 ms with it and 1,516, 1,675 and 922 ms without.
   That machine was saturated by other work and the runs did not alternate, so this is only a hint that
   delivery ahead costs time where all hosts share their CPUs.
+
+## The long tail and a deploy under load, at 512 hosts
+
+An `onsale` run on 46 virtual machines showed three things.
+
+- The sale ran on 414 of 512 hosts, at 97% of their slots. Warm hosts were planned to run 25 points above
+  the mean, which is 100% once the mean is 75%. A full host pushes out the tail versions cached there. The
+  margin is now a quarter of the mean free capacity. Simulated: 8.9% to 8.2% cold tail starts, for 15% more
+  delivered bytes.
+- 5,000 tail invocations caused 1,341 restores, where that Zipf distribution is expected to name 1,214
+  distinct versions, so placement could save a tenth at most. But a host that has only the working set
+  looked as good as one that had run the version and holds its faulted pages too. Sparse versions now
+  prefer the latter, between cells (`WARMTH_USED`) and within one (`firstUseTime`). The simulation has no
+  page faults and cannot show this gain.
+- Preseeding covered the hosts that *ran* the previous version, but the next arrivals go to the hosts that
+  were readied ahead and run nothing yet. Those are now preseeded too.
+
+Failed first try: "sparse" meant only a low restore rate. The 100 long-running invocations before the sale
+then packed onto few hosts, cold sale starts rose from 0.77% to 1.1%, and the simulated p99 went from 5 to
+93 ms. Turning off one part at a time found `firstUseTime`. A sparse version must now also have few busy
+slots, which gives 0.68%.

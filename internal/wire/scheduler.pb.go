@@ -28,8 +28,11 @@ const (
 	Warmth_WARMTH_COLD Warmth = 0
 	// A host holds the working set.
 	Warmth_WARMTH_CACHED Warmth = 1
+	// A host has run the version, so it also holds pages beyond the working set. Only a version with
+	// sparse traffic is in this state, which keeps it on one host without concentrating a burst.
+	Warmth_WARMTH_USED Warmth = 2
 	// A host has an idle sandbox.
-	Warmth_WARMTH_IDLE Warmth = 2
+	Warmth_WARMTH_IDLE Warmth = 3
 )
 
 // Enum value maps for Warmth.
@@ -37,12 +40,14 @@ var (
 	Warmth_name = map[int32]string{
 		0: "WARMTH_COLD",
 		1: "WARMTH_CACHED",
-		2: "WARMTH_IDLE",
+		2: "WARMTH_USED",
+		3: "WARMTH_IDLE",
 	}
 	Warmth_value = map[string]int32{
 		"WARMTH_COLD":   0,
 		"WARMTH_CACHED": 1,
-		"WARMTH_IDLE":   2,
+		"WARMTH_USED":   2,
+		"WARMTH_IDLE":   3,
 	}
 )
 
@@ -1685,11 +1690,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"peer_bytes\x18\t \x01(\x04R\tpeerBytes\"9\n" +
 	"\vFleetStatus\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*=\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*N\n" +
 	"\x06Warmth\x12\x0f\n" +
 	"\vWARMTH_COLD\x10\x00\x12\x11\n" +
 	"\rWARMTH_CACHED\x10\x01\x12\x0f\n" +
-	"\vWARMTH_IDLE\x10\x022\xdf\x02\n" +
+	"\vWARMTH_USED\x10\x02\x12\x0f\n" +
+	"\vWARMTH_IDLE\x10\x032\xdf\x02\n" +
 	"\tScheduler\x12H\n" +
 	"\x11OpenPlacerSession\x12\x17.burst.v1.PlacerMessage\x1a\x16.burst.v1.PlacerUpdate(\x010\x01\x12C\n" +
 	"\x0fOpenHostSession\x12\x14.burst.v1.HostReport\x1a\x16.burst.v1.HostCommands(\x010\x01\x12F\n" +

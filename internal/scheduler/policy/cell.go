@@ -92,18 +92,21 @@ type Host struct {
 type version struct {
 	key VersionKey
 	// function is empty until a request has named the version.
-	function                                       string
-	holderCount, busyCount, idleCount, cachedCount int
-	summarizedWarmth                               wire.Warmth
-	demand                                         demand
+	function                          string
+	holderCount, busyCount, idleCount int
+	cachedCount, usedCount            int
+	summarizedWarmth                  wire.Warmth
+	demand                            demand
 }
 
 // holding is what one host has of one version: as reported, and as commanded since.
 type holding struct {
 	busyCount, idleCount int
 	cached, loading      bool
-	reservingCount       int
-	prefetchingCount     int
+	// used is set from the first sandbox until the host drops the version.
+	used             bool
+	reservingCount   int
+	prefetchingCount int
 	// arrivingSince is when the working set was first known to be on its way.
 	arrivingSince time.Time
 }
@@ -245,6 +248,7 @@ func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func
 	}
 	before := *held
 	change(held)
+	held.used = held.used && held.cached || held.busyCount+held.idleCount+held.reservingCount > 0
 	switch {
 	case !held.isArriving():
 		held.arrivingSince = time.Time{}
@@ -257,6 +261,7 @@ func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func
 	c.fairness.addBusy(v.function, busyChange)
 	v.idleCount += held.freeIdleCount() - before.freeIdleCount()
 	v.cachedCount += countIf(held.cached) - countIf(before.cached)
+	v.usedCount += countIf(held.used && held.cached) - countIf(before.used && before.cached)
 	if *held == (holding{}) {
 		delete(h.holdings, key)
 		v.holderCount--

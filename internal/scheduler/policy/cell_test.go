@@ -115,7 +115,7 @@ func newTestVersion(function string) *wire.Version {
 
 func TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost(t *testing.T) {
 	f, version := newFixture(3, 100), newTestVersion("a")
-	f.hosts[1].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true})
+	f.hosts[1].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, BusyCount: 1})
 	f.hosts[2].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, IdleCount: 1})
 
 	f.submit(&wire.PlaceRequest{Version: version})
@@ -343,4 +343,36 @@ func TestOnlyOneReservationIsAnsweredAheadOfItsAcknowledgement(t *testing.T) {
 	f.hosts[0].acknowledge(true)
 	f.advance(recentAckPeriod)
 	require.Empty(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})])
+}
+
+func TestSparseVersionStaysOnTheHostThatHasRunIt(t *testing.T) {
+	f, version := newFixture(4, 100), newTestVersion("a")
+	for _, h := range f.hosts {
+		h.report(nil, h.describe(version))
+	}
+	getWarmth := func() wire.Warmth { return f.cell.TakeSummary(f.now).Warmth[KeyOf(version.Manifest)] }
+	first := f.place(version).Placement.HostEpoch
+	require.Equal(t, wire.Warmth_WARMTH_USED, getWarmth())
+	for range 5 {
+		f.advance(time.Second)
+		require.Equal(t, first, f.place(version).Placement.HostEpoch)
+	}
+
+	for range 40 {
+		f.place(version)
+	}
+	require.Equal(t, wire.Warmth_WARMTH_CACHED, getWarmth())
+	for _, h := range f.hosts {
+		require.GreaterOrEqual(t, len(h.running), 10, "a burst is spread over every host")
+	}
+}
+
+func TestPreseedDuringABurstReachesTheHostsReadiedAhead(t *testing.T) {
+	f, previous := newFixture(32, 100), newTestVersion("v1")
+	for range 20 {
+		f.cell.RecordDemand(previous, f.now)
+	}
+	require.Greater(t, f.cell.Counters.DeliveredAhead, uint64(preseedHostCount))
+	request := &wire.PreseedRequest{Version: newTestVersion("v2"), PreviousManifest: previous.Manifest}
+	require.EqualValues(t, f.cell.Counters.DeliveredAhead, f.cell.Preseed(request, func(bool) {}, f.now))
 }

@@ -12,6 +12,9 @@ const (
 	recentWindow = 100 * time.Millisecond
 	// noiseCount is how many nearly simultaneous restores are still taken as chance.
 	noiseCount = 2
+	// A version with fewer restores per second and fewer busy slots than these is best kept on one host.
+	sparseRate      = 8
+	sparseBusyCount = 8
 	// maxGrowthFactor bounds how far a rising rate is extrapolated.
 	maxGrowthFactor = 2
 	// horizonMargin is added to twice the delivery time to give the horizon of the projection.
@@ -20,8 +23,9 @@ const (
 	restoresPerHostSecond = 25
 	// restoresPerDelivery keeps a short spike from causing more deliveries than starts.
 	restoresPerDelivery = 2
-	// plannedSkew is how far above the mean utilization warm hosts are planned to run. It is below
-	// affinityCap, so that new hosts are warm before the cap pushes load onto them.
+	// plannedSkew is the share of the cell's mean free capacity by which warm hosts are planned to run
+	// above the mean. New hosts are thus warm before affinityCap pushes load onto them, and a burst
+	// leaves slots on every host for the other versions that are cached there.
 	plannedSkew = affinityCap / 2
 
 	maxPrefetchesPerHost = 2
@@ -46,6 +50,10 @@ func (d *demand) projectRate(now time.Time) float64 {
 	return max(recentRate*growth, sustainedRate-noiseCount)
 }
 
+func (v *version) isSparse(now time.Time) bool {
+	return v.busyCount < sparseBusyCount && v.demand.sustained.getRate(now) < sparseRate
+}
+
 type prefetchTask struct {
 	key  VersionKey
 	done func(succeeded bool)
@@ -54,21 +62,18 @@ type prefetchTask struct {
 // RecordDemand counts one restore of a version, placed here or hinted by a placer, and starts
 // delivery to as many more hosts as the projected demand needs.
 func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
-	if c.options.DisableDeliveryAhead {
-		return
-	}
 	v := c.resolveVersion(descriptor)
 	v.demand.recent.add(1, now)
 	v.demand.sustained.add(1, now)
 	rate := v.demand.projectRate(now)
-	if rate <= 0 || v.holderCount == len(c.hosts) {
+	if c.options.DisableDeliveryAhead || rate <= 0 || v.holderCount == len(c.hosts) {
 		return
 	}
 
 	missingSlots := rate * (2*c.estimateDeliveryTime(descriptor) + horizonMargin).Seconds()
 	missingHosts := rate / restoresPerHostSecond
 	allowedHosts := v.demand.sustained.getCount(now) / restoresPerDelivery
-	plannedUtilization := min(1, c.meanUtilization()+plannedSkew)
+	plannedUtilization := c.meanUtilization() + plannedSkew*(1-c.meanUtilization())
 	countAsWarm := func(h *Host) {
 		missingSlots -= max(0, plannedUtilization-h.utilization()) * float64(h.member.Slots)
 		missingHosts--
@@ -113,11 +118,17 @@ func (c *Cell) listDeliveryTargets(descriptor *wire.Version) []*Host {
 }
 
 // Preseed delivers a new version to the hosts that run the previous one, and to at least two hosts.
-// It returns their number, and calls done once for each.
+// During a burst that includes the hosts readied ahead of it, and the new version inherits its demand.
+// Preseed returns the number of hosts, and calls done once for each.
 func (c *Cell) Preseed(request *wire.PreseedRequest, done func(succeeded bool), now time.Time) int {
+	isInBurst := false
+	if previous := c.versions[KeyOf(request.PreviousManifest)]; previous != nil {
+		isInBurst = !previous.isSparse(now)
+		c.resolveVersion(request.Version).demand = previous.demand
+	}
 	var chosen, others []*Host
 	for _, h := range c.listDeliveryTargets(request.Version) {
-		if held := h.holdings[KeyOf(request.PreviousManifest)]; held != nil && held.busyCount+held.idleCount > 0 {
+		if held := h.holdings[KeyOf(request.PreviousManifest)]; held != nil && (isInBurst || held.busyCount+held.idleCount > 0) {
 			chosen = append(chosen, h)
 		} else {
 			others = append(others, h)

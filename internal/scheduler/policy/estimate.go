@@ -13,6 +13,9 @@ const (
 	restoreTime = 3 * time.Millisecond
 	// deliverySetupTime covers the round trips for the manifest and the working-set index.
 	deliverySetupTime = 10 * time.Millisecond
+	// firstUseTime stands for the page faults outside the working set in a host's first run. A burst
+	// pays it on every host anyway, so it counts only for sparse traffic.
+	firstUseTime = 20 * time.Millisecond
 	// fullHostPenalty, times utilization, orders hosts that are otherwise equal. It is below
 	// restoreTime so that an idle sandbox wins on any host under the affinity cap.
 	fullHostPenalty = 2 * time.Millisecond
@@ -32,13 +35,14 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	var best *Host
 	var bestEstimate time.Duration
 	utilizationCap := c.meanUtilization() + affinityCap
+	isSparse := p.version.isSparse(now)
 	c.scanStart++
 	for offset := range c.hosts {
 		h := c.hosts[(c.scanStart+offset)%len(c.hosts)]
 		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) {
 			continue
 		}
-		estimate := c.estimateStartTime(h, p.version.key, p.request.Version, now)
+		estimate := c.estimateStartTime(h, p, isSparse, now)
 		if h.utilization() > utilizationCap {
 			estimate += overCapPenalty
 		}
@@ -55,17 +59,20 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	return best
 }
 
-func (c *Cell) estimateStartTime(h *Host, key VersionKey, descriptor *wire.Version, now time.Time) time.Duration {
+func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.Time) time.Duration {
 	estimate := time.Duration(h.utilization() * float64(fullHostPenalty))
 	if c.options.IgnoreCache {
 		return estimate
 	}
-	held := h.holdings[key]
+	held := h.holdings[p.version.key]
 	if held != nil && held.freeIdleCount() > 0 {
 		return estimate
 	}
 	estimate += restoreTime * time.Duration(1+h.restoringCount+len(h.unacknowledged))
-	delivery := c.estimateDeliveryTime(descriptor)
+	if isSparse && (held == nil || !held.used) {
+		estimate += firstUseTime
+	}
+	delivery := c.estimateDeliveryTime(p.request.Version)
 	switch {
 	case held != nil && held.cached:
 		return estimate

@@ -19,10 +19,12 @@ const (
 	maxRetryAfter      = 2 * time.Second
 )
 
-func (v *version) getWarmth() wire.Warmth {
+func (v *version) getWarmth(now time.Time) wire.Warmth {
 	switch {
 	case v.idleCount > 0:
 		return wire.Warmth_WARMTH_IDLE
+	case v.usedCount > 0 && v.isSparse(now):
+		return wire.Warmth_WARMTH_USED
 	case v.cachedCount > 0:
 		return wire.Warmth_WARMTH_CACHED
 	default:
@@ -38,11 +40,11 @@ func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
 	}
 	var warmth map[VersionKey]wire.Warmth
 	for key := range c.changedVersions {
-		if v := c.versions[key]; v.getWarmth() != v.summarizedWarmth {
+		if v := c.versions[key]; v.getWarmth(now) != v.summarizedWarmth {
 			if warmth == nil {
 				warmth = make(map[VersionKey]wire.Warmth)
 			}
-			v.summarizedWarmth = v.getWarmth()
+			v.summarizedWarmth = v.getWarmth(now)
 			warmth[key] = v.summarizedWarmth
 		}
 	}
