@@ -9,7 +9,7 @@ Spreading by load makes every host's first start cold; following the cache overl
 ## Options
 
 All figures are simulated (`internal/scheduler/simulation`, seed 1, 2,000 hosts, 6,000 versions;
-20,000 hosts gave the same picture and are in `docs/scheduling.md`).
+current figures, also for 20,000 hosts, are in `docs/scheduling.md`).
 
 | Option | Sale p99 | Sale cold | Refused | Host rejections | Tail cold | Delivered |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -71,7 +71,8 @@ On 128 hosts, the whole tail of the `cold` profile lay in its first 300 ms. Two 
 - **Delivery ahead competes with the first hosts** for the same roots. With 48 hosts and 600 starts in
   0.6 s on one machine, p99 start was 1,823, 1,845 and 1,159 ms with it and 1,516, 1,675 and 922 ms without.
   That machine was saturated by other work and the runs did not alternate, so this is only a hint that
-  delivery ahead costs time where all hosts share their CPUs.
+  delivery ahead costs time where all hosts share their CPUs. On 46 machines with 512 hosts, p99 start was
+  172 and 93 ms with it and 95 ms without: no clear difference, so it stays on from the first arrival.
 
 ## The long tail and a deploy under load, at 512 hosts
 
@@ -92,4 +93,5 @@ An `onsale` run on 46 virtual machines showed three things.
 Failed first try: "sparse" meant only a low restore rate. The 100 long-running invocations before the sale
 then packed onto few hosts, cold sale starts rose from 0.77% to 1.1%, and the simulated p99 went from 5 to
 93 ms. Turning off one part at a time found `firstUseTime`. A sparse version must now also have few busy
-slots, which gives 0.68%.
+slots, which gives 0.68%. At 20,000 hosts these changes together raised cold sale starts from 0.79% to
+0.999% and the p99 from 5 to 36 ms, and halved cold tail starts; the cause of the rise was not isolated.
