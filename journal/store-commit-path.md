@@ -49,6 +49,8 @@ The same runs, with one change undone:
 
 The last three were made for separate machines, where an earlier burst had shown syncs of 2-4 ms, a round
 trip of 2-4 ms, commits of 4-16 ms and costly wake-ups. Their gain there was not measured one by one.
+A later run with all of them, on six stores with 512 hosts at 5,000 starts/s, had syncs under 0.5 ms at the
+median and commits under 4 ms at the median and 16 ms at p99 (histogram bounds), but on other machines.
 
 - **Zero-filled logs.** Pebble reserves a new log with `fallocate`, so each sync also commits the file
   system's journal. Alternating 4 kB appends on ext4, 1,500 each, synced in 0.37 ms at the median that way

@@ -63,7 +63,7 @@ acknowledged entries" before the first fault. The explanation that fits all thre
 shared 127.0.0.1, so a new cluster could take the port of another one's killed store, and both had the
 same store names. The overlap itself was not captured. The harness now gives each store its own loopback
 address, and the cluster's identity includes the founders' addresses, so that such stores reject each
-other. The same 160 seeds then passed.
+other. The same 160 seeds then passed, and did so again at commit 52ad53f.
 
 ## Full disks
 
