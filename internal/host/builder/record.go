@@ -13,13 +13,12 @@ import (
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
 
-// restoreTimeout bounds a throwaway copy's restore, including its after-restore hooks.
-const restoreTimeout = time.Minute
-
 const (
-	// dryRunEvent has a value of each JSON type.
-	dryRunEvent   = `{"text": "a\u00e9", "integer": 12345, "list": [1.5, true, null], "object": {}}`
-	dryRunTimeout = 10 * time.Second
+	// restoreTimeout bounds a throwaway copy's restore, including its after-restore hooks.
+	restoreTimeout = time.Minute
+	// Copies are repeated up to maxCopyCount times, until repeatBudget has passed.
+	maxCopyCount = 24
+	repeatBudget = time.Second
 )
 
 // recordWorkingSets proves that a restored copy asks for an event, and records the pages that it
@@ -60,7 +59,7 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 		return nil, fmt.Errorf("open the new snapshot: %w", err)
 	}
 	defer image.Close()
-	if err := useCopy(ctx, image, func(process *sandbox.Sandbox) error { return b.runDry(ctx, process, volume) }); err != nil {
+	if err := b.useCopies(ctx, image, b.chooseDryRun(ctx, volume)); err != nil {
 		return nil, err
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
@@ -69,11 +68,26 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	}
 	volume.StartTrace()
 	for index := range b.spec.WarmupEvents {
-		if err := useCopy(ctx, image, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
+		if err := b.useCopies(ctx, image, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
 			return nil, err
 		}
 	}
 	return append(traces, volume.StopTrace()), nil
+}
+
+// useCopies calls useCopy once for our own bootstraps, which touch the same pages every time. Another
+// program's pages may depend on how its threads are scheduled, so it gets several copies.
+func (b *build) useCopies(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbox) error) error {
+	startedAt := time.Now()
+	for range maxCopyCount {
+		if err := useCopy(ctx, image, use); err != nil {
+			return err
+		}
+		if b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || time.Since(startedAt) > repeatBudget {
+			break
+		}
+	}
+	return nil
 }
 
 // useCopy restores a copy, calls use once it is idle, and waits for its death.
@@ -92,22 +106,6 @@ func useCopy(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbo
 		return fmt.Errorf("restore the new snapshot: %w", err)
 	}
 	return use(process)
-}
-
-// runDry takes a copy along the path from an event to the next poll, without running the handler. Only
-// our own bootstraps can do that, and a warm-up event does it more exactly. The result does not matter.
-func (b *build) runDry(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume) error {
-	if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided || len(b.spec.WarmupEvents) > 0 {
-		return nil
-	}
-	_, err := process.Invoke(ctx, runtimeapi.Invocation{
-		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: b.spec.Function, IsDryRun: true,
-		Timeout: dryRunTimeout, StallTime: volume.StallTime,
-	})
-	if err != nil {
-		b.Logger.Warn("dry run failed", "function", b.spec.Function, "error", err)
-	}
-	return nil
 }
 
 // runWarmup tolerates a function error, because a handler that fails still shows which pages it needs.

@@ -1,0 +1,97 @@
+package builder
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"debug/buildinfo"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+)
+
+const (
+	// dryRunEvent has a value of each JSON type.
+	dryRunEvent   = `{"text": "a\u00e9", "integer": 12345, "list": [1.5, true, null], "object": {}}`
+	dryRunTimeout = 10 * time.Second
+	// settleInterval without a fault shows that a copy has finished resuming.
+	settleInterval = 50 * time.Millisecond
+
+	bootstrapPath     = "root/var/task/bootstrap"
+	maxBootstrapBytes = 256 << 20
+	goClientModule    = "github.com/aws/aws-lambda-go"
+	// The Go client answers malformedClientContext with goClientRejection, without calling the handler.
+	malformedClientContext = `{"custom":{"dry":"run"}`
+	goClientRejection      = "failed to unmarshal client context json"
+)
+
+// chooseDryRun returns a function that takes an idle copy as far along the path from an event to the next
+// poll as it can go without running the handler. The function's result does not matter.
+func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
+	invocation := runtimeapi.Invocation{
+		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: b.spec.Function, IsDryRun: true,
+		Timeout: dryRunTimeout, StallTime: volume.StallTime,
+	}
+	switch {
+	case len(b.spec.WarmupEvents) > 0:
+		// A warm-up event takes that path more exactly.
+		return func(*sandbox.Sandbox) error { return nil }
+	case b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided:
+	case hasGoClient(b.directory):
+		invocation.ClientContext = malformedClientContext
+	default:
+		return func(process *sandbox.Sandbox) error { return waitSettled(ctx, process, volume) }
+	}
+	return func(process *sandbox.Sandbox) error {
+		if _, err := process.Invoke(ctx, invocation); err != nil {
+			return fmt.Errorf("send a dry run to a restored copy: %w", err)
+		}
+		return nil
+	}
+}
+
+// waitSettled waits until a copy stops faulting. A program that was checkpointed in its poll for an
+// event counts as idle before it has resumed.
+func waitSettled(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume) error {
+	deadline := time.Now().Add(dryRunTimeout)
+	for previousStall := time.Duration(-1); volume.StallTime() != previousStall && time.Now().Before(deadline); {
+		previousStall = volume.StallTime()
+		select {
+		case <-time.After(settleInterval):
+		case <-process.Done():
+			return cmp.Or(process.WaitIdle(ctx), errors.New("restored copy exited before any event"))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// hasGoClient reports whether a snapshot's bootstrap is a Go program that links aws-lambda-go's
+// invocation loop. The linker drops goClientRejection from one that uses only the module's types.
+func hasGoClient(snapshotDirectory string) bool {
+	root, err := os.OpenRoot(snapshotDirectory)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	if info, err := root.Stat(bootstrapPath); err != nil || info.Size() > maxBootstrapBytes {
+		return false
+	}
+	executable, err := fs.ReadFile(root.FS(), bootstrapPath)
+	if err != nil {
+		return false
+	}
+	info, err := buildinfo.Read(bytes.NewReader(executable))
+	return err == nil && bytes.Contains(executable, []byte(goClientRejection)) &&
+		slices.ContainsFunc(info.Deps, func(module *debug.Module) bool { return module.Path == goClientModule && module.Replace == nil })
+}
