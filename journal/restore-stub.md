@@ -29,17 +29,17 @@ the host, which is how sandboxes die with the host (`PDEATHSIG` follows a thread
 eventfds, which is how `Suspend` reaches subprocesses that left the process group.
 
 **The order of namespaces.** Choosing thread IDs with `clone3` needs a capability in the user namespace that owns the PID
-namespace. Cloning the root mount needs one in the host's. A multi-threaded process cannot change user namespace. So init
+namespace. Mounting needs one in the host's. A multi-threaded process cannot change user namespace. So init
 creates the user and PID namespaces together, the function's process is forked into that PID namespace as real root,
-mounts its root, and only then joins the user namespace.
+sets up its mounts, and only then joins the user namespace.
 
 **An inherited filter with a cookie.** Installing a seccomp filter cost 368 µs in the prototype and inheriting one 7 µs.
 The inherited filter must let the stub mount and clone. Matching on the instruction pointer fails, because a function can
 map its own code at that address after an `execve`. The filter instead passes any call whose sixth argument is a random
 value held in a register.
 
-**`chroot`, not `pivot_root`.** `pivot_root` walks every thread of the machine. The mounts under the new root are an empty
-tmpfs, so there is nothing to escape to.
+**No `pivot_root`.** It walks every thread of the machine. The root is mounted over a tmpfs that holds only `/dev`, so
+there is nothing to escape to.
 
 **A barrier before resuming.** The program stays in the copy's memory. Without a barrier, a resumed thread could rewrite
 the instructions of one that still has capabilities.

@@ -12,6 +12,11 @@ import (
 
 func isTemporary(path string) bool { return strings.HasPrefix(path, "/tmp/") }
 
+// HasLargeFiles reports whether the checkpoint has a LargeFileDirectory.
+func HasLargeFiles(files []TemporaryFile) bool {
+	return slices.ContainsFunc(files, func(file TemporaryFile) bool { return file.LargeFile != "" })
+}
+
 // createTemporaryFiles fills /tmp with entries that their owner can open in any way.
 func (r *restorer) createTemporaryFiles() {
 	for _, file := range r.process.TemporaryFiles {

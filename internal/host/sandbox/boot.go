@@ -57,11 +57,11 @@ type SnapshotInfo struct {
 // filled, and waits until it has initialized. A failure of the function is an
 // *InitError.
 func (m *Manager) Boot(ctx context.Context, directory string, spec Spec) (*Sandbox, error) {
-	s, entry, err := m.prepareBoot(ctx, directory, spec)
+	s, start, err := m.prepareBoot(ctx, directory, spec)
 	if err != nil {
 		return nil, err
 	}
-	s.start(entry)
+	start()
 	if _, err := s.waitInitialized(ctx, spec); err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func (m *Manager) Boot(ctx context.Context, directory string, spec Spec) (*Sandb
 // Snapshot boots a function as Boot does, adds its checkpoint to directory and
 // kills it. State that cannot be restored is an *InitError too.
 func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (info SnapshotInfo, err error) {
-	s, entry, err := m.prepareBoot(ctx, directory, spec)
+	s, start, err := m.prepareBoot(ctx, directory, spec)
 	if err != nil {
 		return SnapshotInfo{}, err
 	}
@@ -80,7 +80,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	prepareErr := s.process.WaitPrepared()
 	err = tracee.Trace(s.process.PID, s.process.PID, func(tracer *tracee.Tracer) error {
 		mask, err := checkpoint.NewCPUMask(tracer, s.process.PID, cmp.Or(spec.CPUFeatures, cpufeature.Detect()))
-		s.start(entry)
+		start()
 		if err = errors.Join(prepareErr, err, statErr); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory 
 	}
 	// The margin allows for a longer directory name on another host.
 	const maxBytes = launcher.MaxProgramBytes - 64<<10
-	if size := newRestoreEntry(directory, process).Size(); size > maxBytes {
+	if size := launcher.NewRestoreEntry(directory, process).Size(); size > maxBytes {
 		return &checkpoint.UnsupportedError{State: fmt.Sprintf(
 			"%d mappings, %d threads, %d files in /tmp and the unread data of pipes: their description has %d bytes, and the limit is %d",
 			len(process.Mappings), len(process.Threads), len(process.TemporaryFiles), size, maxBytes)}
@@ -133,7 +133,8 @@ func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory 
 	return nil
 }
 
-func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) (*Sandbox, *launcher.Entry, error) {
+// prepareBoot returns a sandbox, and the function that starts it, which must be called.
+func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) (s *Sandbox, start func(), err error) {
 	root, err := filepath.Abs(filepath.Join(directory, RootDirectory))
 	if err != nil {
 		return nil, nil, err
@@ -143,19 +144,27 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 	if err := errors.Join(commandErr, allowlistErr); err != nil {
 		return nil, nil, &InitError{Type: ErrorTypeInvalidSpec, Message: err.Error()}
 	}
-	entry := launcher.NewBootEntry(root, bundle.TaskRoot, argv, env)
+	entry := launcher.NewBootEntry(bundle.TaskRoot, argv, env)
 	if entry.Size() > launcher.MaxProgramBytes {
 		return nil, nil, &InitError{Type: ErrorTypeInvalidSpec, Message: fmt.Sprintf("the environment exceeds %d bytes", launcher.MaxProgramBytes)}
 	}
 	if err := allowlist.WriteHostsFile(root); err != nil {
 		return nil, nil, err
 	}
-	s, err := m.newSandbox(ctx, nil, spec.MemoryMB, allowlist)
+	mounts, err := m.createMounts(ctx, nil, launcher.NewMountsEntry(root, ""))
 	if err != nil {
 		return nil, nil, err
 	}
+	if s, err = m.newSandbox(ctx, nil, spec.MemoryMB, allowlist); err != nil {
+		mounts.Close()
+		return nil, nil, err
+	}
 	s.process.RuntimeAPI.Close() // a fresh process connects over TCP
-	return s, entry, nil
+	go func() {
+		<-s.done
+		mounts.Close()
+	}()
+	return s, func() { s.start(entry, mounts) }, nil
 }
 
 // buildCommand lets the function's variables override the runtime's, but not

@@ -34,6 +34,10 @@ type Image struct {
 	emulatedAnonymous []checkpoint.Range
 	writableBytes     uint64
 
+	mountsEntry *launcher.Entry
+	mountsLock  chan struct{} // a mutex whose wait can be cancelled
+	mounts      *launcher.Mounts
+
 	cause error // why it has no more copies; guarded by manager.mu
 }
 
@@ -59,7 +63,13 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	image := &Image{manager: m, entry: newRestoreEntry(directory, process), emulatedAnonymous: process.EmulatedAnonymous}
+	image := &Image{manager: m, entry: launcher.NewRestoreEntry(directory, process), emulatedAnonymous: process.EmulatedAnonymous}
+	var largeFileDirectory string
+	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
+		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)
+	}
+	image.mountsEntry = launcher.NewMountsEntry(filepath.Join(directory, RootDirectory), largeFileDirectory)
+	image.mountsLock = make(chan struct{}, 1)
 	for _, mapping := range process.Mappings {
 		if mapping.Protection&unix.PROT_WRITE != 0 {
 			image.writableBytes += mapping.Length()
@@ -78,19 +88,19 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	return image, err
 }
 
-func newRestoreEntry(directory string, process *checkpoint.Process) *launcher.Entry {
-	return launcher.NewRestoreEntry(filepath.Join(directory, RootDirectory), directory, process)
-}
-
 // Restore starts a copy. It returns before the copy runs, so that an event can
 // be written early; a later failure is returned by WaitIdle or Invoke. ctx
 // bounds only this call.
 func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
+	mounts, err := i.getMounts(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("restore: %w", err)
+	}
 	s, err := i.manager.newSandbox(ctx, i, i.metadata.MemoryMB, i.allowlist)
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
-	s.start(i.entry)
+	s.start(i.entry, mounts)
 	s.session.Resume(s.process.RuntimeAPI, i.metadata.Endpoint)
 	return s, nil
 }
@@ -105,4 +115,7 @@ func (i *Image) Fail(cause error) {
 }
 
 // Close kills any remaining copies and does not wait for them.
-func (i *Image) Close() { i.Fail(ErrClosed) }
+func (i *Image) Close() {
+	i.Fail(ErrClosed)
+	go i.releaseMounts() // unmounting waits for an RCU grace period
+}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -74,7 +75,7 @@ func (l *memoryLimiter) apply(prepared spare, memoryMB int, mappedBytes uint64) 
 	limits := cgroup.Limits{MemoryBytes: int64(memoryMB) << 20}
 	if prepared.cgroup != nil {
 		l.mu.Lock()
-		l.lastLimits = limits
+		l.lastLimits = cmp.Or(limits, l.lastLimits)
 		l.mu.Unlock()
 		return prepared.cgroup.SetLimits(limits)
 	}

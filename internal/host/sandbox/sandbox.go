@@ -38,7 +38,7 @@ type Sandbox struct {
 	callMu sync.Mutex
 }
 
-// newSandbox takes a spare. The caller must call start.
+// newSandbox takes a spare. The caller must call start or waitAndRelease.
 func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
 	s := &Sandbox{
 		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
@@ -66,8 +66,8 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 }
 
 // start runs entry in the sandbox. A failure ends the session.
-func (s *Sandbox) start(entry *launcher.Entry) {
-	if err := s.process.Run(entry); err != nil {
+func (s *Sandbox) start(entry *launcher.Entry, mounts *launcher.Mounts) {
+	if err := s.process.Run(entry, mounts); err != nil {
 		s.process.Kill() // supervise reports why it stopped reading
 	}
 	s.session.ServeLog(s.process.Log)
@@ -75,7 +75,6 @@ func (s *Sandbox) start(entry *launcher.Entry) {
 }
 
 func (s *Sandbox) supervise(entry *launcher.Entry) {
-	defer s.manager.running.Done()
 	err := s.process.WaitStarted(entry)
 	if _, isUserError := errors.AsType[*launcher.ExecError](err); isUserError {
 		s.session.ReportExit(err)
@@ -85,6 +84,11 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 	} else if s.image != nil {
 		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
 	}
+	s.waitAndRelease()
+}
+
+func (s *Sandbox) waitAndRelease() {
+	defer s.manager.running.Done()
 	s.process.Wait(func(status unix.WaitStatus) {
 		s.session.ReportExit(s.describeExit(status))
 		s.manager.unregister(s)

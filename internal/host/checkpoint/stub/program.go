@@ -223,5 +223,5 @@ func DecodeFailure(report, program []byte) error {
 }
 
 var pathArguments = map[uint16]int{
-	unix.SYS_EXECVE: 0, unix.SYS_CHDIR: 0, unix.SYS_OPENAT: 1, unix.SYS_OPEN_TREE: 1, unix.SYS_MOVE_MOUNT: 3,
+	unix.SYS_EXECVE: 0, unix.SYS_CHDIR: 0, unix.SYS_MOUNT: 1, unix.SYS_OPENAT: 1, unix.SYS_OPEN_TREE: 1, unix.SYS_MOVE_MOUNT: 3,
 }

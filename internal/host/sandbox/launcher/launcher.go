@@ -2,10 +2,10 @@
 //
 // A Launcher is a child process that runs only the stub, under the seccomp
 // filter that its descendants inherit. For each sandbox it forks an init process
-// in new user, PID and IPC namespaces, and a second process that prepares mount
-// and time namespaces. None of this depends on the function, so it can be done
+// in new user, PID and IPC namespaces, and a second process that prepares a
+// time namespace and joins a cgroup. None of this depends on the function, so it can be done
 // before a request arrives. Both processes are children of the host. An Entry
-// then gives the second one its root and clocks and takes its privileges away.
+// then gives the second one its mounts and clocks and takes its privileges away.
 package launcher
 
 import (
@@ -36,9 +36,10 @@ const (
 	fdSuspended
 	fdResumed
 	fdBaseMounts
-	fdHostMounts   // during setup, the network namespace
-	fdPIDNamespace // during setup, the UTS namespace
-	fdFirstFree    // during setup, the executable and its copy
+	fdPIDNamespace // during setup, the network namespace
+	fdFirstFree    // during setup, the UTS namespace
+	fdExecutable   // only during setup, like its copy
+	fdExecutableCopy
 )
 
 // MaxProgramBytes is the size of the largest program that a process accepts.
@@ -92,7 +93,7 @@ func startProcess(shared *Shared) (*Launcher, error) {
 		return nil, err
 	}
 	command := &exec.Cmd{
-		Path: fmt.Sprintf("/proc/self/fd/%d", fdFirstFree), Args: []string{"burst-launcher"}, Env: []string{}, Dir: "/",
+		Path: fmt.Sprintf("/proc/self/fd/%d", fdExecutable), Args: []string{"burst-launcher"}, Env: []string{}, Dir: "/",
 		ExtraFiles:  []*os.File{remote, shared.hostAlive, shared.suspended, shared.resumed, shared.baseMounts, shared.network, shared.hostname},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
@@ -158,9 +159,9 @@ func (l *Launcher) setUp() (*os.File, error) {
 // appendMemorySetup empties the address space above the stub's region.
 func appendMemorySetup(p *stub.Program, pid int) error {
 	// The kernel replaces /proc/self/exe only while the old file is not mapped.
-	const flags, executableCopy = unix.MAP_PRIVATE | unix.MAP_FIXED, fdFirstFree + 1
-	p.Call(unix.SYS_MMAP, stub.CodeAddress, stub.PageSize, unix.PROT_READ|unix.PROT_EXEC, flags, executableCopy, stub.PageSize)
-	p.Call(unix.SYS_MMAP, stub.ResidentAddress, stub.PageSize, unix.PROT_READ|unix.PROT_WRITE, flags, executableCopy, 2*stub.PageSize)
+	const flags = unix.MAP_PRIVATE | unix.MAP_FIXED
+	p.Call(unix.SYS_MMAP, stub.CodeAddress, stub.PageSize, unix.PROT_READ|unix.PROT_EXEC, flags, fdExecutableCopy, stub.PageSize)
+	p.Call(unix.SYS_MMAP, stub.ResidentAddress, stub.PageSize, unix.PROT_READ|unix.PROT_WRITE, flags, fdExecutableCopy, 2*stub.PageSize)
 
 	areas, areasErr := checkpoint.ReadAreas(pid)
 	vdso, image, vdsoErr := checkpoint.ReadVDSO(pid)
@@ -177,17 +178,16 @@ func appendMemorySetup(p *stub.Program, pid int) error {
 	p.Call(unix.SYS_MUNMAP, stub.EndAddress, endOfUserSpace-stub.EndAddress)
 
 	table, err := stub.BuildVDSOTable(image, vdso.Start-shift)
-	p.Call(unix.SYS_PWRITE64, executableCopy, p.Words(table...), uint64(8*len(table)), 0)
-	p.Call(unix.SYS_MMAP, stub.VDSOTableAddress, stub.PageSize, unix.PROT_READ, flags, executableCopy, 0)
+	p.Call(unix.SYS_PWRITE64, fdExecutableCopy, p.Words(table...), uint64(8*len(table)), 0)
+	p.Call(unix.SYS_MMAP, stub.VDSOTableAddress, stub.PageSize, unix.PROT_READ, flags, fdExecutableCopy, 0)
 	return err
 }
 
 func appendProcessSetup(p *stub.Program) error {
 	p.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, p.String("burst-launcher"))
-	p.Call(unix.SYS_SETNS, fdHostMounts, unix.CLONE_NEWNET)
-	p.Call(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWUTS)
-	p.Call(unix.SYS_CLOSE_RANGE, fdHostMounts, stub.LastDescriptor)
-	p.Open("/proc/self/ns/mnt", unix.O_RDONLY)
+	p.Call(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWNET)
+	p.Call(unix.SYS_SETNS, fdFirstFree, unix.CLONE_NEWUTS)
+	p.Call(unix.SYS_CLOSE_RANGE, fdPIDNamespace, stub.LastDescriptor)
 	p.Open("/proc/self/ns/pid", unix.O_RDONLY)
 	p.Call(unix.SYS_SETGROUPS, 0, 0)
 

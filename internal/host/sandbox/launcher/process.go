@@ -37,9 +37,9 @@ type Process struct {
 // ExecError reports that the function's executable could not be started.
 type ExecError struct{ error }
 
-// Run sends the process its only program.
-func (p *Process) Run(entry *Entry) error {
-	return sendProgram(p.control, entry.instantiate(p.HostUserID)...)
+// Run sends the process its only program, which starts from a copy of mounts.
+func (p *Process) Run(entry *Entry, mounts *Mounts) error {
+	return sendProgram(p.control, entry.instantiate(p.HostUserID, mounts)...)
 }
 
 // WaitPrepared waits until the process leads its process group and is ready for
@@ -55,7 +55,7 @@ func (p *Process) WaitStarted(entry *Entry) error {
 	if err := p.WaitPrepared(); err != nil {
 		return err
 	}
-	if err := p.readProgress(entry.program.Bytes()); err != nil || !entry.isBoot() {
+	if err := p.readProgress(entry.program.Bytes()); err != nil || !entry.executes {
 		return err
 	}
 	if report, _ := io.ReadAll(io.LimitReader(p.control, int64(stub.ReportBytes))); len(report) > 0 {

@@ -17,7 +17,7 @@ type Shared struct {
 	hostAlive, suspended, resumed *os.File
 	hostAliveWriter               *os.File
 
-	baseMounts *os.File // a mount namespace with only /dev and mount points
+	baseMounts *os.File // a mount namespace with only /dev
 	network    *os.File // an empty network namespace
 	hostname   *os.File // a UTS namespace
 }
@@ -113,10 +113,7 @@ func replaceRoot() error {
 }
 
 func populateRoot() error {
-	var err error
-	for _, name := range append([]string{lowerMountPoint}, mountPoints...) {
-		err = errors.Join(err, os.Mkdir(name, 0o755))
-	}
+	err := os.Mkdir("dev", 0o755)
 	for name, minor := range devices {
 		err = errors.Join(err, unix.Mknod("dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(1, minor))))
 	}

@@ -21,8 +21,6 @@ const (
 
 	// MaxProcesses bounds a sandbox's processes and threads.
 	MaxProcesses = 1024
-
-	temporaryMountOptions = "size=512m,nr_inodes=65536,mode=1777"
 )
 
 // Descriptors that the launcher creates for a sandbox, in order.
@@ -39,15 +37,9 @@ const (
 
 // Descriptors that a prepared process opens in place of the launcher's.
 const (
-	fdSandboxMounts = fdHostAlive + iota
-	fdClockOffsets
+	fdClockOffsets = fdHostAlive + iota
 	fdTimeNamespace
 )
-
-// lowerMountPoint receives the large files of /tmp. It stays outside the root.
-const lowerMountPoint = "lower"
-
-var mountPoints = []string{"tmp", "proc", "dev"}
 
 // Spawn creates the processes of a sandbox. The second one joins cgroups by
 // writing "0" to each of cgroupPaths. It may still be preparing when Spawn
@@ -133,20 +125,12 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, p.Words(0, 0))
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NPROC, p.Words(MaxProcesses, MaxProcesses))
 
-	p.CallPrivileged(unix.SYS_SETNS, fdBaseMounts, unix.CLONE_NEWNS)
-	p.CallPrivileged(unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWTIME)
-	const flags = unix.MS_NOSUID | unix.MS_NODEV
-	p.CallPrivileged(unix.SYS_MOUNT, p.String("tmp"), p.String("/tmp"), p.String("tmpfs"), flags, p.String(temporaryMountOptions))
-	p.CallPrivileged(unix.SYS_MOUNT, p.String("proc"), p.String("/proc"), p.String("proc"), flags|unix.MS_NOEXEC, p.String("hidepid=2"))
-	p.Open("/proc/self/ns/mnt", unix.O_RDONLY)
-	p.MoveDescriptor(0, fdSandboxMounts)
+	p.CallPrivileged(unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
 	p.Open("/proc/self/timens_offsets", unix.O_WRONLY)
 	p.MoveDescriptor(0, fdClockOffsets)
 	p.Open("/proc/self/ns/time_for_children", unix.O_RDONLY)
 	p.MoveDescriptor(0, fdTimeNamespace)
 
-	// The function's directory is visible only from the host's mount namespace.
-	p.CallPrivileged(unix.SYS_SETNS, fdHostMounts, unix.CLONE_NEWNS)
 	appendProgressMessage(p, fdControl)
 	p.Jump(resident.receive)
 }
