@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,8 @@ type Node struct {
 	cache   *cache.Cache
 	fetcher *fetcher
 	metrics *metrics
+	// subscriptionCount is the number of Subscribe calls in progress.
+	subscriptionCount atomic.Int64
 }
 
 // New opens the cache and registers the Swarm service.

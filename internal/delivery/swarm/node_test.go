@@ -99,6 +99,14 @@ func TestFillRootsFetchesEachChunkOnItsRoot(t *testing.T) {
 	}
 }
 
+func TestFillPausesOnlyUnderContention(t *testing.T) {
+	const fastest = 2 * time.Millisecond
+	require.Zero(t, computeFillPause(12*time.Millisecond, fastest, false))
+	require.Equal(t, yieldPause, computeFillPause(fastest, fastest, true))
+	require.Equal(t, 80*time.Millisecond, computeFillPause(27*time.Millisecond, fastest, false))
+	require.Equal(t, maxFillPause, computeFillPause(time.Minute, fastest, false))
+}
+
 func TestHostsWithConflictingViewsFinish(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 12, cellSize: 6})
 	// Every host plans without three others, and without the memory of having seen them.

@@ -5,15 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 )
 
 const (
-	// fillConcurrency keeps a background fill from queueing ahead of a working set.
-	fillConcurrency = 4
 	// maxDirectCount is the largest subscription, about 2 MB, that goes straight to the roots. Its time is
 	// mostly round trips, and a tree would also draw it through every host between the root and this one.
 	maxDirectCount = 96
@@ -78,12 +74,15 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 	}
 }
 
-// Subscribe fetches a working set, down the striped trees unless it is small. It requests the chunks in the given order,
-// and calls deliver on the caller's goroutine, once for each index, in the order of arrival. The bytes
-// are verified and must not be modified. A slow deliver does not delay forwarding to other hosts.
+// Subscribe fetches a working set, down the striped trees unless it is small. It requests the chunks in
+// the given order, and calls deliver on the caller's goroutine, once for each index, in the order of
+// arrival. The bytes are verified and must not be modified. A slow deliver does not delay forwarding to
+// other hosts.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	n.subscriptionCount.Add(1)
+	defer n.subscriptionCount.Add(-1)
 	for start := 0; start < len(hashes); start += maxSubscribedCount {
 		batch := hashes[start:min(len(hashes), start+maxSubscribedCount)]
 		if err := n.subscribeBatch(ctx, version, batch, func(index int, stored []byte) { deliver(start+index, stored) }); err != nil {
@@ -124,25 +123,4 @@ func (n *Node) subscribeBatch(ctx context.Context, version chunk.Hash, hashes []
 		}
 	}
 	return nil
-}
-
-// FillRoots fetches, at low priority, those of hashes that this host is its cell's root for, so that
-// a fault on any host of the cell takes one round trip.
-func (n *Node) FillRoots(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
-	plan := n.fetcher.getTopology().plan
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fillConcurrency)
-	for _, hash := range hashes {
-		if ctx.Err() != nil {
-			group.Go(ctx.Err)
-			break
-		}
-		if plan.GetStripe(hash).Root == n.fetcher.self && !n.cache.Has(hash) {
-			group.Go(func() error {
-				_, err := n.getChunk(ctx, version, hash, treeBulkMode)
-				return err
-			})
-		}
-	}
-	return group.Wait()
 }
