@@ -5,9 +5,12 @@ import (
 	"crypto/sha3"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -198,4 +201,20 @@ func TestWorkingSetIsLearnedWithoutKeyedPages(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	require.Greater(t, learnedBytes, uint64(commonBytes))
 	require.Less(t, learnedBytes, uint64(keyedBytes))
+}
+
+func TestGoDeployRecordsWorkingSetWithoutRunningHandler(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var runCount atomic.Int64
+	witness := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { runCount.Add(1) }))
+	defer witness.Close()
+	deployment := client.Deployment{Function: "witness", Path: t.TempDir()}
+	runCommand(t, exec.Command("go", "build", "-o", filepath.Join(deployment.Path, "bootstrap"), "./testdata/witness"))
+	deployment.Runtime, deployment.Env = api.RuntimeProvided, map[string]string{"WITNESS_URL": witness.URL}
+	deployment.AllowEgress = []string{witness.Listener.Addr().String()}
+
+	require.Greater(t, cluster.deploy(t, deployment).WorkingSetBytes, uint64(200_000))
+	require.Zero(t, runCount.Load())
+	require.Empty(t, cluster.invoke(t, "witness", "", "{}").FunctionError)
+	require.Positive(t, runCount.Load())
 }
