@@ -1,7 +1,7 @@
 # The verifier, and evidence that it can fail
 
 A checker that passes says little until it is seen to fail. The author of `burst verify` wrote none of
-the system, and derived the rules from the promises and the HTTP interface before reading its code.
+the system, and derived the rules from the promises and the HTTP interface.
 
 ## Decisions
 
@@ -44,18 +44,19 @@ verifier in its remote mode. One-way partitions and full disks are not in the lo
 | After a host's pause, superseded runs used their egress before the host noticed its lapsed lease. | 19 late reports in 6 pauses | The forwarder checks the lease before each write: 0 in the next 10 pauses. |
 | A deploy hung until the 2 minute initialization timeout, and blamed the function. | 1 of 10 deploys, at a load average of 2,300 | A race between the tracer and a fresh sandbox. |
 | A restore that was slow on a starved machine counted as a failed attempt after 10 s. | 2 reruns without a host fault | The limit is 60 s. |
-| With one of two gateways dead, concurrent calls could send all their retries to it. | 1 deploy failed during a `gateway:kill` | Reported to the client's owner. |
+| With one of two gateways dead, concurrent calls could send all their retries to it. | 1 deploy failed during a `gateway:kill` | Each call now visits every gateway. |
 
 ## Runs
 
 All on one 32-core AMD EPYC with 4 hosts, 64 clients and 500 new invocations a second, each kind of
-fault equally often. Other work kept the load average between 50 and 2,300 during the first three.
+fault equally often. Other work raised the load average to as much as 2,300.
 
 | Commit | Seed | Faults | Invocations | Deploys | Reruns | Worst origin ratio | Broken rules |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | before `0d47ea0` | 1 | 19 | 30,364 | 10 | 215 | 1.13 | 5,918 with a decision over 50 ms; 2 reruns without a host fault |
 | `f72e49d` | 2 | 114 | 258,023 | 78 | 1,003 | 0.91 | 3,698 with a decision over 50 ms; the egress failure, which had no rule yet |
 | `4b4049c` | 3 | 190 | 454,539 | 136 | 1,478 | 1.10 | 1,929 with a decision over 50 ms |
+| `11bede1` | 4 | 133 | 350,197 | 92 | 1,432 | 1.03 | 410 with a decision over 50 ms |
 
 In the third run 95% of the slow decisions were 503s. The gateway sends those after 42 ms, and they are
 timed at the client, so 8 ms of scheduling delay on either side breaks the limit.

@@ -25,9 +25,11 @@ const (
 	maxShortFault = time.Second
 	minLongFault  = 3 * time.Second
 	// faultInterval of normal service separates two faults.
-	faultInterval   = time.Second
-	recoveryTimeout = 2 * time.Minute
-	statusTimeout   = 5 * time.Second
+	faultInterval = time.Second
+	// Every second store fault waits longer, so that a store that failed last leads its groups again.
+	leaderReturnInterval = 3 * time.Second
+	recoveryTimeout      = 2 * time.Minute
+	statusTimeout        = 5 * time.Second
 )
 
 // ListFaultKinds returns every fault as ROLE:ACTION.
@@ -72,7 +74,11 @@ func planFaults(seed uint64, faultCount int, kinds []string, listNodes func(role
 func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []history.Fault {
 	var faults []history.Fault
 	for index, fault := range plan {
-		if !probe.Sleep(ctx, faultInterval) {
+		interval := faultInterval
+		if fault.Role == api.RoleStore && index%2 == 1 {
+			interval = leaderReturnInterval
+		}
+		if !probe.Sleep(ctx, interval) {
 			break
 		}
 		fault.Began = s.getElapsed()
