@@ -1,6 +1,6 @@
 // A line chart of the history's window.
 
-import { createElement, createLegendItem } from "./format.js";
+import { absent, createElement, createLegendItem } from "./format.js";
 import { windowSeconds } from "./history.js";
 
 const margin = { left: 54, right: 4, top: 8, bottom: 20 };
@@ -51,7 +51,10 @@ export class Chart {
     const paths = lines.map((points, index) => splitAtGaps(points).flatMap((run) => createPaths(run, this.#series[index].color, scale)));
     this.#svg.replaceChildren(...this.#createAxes(scale, step, now), ...paths.reverse().flat());
     this.#legend.replaceChildren(
-      ...this.#series.map(({ color, label }, index) => createLegendItem(color, label, this.#format(lines[index].at(-1)?.value ?? null))),
+      ...this.#series.map(({ color, label }, index) => {
+        const latest = lines[index].at(-1)?.value ?? null;
+        return createLegendItem(color, label, latest === null ? absent : this.#format(latest));
+      }),
     );
   }
 
