@@ -42,10 +42,17 @@ The same runs, with one change undone:
 
 | Change | Without | With | Verdict |
 | --- | --- | --- | --- |
-| Values from 32 KiB in blob files; small commands beside 6 MB ones | p50 4.1-5.1, p99 38-75 ms | p50 1.9-2.1, p99 29-31 ms | Clear gain |
+| Values from 32 KiB in blob files; small commands beside 6 MB ones | p50 4.1-5.1, p99 38-75 ms | p50 1.9-2.1, p99 29-31 ms | Clear gain, but withdrawn |
 | Zero-filled log files, at 4,000/s | p50 1.14-1.38 ms | p50 1.13-1.24 ms | Within the noise here |
 | 6 entries in flight for each group instead of 2, at 60,000/s | p50 3.3-3.7 ms, 163-172 µs | p50 2.7-3.1 ms, 227-232 µs | 35% more CPU for 0.5 ms |
 | Followers apply once a tick, at 60,000/s | 223-227 µs | 227-232 µs | No gain here |
+
+Blob files were on for these measurements and are off now, so the "without" column is the current figure
+for 6 MB commands. `TestStoreWithCorruptFilesIsRebuilt` had a case for them, which passed several times and
+then failed in CI: when a blob file cannot be opened, Pebble 2.1.7 passes nil to `reportCorruption`, which
+panics before the `DataCorruption` listener runs. A compaction can hit that on Pebble's own goroutine, where
+no `recover` of ours applies, and the store would crash at every start. The case went with the feature; its
+large value is now in the corrupted table instead.
 
 The last three were made for separate machines, where an earlier burst had shown syncs of 2-4 ms, a round
 trip of 2-4 ms, commits of 4-16 ms and costly wake-ups. Their gain there was not measured one by one.
@@ -76,6 +83,6 @@ What remains under load is the search of the memtables' skip lists, which have n
 ## Not solved
 
 - A 6 MB entry shares the write-ahead log and the sync with all groups, and small commits beside such
-  entries have a p99 of 30 ms. A separate file for large entries would be the next step.
+  entries have a p99 of 38-75 ms. A separate file for large entries would be the next step.
 - On a machine with several times more runnable threads than cores, the 60,000/s run loses leaders: the
   timeout adapts only after the first two gaps.

@@ -112,12 +112,9 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		MaxOpenFiles:                4096,
 	}
-	// Large events and results go to blob files, which compactions do not copy.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 32 << 10, MaxBlobReferenceDepth: 10, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.3,
-		}
-	}
+	// Value separation would halve the latency of commits beside 6 MB entries. It is off because Pebble
+	// 2.1.7 panics on a damaged blob file before it reports the corruption, so the store could never be
+	// rebuilt. Turn it on once that is fixed; see journal/store-commit-path.md.
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
 		options.Levels[level].BlockSize = 16 << 10

@@ -230,7 +230,7 @@ func sumCounters(t testing.TB, registry *prometheus.Registry, name string) (sum 
 
 func TestStoreWithCorruptFilesIsRebuilt(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{".sst", ".blob", ".log", "MANIFEST", "OPTIONS"} {
+	for _, pattern := range []string{".sst", ".log", "MANIFEST", "OPTIONS"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, replicationtest.Config{}, nil)
