@@ -15,12 +15,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// maxLaunchCount bounds the restores that wait for CPU. Those that wait for chunks do not count.
-	maxLaunchCount = 512
-	// memoryReserveDivisor makes the host keep one twentieth of the machine's memory available.
-	memoryReserveDivisor = 20
-)
+// memoryReserveDivisor makes the host keep one twentieth of the machine's memory available.
+const memoryReserveDivisor = 20
 
 // memoryMonitor tracks the machine's available memory. Sandboxes share most of their pages, so
 // the sum of their limits says little about what they use.
@@ -50,7 +46,7 @@ func (h *Host) relieveMemoryPressure() {
 }
 
 func (h *Host) canRestore() bool {
-	return !h.memory.isLow.Load() && h.versions.LaunchCount() < maxLaunchCount
+	return !h.memory.isLow.Load() && !h.versions.IsCongested()
 }
 
 // canRun reports whether version is well formed and needs no CPU feature that the host lacks.

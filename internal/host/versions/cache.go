@@ -14,7 +14,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,8 +74,7 @@ const (
 type Cache struct {
 	config     Config
 	goroutines sync.WaitGroup
-	// launchCount counts the restores that have their image and wait only for CPU or pages.
-	launchCount atomic.Int64
+	launches   launchQueue
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
@@ -96,9 +94,9 @@ func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, e
 		return nil, err
 	}
 	startedAt = c.observeStage("image_wait", startedAt)
-	c.launchCount.Add(1)
+	endLaunch := c.launches.add()
 	process, err := e.image.Load().Restore(ctx)
-	c.launchCount.Add(-1)
+	endLaunch()
 	if err != nil {
 		c.releaseEntry(e)
 		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
@@ -114,8 +112,8 @@ func (c *Cache) Prefetch(ctx context.Context, version *wire.Version) error {
 	return e.waitFor(ctx, e.installed)
 }
 
-// LaunchCount returns the number of restores in progress, without those that wait for their version.
-func (c *Cache) LaunchCount() int { return int(c.launchCount.Load()) }
+// IsCongested reports whether restores wait too long for CPU. Waiting for chunks does not count.
+func (c *Cache) IsCongested() bool { return c.launches.isCongested() }
 
 // GetState returns the state of one version.
 func (c *Cache) GetState(manifest chunk.Hash) State {
