@@ -12,6 +12,10 @@ import (
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// A subscription of more than maxUnsplitCount chunks asks for its first headCount alone. Those are
+	// what a start waits for, and they would otherwise queue behind the rest on other links.
+	maxUnsplitCount = 256
+	headCount       = 96
 )
 
 // prefetchSource is a chunk.Source that answers from a subscription, once for each time that the
@@ -54,18 +58,26 @@ func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash)
 	}
 	s.mutex.Unlock()
 	go func() {
-		// An error needs no handling: the fault source serves what is missing.
-		_ = s.subscribe(ctx, distinct, func(index int, stored []byte) {
-			pending[index].stored = stored
-			close(pending[index].done)
-			pending[index] = nil
-		})
-		for _, missing := range pending {
-			if missing != nil {
-				close(missing.done)
-			}
+		if len(distinct) > maxUnsplitCount {
+			s.runSubscription(ctx, distinct[:headCount], pending[:headCount])
+			distinct, pending = distinct[headCount:], pending[headCount:]
 		}
+		s.runSubscription(ctx, distinct, pending)
 	}()
+}
+
+func (s *prefetchSource) runSubscription(ctx context.Context, hashes []chunk.Hash, pending []*delivery) {
+	// An error needs no handling: the fault source serves what is missing.
+	_ = s.subscribe(ctx, hashes, func(index int, stored []byte) {
+		pending[index].stored = stored
+		close(pending[index].done)
+		pending[index] = nil
+	})
+	for _, missing := range pending {
+		if missing != nil {
+			close(missing.done)
+		}
+	}
 }
 
 // waitDelivery returns when the subscription has no more to do for hash, or ctx ends.
