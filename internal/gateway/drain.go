@@ -5,11 +5,9 @@ import (
 	"net/http"
 	"slices"
 
-	"google.golang.org/grpc"
-
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -41,8 +39,5 @@ func (g *Gateway) setDraining(w http.ResponseWriter, r *http.Request) error {
 func (g *Gateway) removeStore(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	return g.Router.Call(ctx, router.DirectoryGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := wire.NewStoreAdminClient(conn).RemoveStore(ctx, &wire.RemoveStoreRequest{Name: name})
-		return err
-	})
+	return replication.RemoveStore(ctx, g.Router, name)
 }

@@ -59,14 +59,14 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 		unfinishedCounts: map[string]uint64{},
 	}
 	view := g.Members.View()
-	s.collect(r.Context(), view, function)
+	s.collectSamples(r.Context(), view, function)
 	s.summarizeHosts(view)
 	s.summarizeFunctions()
 	slices.Sort(s.overview.Problems)
 	return writeJSON(w, http.StatusOK, s.overview)
 }
 
-func (s *sampler) collect(ctx context.Context, view *membership.View, function string) {
+func (s *sampler) collectSamples(ctx context.Context, view *membership.View, function string) {
 	addresses := map[string]string{}
 	for _, store := range s.Router.Stores() {
 		addresses[store.Name] = store.Address

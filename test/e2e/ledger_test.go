@@ -43,7 +43,7 @@ func TestAcknowledgedEventsCompleteWhenANodeIsKilled(t *testing.T) {
 
 	for _, role := range []string{api.RoleGateway, api.RoleHost, api.RoleStore} {
 		c.waitFullyReplicated(t)
-		victim := c.NodeNames(role)[0]
+		failedNode := c.NodeNames(role)[0]
 		runInParallel(t, eventCount, 16, func(ctx context.Context, index int) error {
 			input := &lambda.InvokeInput{
 				FunctionName: new("delay"), InvocationType: types.InvocationTypeEvent,
@@ -58,11 +58,11 @@ func TestAcknowledgedEventsCompleteWhenANodeIsKilled(t *testing.T) {
 				time.Sleep(pollInterval)
 			}
 			if index == eventCount/2 {
-				return c.Kill(ctx, victim)
+				return c.Kill(ctx, failedNode)
 			}
 			return nil
 		})
-		applyFaults(t, victim, c.Restart)
+		applyFaults(t, failedNode, c.Restart)
 		c.waitFullyReplicated(t)
 		c.waitForStatus(t, func(status api.Status) bool { return status.UnfinishedCount == 0 })
 		runInParallel(t, eventCount, 16, func(ctx context.Context, index int) error {
@@ -71,7 +71,7 @@ func TestAcknowledgedEventsCompleteWhenANodeIsKilled(t *testing.T) {
 				invocation, err = c.client.Get(ctx, "delay", fmt.Sprint(role, index), 0)
 			}
 			if err == nil && string(invocation.Body) != fmt.Sprint(index) {
-				return fmt.Errorf("event %d has the state %+v after %s was killed", index, invocation, victim)
+				return fmt.Errorf("event %d has the state %+v after %s was killed", index, invocation, failedNode)
 			}
 			return err
 		})
@@ -171,10 +171,10 @@ func TestMaxConcurrencyHoldsWhileAStoreFails(t *testing.T) {
 		deployment.MaxConcurrency = uint32(maxConcurrency)
 		c.deploy(t, deployment)
 		c.waitFullyReplicated(t)
-		victim, invocationCount := c.NodeNames(api.RoleStore)[index], 40*maxConcurrency
+		failedNode, invocationCount := c.NodeNames(api.RoleStore)[index], 40*maxConcurrency
 		runInParallel(t, invocationCount, 4*maxConcurrency, func(ctx context.Context, index int) error {
 			if index == invocationCount/2 {
-				return c.Kill(ctx, victim)
+				return c.Kill(ctx, failedNode)
 			}
 			_, err := c.client.Invoke(ctx, client.Request{Function: "capped", Event: []byte("{}")})
 			return err
@@ -184,6 +184,6 @@ func TestMaxConcurrencyHoldsWhileAStoreFails(t *testing.T) {
 		assert.LessOrEqual(t, slices.Max(runningCounts), maxConcurrency)
 		runningCounts = nil
 		mu.Unlock()
-		applyFaults(t, victim, c.Restart)
+		applyFaults(t, failedNode, c.Restart)
 	}
 }

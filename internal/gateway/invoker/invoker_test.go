@@ -114,7 +114,7 @@ func TestOneFunctionCannotTakeTheWholeBudget(t *testing.T) {
 	body := make([]byte, 1<<20)
 	var events []*Event
 	for {
-		event, err := readEvent(i, "greedy", bytes.NewReader(body))
+		event, err := readEvent(i, "large-events", bytes.NewReader(body))
 		if err != nil {
 			require.ErrorAs(t, err, new(*UnconfirmedError))
 			break

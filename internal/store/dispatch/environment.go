@@ -43,7 +43,7 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	l.effects = append(l.effects, func() func() {
 		defer observeSince(l.service.stages.selectCommitStage(command), time.Now())
-		outcome, err := l.commit(command)
+		outcome, err := l.commitCommand(command)
 		if errors.Is(err, errTermEnded) {
 			return nil
 		}

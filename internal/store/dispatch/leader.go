@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
@@ -38,8 +39,8 @@ type leader struct {
 	effects     []effect
 }
 
-// call runs step, which may use the coordinator, and starts its effects without waiting for them.
-func (l *leader) call(step func()) {
+// startStep runs step, which may use the coordinator, and starts its effects without waiting for them.
+func (l *leader) startStep(step func()) {
 	if next := l.runStep(step); next != nil {
 		go l.runEffects(next)
 	}
@@ -71,8 +72,8 @@ func (l *leader) runEffects(next effect) {
 	}
 }
 
-// commit returns an error only if the term has ended or command holds invalid UTF-8.
-func (l *leader) commit(command *wire.LedgerCommand) (ledger.Outcome, error) {
+// commitCommand returns an error only if the term has ended or command holds invalid UTF-8.
+func (l *leader) commitCommand(command *wire.LedgerCommand) (ledger.Outcome, error) {
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return ledger.Outcome{}, fmt.Errorf("encode command for shard %d: %w", l.groupID, err)
@@ -83,7 +84,7 @@ func (l *leader) commit(command *wire.LedgerCommand) (ledger.Outcome, error) {
 			return outcome.(ledger.Outcome), nil
 		}
 		// Any other failure leaves the outcome unknown, which only the next term resolves.
-		if !errors.Is(err, replication.ErrOverloaded) || !l.sleep(storeRetryDelay) {
+		if !errors.Is(err, replication.ErrOverloaded) || !clock.Sleep(l.ctx, storeRetryDelay) {
 			return ledger.Outcome{}, errTermEnded
 		}
 	}
@@ -92,19 +93,9 @@ func (l *leader) commit(command *wire.LedgerCommand) (ledger.Outcome, error) {
 // retryInTerm repeats operation until it succeeds. It returns false if the term ends first.
 func (l *leader) retryInTerm(operation func() error) bool {
 	for operation() != nil {
-		if !l.sleep(storeRetryDelay) {
+		if !clock.Sleep(l.ctx, storeRetryDelay) {
 			return false
 		}
 	}
 	return true
-}
-
-// sleep returns false if the term ends first.
-func (l *leader) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-l.ctx.Done():
-		return false
-	}
 }

@@ -44,7 +44,7 @@ func (s *subscription) receiveState(ctx context.Context) (*wire.InvocationState,
 
 func (s *subscription) close() {
 	if !s.isFinal {
-		s.leader.call(func() { s.leader.coordinator.Detach(&s.Caller) })
+		s.leader.startStep(func() { s.leader.coordinator.Detach(&s.Caller) })
 	}
 }
 
@@ -67,7 +67,7 @@ func askCoordinator[T any](ctx context.Context, s *server, groupID uint32, ask f
 		return nil, err
 	}
 	replies := make(chan *T, 1)
-	l.call(func() { ask(l.coordinator, replies) })
+	l.startStep(func() { ask(l.coordinator, replies) })
 	return receiveInTerm(ctx, l, replies)
 }
 
@@ -85,7 +85,7 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 		replies.EventHash = eventHash[:]
 	}
 	defer replies.close()
-	l.call(func() { l.coordinator.Submit(request, &replies.Caller) })
+	l.startStep(func() { l.coordinator.Submit(request, &replies.Caller) })
 	// The request outlives the wait for the result, but only the coordinator's budget may hold the event.
 	request.Event = nil
 	for !replies.isFinal {
@@ -107,7 +107,7 @@ func (s *server) Get(ctx context.Context, request *wire.GetRequest) (*wire.Invoc
 	}
 	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.WaitMs > 0)
 	defer replies.close()
-	l.call(func() { l.coordinator.Get(&replies.Caller) })
+	l.startStep(func() { l.coordinator.Get(&replies.Caller) })
 	state, err := replies.receiveState(ctx)
 	if err != nil || replies.isFinal {
 		return state, err
@@ -138,7 +138,7 @@ func (s *server) SetFunction(_ context.Context, request *wire.SetFunctionRequest
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.commit(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
+	if _, err := l.commitCommand(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, nil
@@ -154,7 +154,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 		return nil, err
 	}
 	shardStatus := l.describeBacklog()
-	l.call(func() { l.coordinator.CopyTotals(shardStatus) })
+	l.startStep(func() { l.coordinator.CopyTotals(shardStatus) })
 	return shardStatus, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -43,7 +44,7 @@ func (s *shard) Apply(state replication.ReadWriter, encoded []byte) any {
 
 func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64) {
 	l := &leader{shard: s, ctx: ctx, group: group}
-	l.call(func() {
+	l.startStep(func() {
 		l.coordinator = coordinator.New(coordinator.Config{
 			Shard:       s.groupID,
 			Term:        term,
@@ -58,7 +59,7 @@ func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64)
 
 	go l.advanceTime()
 	s.service.config.Members.Follow(ctx, func(*membership.View) {
-		l.call(func() { l.coordinator.CheckEpochs() })
+		l.startStep(func() { l.coordinator.CheckEpochs() })
 	})
 }
 
@@ -68,11 +69,11 @@ func (l *leader) advanceTime() {
 	retention := l.service.config.ResultRetention
 	interval := min(retention/ticksPerRetention, maxTickInterval)
 	advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(retention)}
-	for l.sleep(interval) {
+	for clock.Sleep(l.ctx, interval) {
 		if !l.ledger.HasResults() {
 			continue
 		}
-		if _, err := l.commit(&wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
+		if _, err := l.commitCommand(&wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
 			return
 		}
 	}

@@ -32,7 +32,7 @@ func (caller *Caller) IsFinal(state *wire.InvocationState) bool {
 	return !caller.Wait || state.Status != wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
 }
 
-func (caller *Caller) reply(state *wire.InvocationState) {
+func (caller *Caller) replyState(state *wire.InvocationState) {
 	if !caller.isDone {
 		caller.isDone = caller.IsFinal(state)
 		caller.Reply(state)
@@ -42,11 +42,11 @@ func (caller *Caller) reply(state *wire.InvocationState) {
 func (caller *Caller) replyResult(result *wire.LedgerResult) {
 	switch {
 	case result == nil:
-		caller.reply(stateUnknownInvocation)
+		caller.replyState(stateUnknownInvocation)
 	case caller.isMismatch(result.EventHash):
-		caller.reply(stateEventMismatch)
+		caller.replyState(stateEventMismatch)
 	default:
-		caller.reply(result.State)
+		caller.replyState(result.State)
 	}
 }
 
@@ -65,7 +65,7 @@ func (c *Coordinator) Get(caller *Caller) {
 			caller.replyResult(result)
 			return
 		}
-		c.env.ConfirmLeader(func() { caller.reply(stateUnknownInvocation) })
+		c.env.ConfirmLeader(func() { caller.replyState(stateUnknownInvocation) })
 	})
 }
 
@@ -82,7 +82,7 @@ func (c *Coordinator) Detach(caller *Caller) {
 func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	record := inv.record
 	if record != nil && caller.isMismatch(record.EventHash) {
-		caller.reply(stateEventMismatch)
+		caller.replyState(stateEventMismatch)
 		return
 	}
 	inv.callers = append(inv.callers, caller)
@@ -96,7 +96,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
-		caller.reply(ledger.DescribeRecord(record))
+		caller.replyState(ledger.DescribeRecord(record))
 		if caller.isDone {
 			c.Detach(caller)
 		}
@@ -113,7 +113,7 @@ func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
 			c.attachCaller(inv, caller)
 			continue
 		}
-		caller.reply(ledger.DescribeRecord(inv.record))
+		caller.replyState(ledger.DescribeRecord(inv.record))
 		if !caller.isDone {
 			inv.callers = append(inv.callers, caller)
 		}
@@ -126,9 +126,9 @@ func (c *Coordinator) announceRefusal(inv *invocation, state *wire.InvocationSta
 	c.env.ConfirmLeader(func() {
 		for _, caller := range callers {
 			if caller.EventHash == nil {
-				caller.reply(stateUnknownInvocation)
+				caller.replyState(stateUnknownInvocation)
 			} else {
-				caller.reply(state)
+				caller.replyState(state)
 			}
 		}
 	})

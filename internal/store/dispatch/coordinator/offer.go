@@ -9,7 +9,7 @@ var stateEventNeeded = &wire.InvocationState{Status: wire.InvocationStatus_INVOC
 func (c *Coordinator) requestEvent(inv *invocation, call *placement) {
 	state := inv.admission
 	state.stage, state.heldSlot = stageEvent, call
-	state.submitter.reply(stateEventNeeded)
+	state.submitter.replyState(stateEventNeeded)
 	c.Detach(state.submitter)
 	state.stopTimer()
 	state.stopTimer = c.env.StartTimer(state.decisionTimeout, func() {
