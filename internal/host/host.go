@@ -189,7 +189,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if !h.config.DisableFill {
 		group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
 	}
-	group.Go(func() error { h.maintain(ctx); return nil })
+	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()
 	h.slots.Close()
@@ -240,7 +240,7 @@ func (h *Host) handleLease(state membership.State) {
 	h.sessions.SetLease(state)
 }
 
-func (h *Host) maintain(ctx context.Context) {
+func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	wasExhausted := false

@@ -3,7 +3,7 @@
 // A manifest is a root chunk, whose hash identifies the version, and three lists that the root names:
 //
 //   - the tree: names, modes, sizes, link targets and holes. With the root it is the hot part, which
-//     is all that Load reads;
+//     is all that LoadRoot and LoadTree read;
 //   - the chunk table: the hash of each data chunk, read one segment at a time on first use;
 //   - the digests: the Merkle digest of each data chunk's pages, read only to build a working set.
 //
@@ -114,15 +114,6 @@ func (r *Root) LoadTree(ctx context.Context, source chunk.Source) (*Manifest, er
 	}
 	segments := make([]tableSegment, len(r.TableChunks))
 	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments}, nil
-}
-
-// Load reads the hot part of the manifest with the given hash.
-func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*Manifest, error) {
-	root, err := LoadRoot(ctx, source, hash)
-	if err != nil {
-		return nil, err
-	}
-	return root.LoadTree(ctx, source)
 }
 
 // PagesPerChunk returns the number of pages that a data chunk covers.

@@ -136,7 +136,7 @@ func TestWalkChunksVisitsEverythingStored(t *testing.T) {
 	sink := &recordingSink{}
 	summary, err := manifest.Build(t.Context(), manifesttest.WriteFiles(t, map[string][]byte{"memory": data}), chunk.Size, sink)
 	require.NoError(t, err)
-	m, err := manifest.Load(t.Context(), sink, summary.Hash)
+	m, err := manifesttest.Load(t.Context(), sink, summary.Hash)
 	require.NoError(t, err)
 	require.Greater(t, len(m.TableChunks), 1)
 	setHash, setBytes, err := m.BuildWorkingSet(t.Context(), []manifest.Page{{Node: 1, Index: 35_999}, {Node: 1, Index: 7}}, sink)

@@ -93,7 +93,7 @@ func TestUnknownFormatVersionIsRejected(t *testing.T) {
 	store := &chunktest.Store{}
 	encoded, err := proto.Marshal(&manifestpb.Root{FormatVersion: 2})
 	require.NoError(t, err)
-	_, err = manifest.Load(t.Context(), store, putChunk(t, store, encoded))
+	_, err = manifesttest.Load(t.Context(), store, putChunk(t, store, encoded))
 	require.ErrorContains(t, err, "format version 2")
 }
 

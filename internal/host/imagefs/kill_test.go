@@ -20,11 +20,11 @@ import (
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 )
 
-const victimVariable = "IMAGEFS_TEST_VICTIM"
+const childVariable = "IMAGEFS_TEST_CHILD"
 
-// runVictim is a server with one thread that waits uninterruptibly for a locked page. It prints the
+// runBlockedServer is a server with one thread that waits uninterruptibly for a locked page. It prints the
 // address of a listener and never returns.
-func runVictim(t *testing.T) {
+func runBlockedServer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -66,26 +66,26 @@ func hasThreadInNotification(pid int) bool {
 }
 
 func TestKillDuringBlockedNotificationEndsProcess(t *testing.T) {
-	if os.Getenv(victimVariable) != "" {
-		runVictim(t)
+	if os.Getenv(childVariable) != "" {
+		runBlockedServer(t)
 	}
 	directory := t.TempDir()
-	victim := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	victim.Env, victim.Stderr = append(os.Environ(), victimVariable+"=1", "TMPDIR="+directory), os.Stderr
-	output, err := victim.StdoutPipe()
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env, child.Stderr = append(os.Environ(), childVariable+"=1", "TMPDIR="+directory), os.Stderr
+	output, err := child.StdoutPipe()
 	require.NoError(t, err)
-	require.NoError(t, victim.Start())
-	t.Cleanup(func() { _ = victim.Process.Kill() })
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Process.Kill() })
 	address, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return hasThreadInNotification(victim.Process.Pid) }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return hasThreadInNotification(child.Process.Pid) }, waitTimeout, time.Millisecond)
 	mounts, err := os.ReadFile("/proc/self/mounts")
 	require.NoError(t, err)
-	require.NotContains(t, string(mounts), directory, "the victim's mount must stay in its own namespace")
+	require.NotContains(t, string(mounts), directory, "the child's mount must stay in its own namespace")
 
-	require.NoError(t, victim.Process.Kill())
+	require.NoError(t, child.Process.Kill())
 	exited := make(chan error, 1)
-	go func() { exited <- victim.Wait() }()
+	go func() { exited <- child.Wait() }()
 	require.Eventually(t, func() bool { return len(exited) > 0 }, waitTimeout, time.Millisecond)
 	_, err = net.Dial("tcp", strings.TrimSpace(address))
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)

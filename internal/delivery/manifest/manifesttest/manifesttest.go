@@ -51,9 +51,18 @@ func BuildWithChunkSize(t require.TestingT, directory string, chunkSize int) *Sn
 	var err error
 	snapshot.Summary, err = manifest.Build(context.Background(), directory, chunkSize, snapshot.Store)
 	require.NoError(t, err)
-	snapshot.Manifest, err = manifest.Load(context.Background(), snapshot.Store, snapshot.Summary.Hash)
+	snapshot.Manifest, err = Load(context.Background(), snapshot.Store, snapshot.Summary.Hash)
 	require.NoError(t, err)
 	return snapshot
+}
+
+// Load reads the hot part of the manifest with the given hash.
+func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*manifest.Manifest, error) {
+	root, err := manifest.LoadRoot(ctx, source, hash)
+	if err != nil {
+		return nil, err
+	}
+	return root.LoadTree(ctx, source)
 }
 
 // ListPages returns the pages of the file at path with the given indexes, or all its pages.
