@@ -49,3 +49,18 @@ invocation took 1.0 ms, two thirds of the goal with no restore at all.
 
 Two choices follow the prototype's measurements and were not measured again: neighbouring mappings are merged, and
 mappings are spread over eight data files to divide the inode lock.
+
+## The mount lock
+
+One host restored Python and Go at the same rate, although their restores differ, so the limit was in what they share.
+Sampling wait channels during the throughput benchmark showed most blocked sandboxes in `do_lock_mount`, `copy_mnt_ns` and
+`vfs_open_tree`, which all take the kernel's one mount semaphore. Each start made about a dozen such calls: it copied a
+base namespace, mounted `/tmp` and `/proc`, cloned the root, and moved four mounts.
+
+I had put as much of this as possible ahead of demand, which hides latency but adds calls. Now the first restore of a
+version builds a namespace with the root and `/dev`, and each start copies it and mounts `/tmp` and `/proc`. With the
+teardown, that is four acquisitions. The tables above predate this change (b80a6fb).
+
+| `-bench AndKeep -benchtime 1500x`, alternating, busy development machine | Before | After |
+| --- | --- | --- |
+| Python restores a second, two runs | 491, 1,175 | 805, 1,361 |

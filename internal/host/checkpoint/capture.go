@@ -117,9 +117,9 @@ func (c *capture) rejectSubprocesses() error {
 			continue
 		}
 		status, err := readFields(c.procPath("root/proc", entry.Name(), "status"))
-		if err == nil && !strings.HasPrefix(status.get("State"), "Z") {
+		if err == nil && !strings.HasPrefix(status.getText("State"), "Z") {
 			return newUnsupportedError("subprocess %d (%s), which is still running: wait for it during initialization, or start it in the handler",
-				pid, status.get("Name"))
+				pid, status.getText("Name"))
 		}
 	}
 	return nil

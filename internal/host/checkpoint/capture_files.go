@@ -151,7 +151,7 @@ func describeAnonymousInode(file *openFile, all []*openFile, saved *File) error 
 	switch strings.TrimPrefix(file.link, "anon_inode:") {
 	case "[eventfd]":
 		saved.Kind, saved.Value = KindEventFD, file.info.getNumber("eventfd-count", 16)
-		if file.info.get("eventfd-semaphore") == "1" {
+		if file.info.getText("eventfd-semaphore") == "1" {
 			saved.Options = unix.EFD_SEMAPHORE
 		}
 	case "[signalfd]":

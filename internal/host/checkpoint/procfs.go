@@ -46,7 +46,7 @@ func readFields(path string) (fields, error) {
 	return parsed, err
 }
 
-func (f fields) get(name string) string {
+func (f fields) getText(name string) string {
 	if len(f[name]) == 0 {
 		return ""
 	}
@@ -54,13 +54,13 @@ func (f fields) get(name string) string {
 }
 
 func (f fields) getNumber(name string, base int) uint64 {
-	number, _ := strconv.ParseUint(f.get(name), base, 64)
+	number, _ := strconv.ParseUint(f.getText(name), base, 64)
 	return number
 }
 
 // getLastNumber returns the last of a field's tab-separated decimal numbers.
 func (f fields) getLastNumber(name string) int {
-	value := f.get(name)
+	value := f.getText(name)
 	number, _ := strconv.Atoi(value[strings.LastIndexByte(value, '\t')+1:])
 	return number
 }

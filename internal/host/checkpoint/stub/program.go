@@ -75,10 +75,10 @@ func (p *Program) Bytes() []byte { return p.memory }
 // Call adds a system call.
 func (p *Program) Call(number int, args ...uint64) Instruction {
 	added := Instruction{p, int(p.Data(make([]byte, ReportBytes)) - p.base)}
-	added.get().number = uint16(number)
-	copy(added.get().args[:], args)
+	added.getRecord().number = uint16(number)
+	copy(added.getRecord().args[:], args)
 	if p.last.program != nil {
-		p.last.get().next = uint32(added.Address())
+		p.last.getRecord().next = uint32(added.Address())
 	}
 	p.last = added
 	return added
@@ -88,7 +88,7 @@ func (p *Program) Call(number int, args ...uint64) Instruction {
 // seccomp cookie as the sixth.
 func (p *Program) CallPrivileged(number int, args ...uint64) Instruction {
 	added := p.Call(number, args...)
-	added.get().flags |= flagPrivileged
+	added.getRecord().flags |= flagPrivileged
 	return added
 }
 
@@ -109,7 +109,7 @@ func (p *Program) Nop() Instruction { return p.Call(opNop) }
 // Jump continues execution at address. The next instruction added is reachable
 // only through a branch.
 func (p *Program) Jump(address uint64) {
-	p.last.get().next = uint32(address)
+	p.last.getRecord().next = uint32(address)
 	p.last = Instruction{}
 }
 
@@ -174,7 +174,7 @@ func (p *Program) Patch(edits []Edit) (parts [][]byte) {
 	return append(parts, p.memory[next:])
 }
 
-func (i Instruction) get() *instruction {
+func (i Instruction) getRecord() *instruction {
 	return (*instruction)(unsafe.Pointer(&i.program.memory[i.offset]))
 }
 
@@ -188,21 +188,23 @@ func (i Instruction) ArgumentAddress(index int) uint64 {
 }
 
 // SetArgument replaces an argument.
-func (i Instruction) SetArgument(index int, value uint64) { i.get().args[index] = value }
+func (i Instruction) SetArgument(index int, value uint64) { i.getRecord().args[index] = value }
 
 // IgnoreFailure lets execution continue when the system call fails.
-func (i Instruction) IgnoreFailure() { i.get().flags |= flagOptional }
+func (i Instruction) IgnoreFailure() { i.getRecord().flags |= flagOptional }
 
 // RequireResult treats a result that differs from argument index, such as a
 // short read, as a failure with EIO.
-func (i Instruction) RequireResult(index int) { i.get().flags |= flagExactResult | uint16(index)<<8 }
+func (i Instruction) RequireResult(index int) {
+	i.getRecord().flags |= flagExactResult | uint16(index)<<8
+}
 
 // StoreResult writes a positive result to address, as 32 bits.
-func (i Instruction) StoreResult(address uint64) { i.get().resultAddress = uint32(address) }
+func (i Instruction) StoreResult(address uint64) { i.getRecord().resultAddress = uint32(address) }
 
 // BranchIfZero continues at address when the result is 0, as in a new process
 // or thread.
-func (i Instruction) BranchIfZero(address uint64) { i.get().nextIfZero = uint32(address) }
+func (i Instruction) BranchIfZero(address uint64) { i.getRecord().nextIfZero = uint32(address) }
 
 // DecodeFailure converts the report of a failed instruction to an error that
 // wraps its errno. program, if not nil, is the program at ProgramAddress, and

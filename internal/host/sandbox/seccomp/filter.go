@@ -77,23 +77,23 @@ var conditionalCalls = []struct {
 	number uint32
 	rules  []block
 }{
-	{unix.SYS_CLONE, []block{loadArgument(0), when(bpf.JumpBitsSet, forbiddenCloneFlags, fail(unix.EPERM)), allow}},
+	{unix.SYS_CLONE, []block{loadArgument(0), buildConditional(bpf.JumpBitsSet, forbiddenCloneFlags, fail(unix.EPERM)), allow}},
 	{unix.SYS_MREMAP, []block{allowSixthArgument(SkipNotification), notify}},
 	{unix.SYS_MADVISE, []block{
 		allowSixthArgument(SkipNotification), loadArgument(2),
-		whenAny(notify, unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_FREE, unix.MADV_WIPEONFORK), allow,
+		buildMatchAny(notify, unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_FREE, unix.MADV_WIPEONFORK), allow,
 	}},
 	{unix.SYS_SOCKET, []block{
-		loadArgument(0), whenAny(notify, unix.AF_INET, unix.AF_INET6, unix.AF_UNIX),
-		when(bpf.JumpNotEqual, unix.AF_NETLINK, fail(unix.EAFNOSUPPORT)),
-		loadArgument(2), when(bpf.JumpEqual, unix.NETLINK_ROUTE, allow), fail(unix.EPROTONOSUPPORT),
+		loadArgument(0), buildMatchAny(notify, unix.AF_INET, unix.AF_INET6, unix.AF_UNIX),
+		buildConditional(bpf.JumpNotEqual, unix.AF_NETLINK, fail(unix.EAFNOSUPPORT)),
+		loadArgument(2), buildConditional(bpf.JumpEqual, unix.NETLINK_ROUTE, allow), fail(unix.EPROTONOSUPPORT),
 	}},
 	// Pairs are created in the network namespace that all sandboxes share,
 	// where a datagram socket could send to another sandbox's abstract address.
 	{unix.SYS_SOCKETPAIR, []block{
-		loadArgument(0), when(bpf.JumpNotEqual, unix.AF_UNIX, fail(unix.EOPNOTSUPP)),
+		loadArgument(0), buildConditional(bpf.JumpNotEqual, unix.AF_UNIX, fail(unix.EOPNOTSUPP)),
 		loadArgument(1), {bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: socketTypeMask}},
-		whenAny(allow, unix.SOCK_STREAM, unix.SOCK_SEQPACKET), fail(unix.ESOCKTNOSUPPORT),
+		buildMatchAny(allow, unix.SOCK_STREAM, unix.SOCK_SEQPACKET), fail(unix.ESOCKTNOSUPPORT),
 	}},
 }
 
@@ -102,7 +102,7 @@ const socketTypeMask = 0xf
 // BuildFilter returns the filter for a launcher that holds cookie.
 func BuildFilter(cookie uint64) ([]bpf.RawInstruction, error) {
 	filter := block{bpf.LoadAbsolute{Off: architectureOffset, Size: 4}}
-	filter = append(filter, when(bpf.JumpNotEqual, unix.AUDIT_ARCH_X86_64, fail(unix.ENOSYS))...)
+	filter = append(filter, buildConditional(bpf.JumpNotEqual, unix.AUDIT_ARCH_X86_64, fail(unix.ENOSYS))...)
 	filter = append(filter, bpf.LoadAbsolute{Off: numberOffset, Size: 4})
 	// The kernel caches the verdict of calls that are allowed before any
 	// argument is read, so the length of this list costs nothing at run time.
@@ -111,12 +111,12 @@ func BuildFilter(cookie uint64) ([]bpf.RawInstruction, error) {
 		if !isKnown {
 			return nil, fmt.Errorf("unknown system call %q in the allowlist", name)
 		}
-		filter = append(filter, when(bpf.JumpEqual, uint32(number), allow)...)
+		filter = append(filter, buildConditional(bpf.JumpEqual, uint32(number), allow)...)
 	}
 	filter = append(filter, allowSixthArgument(cookie)...)
 	filter = append(filter, bpf.LoadAbsolute{Off: numberOffset, Size: 4})
 	for _, call := range conditionalCalls {
-		filter = append(filter, when(bpf.JumpEqual, call.number, call.rules...)...)
+		filter = append(filter, buildConditional(bpf.JumpEqual, call.number, call.rules...)...)
 	}
 	return bpf.Assemble(append(filter, fail(unix.ENOSYS)...))
 }
@@ -130,8 +130,8 @@ func loadArgument(index uint32) block {
 	return block{bpf.LoadAbsolute{Off: argumentsOffset + 8*index, Size: 4}}
 }
 
-// when runs rules if the loaded value passes the test, and skips them otherwise.
-func when(test bpf.JumpTest, value uint32, rules ...block) block {
+// buildConditional runs rules if the loaded value passes the test, and skips them otherwise.
+func buildConditional(test bpf.JumpTest, value uint32, rules ...block) block {
 	var body block
 	for _, rule := range rules {
 		body = append(body, rule...)
@@ -139,10 +139,10 @@ func when(test bpf.JumpTest, value uint32, rules ...block) block {
 	return append(block{bpf.JumpIf{Cond: test, Val: value, SkipFalse: uint8(len(body))}}, body...)
 }
 
-func whenAny(rule block, values ...uint32) block {
+func buildMatchAny(rule block, values ...uint32) block {
 	var rules block
 	for _, value := range values {
-		rules = append(rules, when(bpf.JumpEqual, value, rule)...)
+		rules = append(rules, buildConditional(bpf.JumpEqual, value, rule)...)
 	}
 	return rules
 }
@@ -158,5 +158,5 @@ func allowSixthArgument(value uint64) block {
 		bpf.LoadAbsolute{Off: offset + 4, Size: 4},
 		bpf.ALUOpConstant{Op: bpf.ALUOpXor, Val: uint32(value >> 32)},
 		bpf.ALUOpX{Op: bpf.ALUOpOr},
-	}, when(bpf.JumpEqual, 0, allow)...)
+	}, buildConditional(bpf.JumpEqual, 0, allow)...)
 }
