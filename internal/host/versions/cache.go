@@ -2,7 +2,8 @@
 //
 // A version is opened on first use: its volume is mounted, its working sets are installed and its
 // process image is parsed. It stays open while it has a sandbox, and afterwards until it expires or
-// more valuable versions displace it. A version with an unfetchable page fails all its sandboxes and
+// more valuable versions displace it. It then counts as cached for as long as its chunks are on disk.
+// A version with an unfetchable page fails all its sandboxes and
 // is opened afresh by the next restore.
 package versions
 
@@ -29,7 +30,11 @@ import (
 const (
 	// maxUnusedCount bounds the open versions that have no sandbox.
 	maxUnusedCount = 32
-	unusedTimeout  = 30 * time.Minute
+	unusedTimeout  = 2 * time.Minute
+	// maxStoredCount bounds the closed versions that are still reported as cached, and
+	// storedChecksPerCall of them are checked against the disk cache in each EvictUnused.
+	maxStoredCount      = 8192
+	storedChecksPerCall = 8
 	// Each start, up to maxCreditedStarts, postpones a version's eviction by startCredit, so that
 	// one-off versions displace each other first.
 	startCredit       = 10 * time.Second
@@ -41,6 +46,7 @@ var errClosed = errors.New("version was closed")
 // Delivery fetches chunks. *swarm.Node implements it.
 type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
+	HasChunk(hash chunk.Hash) bool
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 }
 
@@ -78,11 +84,13 @@ type Cache struct {
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
+	// stored holds closed versions whose working sets were in the disk cache when last checked.
+	stored map[chunk.Hash]struct{}
 }
 
 // New returns an empty cache.
 func New(config Config) *Cache {
-	return &Cache{config: config, entries: map[chunk.Hash]*entry{}}
+	return &Cache{config: config, entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
 }
 
 // Restore starts a sandbox of version, which it opens if necessary.
@@ -119,8 +127,11 @@ func (c *Cache) IsCongested() bool { return c.launches.isCongested() }
 func (c *Cache) GetState(manifest chunk.Hash) State {
 	c.mutex.Lock()
 	e := c.entries[manifest]
+	_, isStored := c.stored[manifest]
 	c.mutex.Unlock()
 	switch {
+	case isStored:
+		return StateCached
 	case e == nil:
 		return StateAbsent
 	case isClosed(e.installed):
@@ -133,7 +144,7 @@ func (c *Cache) GetState(manifest chunk.Hash) State {
 func (c *Cache) ListVersions() []chunk.Hash {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Collect(maps.Keys(c.entries))
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.entries)), maps.Keys(c.stored))
 }
 
 // EvictUnused closes the versions without a sandbox that have expired or exceed their limit.
@@ -150,14 +161,41 @@ func (c *Cache) EvictUnused(now time.Time) {
 	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getCreditedTime()) > unusedTimeout {
 		evictedCount++
 	}
+	for _, e := range unused[:evictedCount] {
+		if isClosed(e.installed) && len(c.stored) < maxStoredCount {
+			c.stored[e.manifest] = struct{}{}
+		}
+	}
 	c.mutex.Unlock()
 	for _, e := range unused[:evictedCount] {
 		c.retireEntry(e)
+	}
+	c.forgetStored(storedChecksPerCall, c.config.Delivery.HasChunk)
+}
+
+// forgetStored checks up to count stored versions, chosen at random, and forgets those that fail isKept.
+// The manifest's root stands for a version's chunks, because it entered the disk cache first.
+func (c *Cache) forgetStored(count int, isKept func(manifest chunk.Hash) bool) {
+	var forgotten []chunk.Hash
+	c.mutex.Lock()
+	for manifest := range c.stored {
+		if count--; count < 0 {
+			break
+		}
+		if !isKept(manifest) {
+			delete(c.stored, manifest)
+			forgotten = append(forgotten, manifest)
+		}
+	}
+	c.mutex.Unlock()
+	for _, manifest := range forgotten {
+		c.config.OnChange(manifest)
 	}
 }
 
 // Drop forgets every version. One that has sandboxes is closed when the last exits.
 func (c *Cache) Drop() {
+	c.forgetStored(maxStoredCount, func(chunk.Hash) bool { return false })
 	c.mutex.Lock()
 	entries := slices.Collect(maps.Values(c.entries))
 	c.mutex.Unlock()
