@@ -144,9 +144,8 @@ func TestLeaderIsReplacedUnderOneWayPartition(t *testing.T) {
 func TestStatusReportsAFailedStoreAtOnce(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{}, nil)
-	endpoint, routes := c.NewClient("operator")
 	c.SetIsolated(2, true)
-	status, err := replication.GetStatus(t.Context(), endpoint, routes)
+	status, err := c.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.False(t, status.FullyReplicated)
 	require.False(t, status.Stores[2].IsLive)

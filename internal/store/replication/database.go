@@ -152,8 +152,8 @@ func (d *database) verify() error {
 	return nil
 }
 
-// use runs function unless the database is closed. Unlike a plain read lock, it never waits.
-func (d *database) use(function func() error) error {
+// runWhileOpen runs function unless the database is closed. Unlike a plain read lock, it never waits.
+func (d *database) runWhileOpen(function func() error) error {
 	if !d.closeMutex.TryRLock() {
 		return errStopped
 	}

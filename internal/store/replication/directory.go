@@ -89,7 +89,7 @@ func (m *directoryMachine) accept(encoded []byte) bool {
 		return false
 	}
 	m.version = directory.Version
-	m.engine.post(func() { m.engine.adoptDirectory(directory) })
+	m.engine.postEvent(func() { m.engine.adoptDirectory(directory) })
 	return true
 }
 

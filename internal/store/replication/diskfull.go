@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 const spaceRetryInterval = 100 * time.Millisecond
@@ -31,7 +33,7 @@ func (f *spaceWaitingFS) retry(operation func() error) error {
 		if isFirst {
 			f.logger.Error("store disk is full; writes wait for free space", "error", err)
 		}
-		if !sleep(f.ctx, spaceRetryInterval) {
+		if !clock.Sleep(f.ctx, spaceRetryInterval) {
 			return err
 		}
 	}
@@ -71,14 +73,4 @@ func (f *spaceWaitingFile) Write(data []byte) (writtenCount int, err error) {
 		return err
 	})
 	return writtenCount, err
-}
-
-// sleep waits for duration and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

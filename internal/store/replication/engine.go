@@ -21,8 +21,8 @@ const (
 	diskStallTicks = 50
 )
 
-// engine is the event loop of a running store. Other goroutines use only its immutable fields, post
-// and call.
+// engine is the event loop of a running store. Other goroutines use only its immutable fields,
+// postEvent and call.
 type engine struct {
 	ctx                 context.Context
 	tasks               *errgroup.Group
@@ -79,7 +79,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
-	e.writer.complete = func(writes []*logWrite) { e.post(func() { e.finishWrites(writes) }) }
+	e.writer.complete = func(writes []*logWrite) { e.postEvent(func() { e.finishWrites(writes) }) }
 	for _, groupID := range listGroupIDs(directory.Founding.ShardCount) {
 		var machine StateMachine = &directoryMachine{engine: e}
 		if groupID != router.DirectoryGroup {
@@ -191,8 +191,8 @@ func (e *engine) spawn(function func()) {
 	e.tasks.Go(func() error { function(); return nil })
 }
 
-// post queues event for the loop. It must not be called from the loop.
-func (e *engine) post(event func()) {
+// postEvent queues event for the loop. It must not be called from the loop.
+func (e *engine) postEvent(event func()) {
 	select {
 	case e.events <- event:
 	case <-e.ctx.Done():
@@ -202,7 +202,7 @@ func (e *engine) post(event func()) {
 // call runs function on the loop and returns its error. After errStopped, function may still be running.
 func (e *engine) call(function func() error) error {
 	result := make(chan error, 1)
-	e.post(func() { result <- function() })
+	e.postEvent(func() { result <- function() })
 	select {
 	case err := <-result:
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -46,7 +47,7 @@ func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory
 			logTime = time.Now()
 			config.Logger.Warn("waiting for stores: joining needs one running store, founding needs all", "silent", silentNames)
 		}
-		if !sleep(ctx, discoveryInterval) {
+		if !clock.Sleep(ctx, discoveryInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -153,7 +153,7 @@ func (g *Group) ConfirmLeader(ctx context.Context) error {
 // was replaced; the caller must then discard what it read.
 func (g *Group) Read(read func(Reader)) error {
 	applier := g.replica.applier
-	return applier.db.use(func() error {
+	return applier.db.runWhileOpen(func() error {
 		read(&recordReader{source: applier.db, prefix: makeRecordPrefix(applier.groupID, g.generation)})
 		if applier.state.Load().Generation != g.generation {
 			return fmt.Errorf("state was replaced during a read: %w", g.makeNotLeaderError())

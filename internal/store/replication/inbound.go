@@ -68,11 +68,11 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 	}
 	inbound, identity := &inboundStream{}, first.Hello.Sender
 	var sender *peer // used on the event loop only
-	e.post(func() {
+	e.postEvent(func() {
 		sender = e.connectPeer(identity.GetName(), identity.GetAddress())
 		sender.attach(inbound)
 	})
-	defer e.post(func() { sender.detach(inbound) })
+	defer e.postEvent(func() { sender.detach(inbound) })
 	for e.ctx.Err() == nil && !inbound.isSuperseded.Load() {
 		encoded, err := stream.Recv()
 		if err != nil {
@@ -85,7 +85,7 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 		if e.config.DropFrame != nil && e.config.DropFrame(identity.GetName()) {
 			continue
 		}
-		e.post(func() {
+		e.postEvent(func() {
 			if sender.inbound == inbound {
 				sender.receive(frame)
 			}

@@ -145,16 +145,16 @@ func (f *faultInjector) damageDisk(order []int, disk *vfs.MemFS) {
 
 func (f *faultInjector) injectFault() {
 	order := f.random.Perm(f.storeCount)
-	victim := order[0]
-	if f.oldDisks[victim] == nil || f.random.IntN(3) == 0 {
-		f.oldDisks[victim] = f.CopyDisk(victim)
+	failedStore := order[0]
+	if f.oldDisks[failedStore] == nil || f.random.IntN(3) == 0 {
+		f.oldDisks[failedStore] = f.CopyDisk(failedStore)
 	}
 	faults := []struct {
 		name   string
 		inject func()
 	}{
 		{"wipe", func() { f.damageDisk(order, vfs.NewCrashableMem()) }},
-		{"rollback", func() { f.damageDisk(order, f.oldDisks[victim].CrashClone(vfs.CrashCloneCfg{})) }},
+		{"rollback", func() { f.damageDisk(order, f.oldDisks[failedStore].CrashClone(vfs.CrashCloneCfg{})) }},
 		{"power loss", func() {
 			killed := order[:1+f.random.IntN(f.storeCount)]
 			for _, index := range killed {
@@ -162,11 +162,11 @@ func (f *faultInjector) injectFault() {
 			}
 			f.restartAfterPause(killed...)
 		}},
-		{"isolation", func() { f.SetIsolated(victim, true); f.pause(); f.pause(); f.SetIsolated(victim, false) }},
-		{"inbound partition", func() { f.setLossAround(victim, 1, 0) }},
-		{"outbound partition", func() { f.setLossAround(victim, 0, 1) }},
-		{"one broken link", func() { f.network.setLoss(victim, order[1], 1) }},
-		{"message loss", func() { f.setLossAround(victim, 0.3, 0.3); f.setLossAround(order[1], 0.3, 0.3) }},
+		{"isolation", func() { f.SetIsolated(failedStore, true); f.pause(); f.pause(); f.SetIsolated(failedStore, false) }},
+		{"inbound partition", func() { f.setLossAround(failedStore, 1, 0) }},
+		{"outbound partition", func() { f.setLossAround(failedStore, 0, 1) }},
+		{"one broken link", func() { f.network.setLoss(failedStore, order[1], 1) }},
+		{"message loss", func() { f.setLossAround(failedStore, 0.3, 0.3); f.setLossAround(order[1], 0.3, 0.3) }},
 	}
 	fault := faults[f.random.IntN(len(faults))]
 	f.t.Logf("fault: %s, stores %v", fault.name, order)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -116,7 +117,7 @@ func (l *peerLink) enqueue(queue *mailbox[outgoing], item outgoing) bool {
 	if !l.isConnected.Load() {
 		return false
 	}
-	if queue.length() >= maxQueuedMessages {
+	if queue.countItems() >= maxQueuedMessages {
 		l.engine.metrics.droppedMessages.Inc()
 		return false
 	}
@@ -134,7 +135,7 @@ func (l *peerLink) run() {
 		l.large.drain()
 		clear(l.largeAppends)
 		l.mutex.Unlock()
-		if !sleep(l.ctx, tickInterval) {
+		if !clock.Sleep(l.ctx, tickInterval) {
 			return
 		}
 	}

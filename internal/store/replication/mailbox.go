@@ -17,18 +17,18 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{signal: make(chan struct{}, 1)} }
 
 func (m *mailbox[T]) put(items ...T) {
-	m.hold(items...)
+	m.putWithoutSignal(items...)
 	notify(m.signal)
 }
 
-// hold adds items without waking the consumer.
-func (m *mailbox[T]) hold(items ...T) {
+// putWithoutSignal adds items without waking the consumer.
+func (m *mailbox[T]) putWithoutSignal(items ...T) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.items = append(m.items, items...)
 }
 
-func (m *mailbox[T]) length() int {
+func (m *mailbox[T]) countItems() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.items)

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -143,11 +144,11 @@ func (p *peer) detach(stream *inboundStream) {
 		ctx, cancel := context.WithTimeout(e.ctx, e.config.FailureTimeout)
 		defer cancel()
 		for !e.config.Endpoint.IsProcessGone(ctx, address) {
-			if !sleep(ctx, tickInterval/4) {
+			if !clock.Sleep(ctx, tickInterval/4) {
 				return
 			}
 		}
-		e.post(p.observeExit)
+		e.postEvent(p.observeExit)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -212,20 +213,7 @@ func TestLaggingStoreReceivesSnapshotsAfterCompaction(t *testing.T) {
 	for key := range byte(8) {
 		c.requireAll(key, value)
 	}
-	require.Greater(t, sumCounters(t, registry, "burst_raft_snapshot_sent_bytes_total"), float64(len(value)))
-}
-
-func sumCounters(t testing.TB, registry *prometheus.Registry, name string) (sum float64) {
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		if family.GetName() == name {
-			for _, metric := range family.Metric {
-				sum += metric.GetCounter().GetValue()
-			}
-		}
-	}
-	return sum
+	require.Greater(t, origintest.SumMetric(t, registry, "burst_raft_snapshot_sent_bytes_total"), int64(len(value)))
 }
 
 func TestStoreWithCorruptFilesIsRebuilt(t *testing.T) {

@@ -71,7 +71,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 	state := r.applier.state.Load()
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, r.getLast()
 	r.recovery = newRecovery(state.Replicas)
-	r.applier.complete = func(jobs []applyJob) { e.post(func() { r.finishApply(jobs) }) }
+	r.applier.complete = func(jobs []applyJob) { e.postEvent(func() { r.finishApply(jobs) }) }
 	return r
 }
 
@@ -197,7 +197,7 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 		}
 		r.pendingApplyCount++
 		// Nobody waits for a follower's state, so it applies a whole tick's entries in one batch.
-		if r.applier.queue.hold(job); r.softState.RaftState != raft.StateFollower || len(job.batches) > 0 {
+		if r.applier.queue.putWithoutSignal(job); r.softState.RaftState != raft.StateFollower || len(job.batches) > 0 {
 			notify(r.applier.queue.signal)
 		}
 	case raftpb.MsgSnap:

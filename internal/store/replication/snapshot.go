@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -60,7 +61,7 @@ func importRecords(db *database, prefix []byte, receive func() (*wire.SnapshotPa
 		if err != nil {
 			return err
 		}
-		if err := db.use(func() error { return importPart(db, prefix, part.Records) }); err != nil || part.IsLast {
+		if err := db.runWhileOpen(func() error { return importPart(db, prefix, part.Records) }); err != nil || part.IsLast {
 			return err
 		}
 	}
@@ -95,9 +96,9 @@ func (r *replica) startSnapshotTransfer(followerID uint64) {
 		if err := link.sendSnapshot(r.groupID, term); err != nil {
 			r.logger.Warn("snapshot transfer failed", "store", link.hello.ReceiverName, "error", err)
 			outcome = raft.SnapshotFailure
-			sleep(e.ctx, snapshotRetryDelay)
+			clock.Sleep(e.ctx, snapshotRetryDelay)
 		}
-		e.post(func() {
+		e.postEvent(func() {
 			if r.raw != nil && r.getTerm() == term {
 				r.raw.ReportSnapshot(followerID, outcome)
 			}
@@ -160,7 +161,7 @@ func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServe
 	}
 	// A stopping store may have installed the snapshot; its next start deletes what is unused.
 	if !errors.Is(err, errStopped) {
-		_ = e.db.use(func() error {
+		_ = e.db.runWhileOpen(func() error {
 			e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deletePrefix(batch, prefix) })
 			return nil
 		})

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 const (
@@ -51,7 +53,7 @@ func (f *spareLogFS) writeZeros(ctx context.Context, path string) error {
 	defer file.Close()
 	zeros := make([]byte, spareLogStepBytes)
 	for range memTableBytes / spareLogStepBytes {
-		if !sleep(ctx, spareLogStepInterval) {
+		if !clock.Sleep(ctx, spareLogStepInterval) {
 			return ctx.Err()
 		}
 		if _, err := file.Write(zeros); err != nil {

@@ -218,7 +218,7 @@ func (c *Cluster) WaitForStatus(description string, isSatisfied func(*wire.Store
 	defer cancel()
 	var last *wire.StoreClusterStatus
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if status, err := replication.GetStatus(ctx, c.endpoint, c.router); err == nil {
+		if status, err := c.GetStatus(ctx); err == nil {
 			if last = status; isSatisfied(status) {
 				return
 			}
