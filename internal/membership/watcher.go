@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -125,10 +126,5 @@ func (w *Watcher) receiveUpdates(ctx context.Context, conn grpc.ClientConnInterf
 // SleepWithJitter sleeps for 0.5 to 1.5 times mean, so that nodes that failed together do not retry
 // together. It returns false if ctx has ended.
 func SleepWithJitter(ctx context.Context, mean time.Duration) bool {
-	select {
-	case <-time.After(mean/2 + rand.N(mean)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return clock.Sleep(ctx, mean/2+rand.N(mean)) && ctx.Err() == nil
 }

@@ -80,7 +80,7 @@ const (
 type Cache struct {
 	config     Config
 	goroutines sync.WaitGroup
-	launches   launchQueue
+	starts     *startQueue
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
@@ -90,7 +90,7 @@ type Cache struct {
 
 // New returns an empty cache.
 func New(config Config) *Cache {
-	return &Cache{config: config, entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
+	return &Cache{config: config, starts: newStartQueue(), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
 }
 
 // Restore starts a sandbox of version, which it opens if necessary.
@@ -102,15 +102,16 @@ func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, e
 		return nil, err
 	}
 	startedAt = c.observeStage("image_wait", startedAt)
-	endLaunch := c.launches.add()
+	getCPUWait := e.startCPUWaitTimer()
+	c.starts.addCount(1)
 	process, err := e.image.Load().Restore(ctx)
-	endLaunch()
+	c.starts.addCount(-1)
 	if err != nil {
 		c.releaseEntry(e)
 		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
 	}
 	c.observeStage("restore", startedAt)
-	return &Sandbox{Sandbox: process, entry: e}, nil
+	return &Sandbox{Sandbox: process, entry: e, launchTime: getCPUWait()}, nil
 }
 
 // Prefetch returns when the working sets of version are in the page cache.
@@ -120,8 +121,8 @@ func (c *Cache) Prefetch(ctx context.Context, version *wire.Version) error {
 	return e.waitFor(ctx, e.installed)
 }
 
-// IsCongested reports whether restores wait too long for CPU. Waiting for chunks does not count.
-func (c *Cache) IsCongested() bool { return c.launches.isCongested() }
+// IsCongested reports whether too many starts wait for CPU. Waiting for chunks does not count.
+func (c *Cache) IsCongested() bool { return c.starts.isFull(time.Now()) }
 
 // GetState returns the state of one version.
 func (c *Cache) GetState(manifest chunk.Hash) State {

@@ -133,7 +133,9 @@ func (h *Host) freeSlots() int {
 	return max(0, h.usableSlots()-h.usedSlots())
 }
 
-func (h *Host) utilization() float64 { return float64(h.usedSlots()) / float64(max(1, h.member.Slots)) }
+func (h *Host) getUtilization() float64 {
+	return float64(h.usedSlots()) / float64(max(1, h.member.Slots))
+}
 
 // canStart reports whether the host has a free slot and the CPU features that a version needs.
 func (h *Host) canStart(v *wire.Version) bool {

@@ -73,9 +73,9 @@ func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
 	missingSlots := rate * (2*c.estimateDeliveryTime(descriptor) + horizonMargin).Seconds()
 	missingHosts := rate / restoresPerHostSecond
 	allowedHosts := v.demand.sustained.getCount(now) / restoresPerDelivery
-	plannedUtilization := c.meanUtilization() + plannedSkew*(1-c.meanUtilization())
+	plannedUtilization := c.getMeanUtilization() + plannedSkew*(1-c.getMeanUtilization())
 	countAsWarm := func(h *Host) {
-		missingSlots -= max(0, plannedUtilization-h.utilization()) * float64(h.member.Slots)
+		missingSlots -= max(0, plannedUtilization-h.getUtilization()) * float64(h.member.Slots)
 		missingHosts--
 		allowedHosts--
 	}
@@ -83,7 +83,7 @@ func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
 	for _, h := range c.hosts {
 		switch {
 		case h.silent || !h.canStart(descriptor):
-		case h.holdings[v.key] != nil && h.utilization() < plannedUtilization:
+		case h.holdings[v.key] != nil && h.getUtilization() < plannedUtilization:
 			countAsWarm(h)
 		case h.holdings[v.key] == nil && len(h.prefetches) < maxPrefetchesPerHost && !now.Before(h.prefetchBlockedUntil):
 			coldHosts = append(coldHosts, h)
@@ -103,7 +103,7 @@ func compareForDelivery(a, b *Host) int {
 	return cmp.Or(
 		cmp.Compare(countIf(a.silent), countIf(b.silent)),
 		cmp.Compare(len(a.prefetches), len(b.prefetches)),
-		cmp.Compare(a.utilization(), b.utilization()),
+		cmp.Compare(a.getUtilization(), b.getUtilization()),
 		cmp.Compare(len(a.holdings), len(b.holdings)),
 	)
 }

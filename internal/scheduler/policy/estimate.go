@@ -34,7 +34,7 @@ const (
 func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	var best *Host
 	var bestEstimate time.Duration
-	utilizationCap := c.meanUtilization() + affinityCap
+	utilizationCap := c.getMeanUtilization() + affinityCap
 	isSparse := p.version.isSparse(now)
 	c.scanStart++
 	for offset := range c.hosts {
@@ -43,7 +43,7 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 			continue
 		}
 		estimate := c.estimateStartTime(h, p, isSparse, now)
-		if h.utilization() > utilizationCap {
+		if h.getUtilization() > utilizationCap {
 			estimate += overCapPenalty
 		}
 		if slices.Contains(p.request.AvoidEpochs, h.member.Epoch) {
@@ -60,7 +60,7 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 }
 
 func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.Time) time.Duration {
-	estimate := time.Duration(h.utilization() * float64(fullHostPenalty))
+	estimate := time.Duration(h.getUtilization() * float64(fullHostPenalty))
 	if c.options.IgnoreCache {
 		return estimate
 	}
@@ -89,6 +89,6 @@ func (c *Cell) estimateDeliveryTime(descriptor *wire.Version) time.Duration {
 	return deliverySetupTime + time.Duration(seconds*float64(time.Second))
 }
 
-func (c *Cell) meanUtilization() float64 {
+func (c *Cell) getMeanUtilization() float64 {
 	return 1 - float64(c.freeSlots)/float64(max(1, c.slots))
 }

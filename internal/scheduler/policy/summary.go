@@ -90,7 +90,7 @@ func (c *Cell) summarize(warmth map[VersionKey]wire.Warmth, now time.Time) *wire
 	return summary
 }
 
-func (c *Cell) isNearlyFull() bool { return c.meanUtilization() >= nearlyFullUtilization }
+func (c *Cell) isNearlyFull() bool { return c.getMeanUtilization() >= nearlyFullUtilization }
 
 // estimateRetryAfter follows the rate at which slots have been freed.
 func (c *Cell) estimateRetryAfter(now time.Time) time.Duration {

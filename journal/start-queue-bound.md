@@ -1,0 +1,38 @@
+# Refusing when hosts are out of CPU
+
+## Problem
+
+Admission counted slots. With short handlers, CPU runs out long before slots do, so past the ceiling
+invocations were accepted and then took seconds to start. The only other bound was 512 restores in
+progress, which a host with 500 slots never reaches.
+
+## Measurements
+
+Four hosts of 500 slots confined to 4 cores, the other nodes on the remaining 28, on a machine busy with
+other work. `burst bench sustained --functions seat-hold` offered 250 a second for 5 s, then 1,000 a second
+for 5 s. Times are means over both from one host's `burst_start_stage_seconds`. Each line is one run; the
+last four alternated.
+
+| Bound | Restore | Restored to handler | Starts a second at 1,000 offered |
+| --- | --- | --- | --- |
+| 512 restores | 173 ms | 2,090 ms | 599 (less contention) |
+| 4 restores while restores are slow | 22 ms | 1,370 ms | 623 (less contention) |
+| Whole start, first version | 263 ms | 226 ms | 424 |
+| 4 restores once the oldest has waited 150 ms | 80 ms | 2,180 ms | 432 |
+| **Whole start** | 189 ms | 188 ms | 399 |
+| 4 restores once the oldest has waited 150 ms | 58 ms | 2,219 ms | 457 |
+
+No variant refused anything at 250 a second.
+
+Wrong guess, made twice: that the queue is the restores. The restore returns before the copy has run, and
+copies run at a lower priority than the host, so the queue forms between the restore and the handler.
+
+## Decision
+
+Count a start from its restore until its handler has the event. When every start for 200 ms has taken over
+50 ms, not counting waits for pages, and the machine has more runnable threads than cores, allow one start a
+core. The CPU check is there because an after-restore hook that waits for a database makes every start slow
+on an idle machine.
+
+Time on the host fell from about 2.3 s to 0.4 s, for 2 to 13% less throughput. That is still above the 300 ms
+promise. The likely cause, not verified, is the queue that builds in the 200 ms before the bound applies.
