@@ -36,6 +36,15 @@ func (t Tokens) GetPermission(token string) Permission {
 	}
 }
 
+// GetBearerPermission returns what the bearer token of r allows.
+func (t Tokens) GetBearerPermission(r *http.Request) Permission {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return None
+	}
+	return t.GetPermission(token)
+}
+
 func containsToken(tokens []string, token string) bool {
 	for _, candidate := range tokens {
 		if candidate != "" && subtle.ConstantTimeCompare([]byte(candidate), []byte(token)) == 1 {
@@ -48,9 +57,8 @@ func containsToken(tokens []string, token string) bool {
 // Require returns a handler that calls next only for requests with a permission.
 func (t Tokens) Require(required Permission, next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		permission := t.GetPermission(token)
-		if permission == None || !strings.EqualFold(scheme, "Bearer") {
+		permission := t.GetBearerPermission(r)
+		if permission == None {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return problem.New(http.StatusUnauthorized, "the request needs the header Authorization: Bearer TOKEN with a valid token")
 		}

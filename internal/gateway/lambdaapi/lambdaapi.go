@@ -70,7 +70,7 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
-	signature, err := parseSignature(r, time.Now())
+	findPermission, err := h.parseCredentials(r)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer event.Release()
 	request.payloadHash = sha256.Sum256(event.Bytes())
-	if err := h.authorizeRequest(signature, r, request); err != nil {
+	if err := checkPermission(findPermission(request.payloadHash), request); err != nil {
 		return err
 	}
 	if len(event.Bytes()) > 0 && !json.Valid(event.Bytes()) {
@@ -105,8 +105,23 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	return h.writeOutcome(r.Context(), w, request, state)
 }
 
-func (h *handler) authorizeRequest(signature *signature, r *http.Request, request *invokeRequest) error {
-	switch permission := signature.findPermission(r, request.payloadHash, h.Tokens); {
+// parseCredentials accepts a signature, which can be verified only with the payload's hash, or a
+// bearer token as the native API does.
+func (h *handler) parseCredentials(r *http.Request) (findPermission func(payloadHash [sha256.Size]byte) auth.Permission, err error) {
+	if permission := h.Tokens.GetBearerPermission(r); permission != auth.None {
+		return func([sha256.Size]byte) auth.Permission { return permission }, nil
+	}
+	signature, err := parseSignature(r, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return func(payloadHash [sha256.Size]byte) auth.Permission {
+		return signature.findPermission(r, payloadHash, h.Tokens)
+	}, nil
+}
+
+func checkPermission(permission auth.Permission, request *invokeRequest) error {
+	switch {
 	case permission == auth.None:
 		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be a token of this cluster")
 	case request.includeLogTail && permission < auth.Administer:

@@ -223,24 +223,25 @@ func TestErrorShapes(t *testing.T) {
 		expectedStatus int
 		expectedName   string
 	}{
-		"unknown function":   {lambda.InvokeInput{FunctionName: new("missing")}, nil, 404, "ResourceNotFound"},
-		"dry run of unknown": {lambda.InvokeInput{FunctionName: new("missing"), InvocationType: "DryRun"}, nil, 404, "ResourceNotFound"},
-		"alias in the name":  {lambda.InvokeInput{FunctionName: new("echo:prod")}, nil, 404, "ResourceNotFound"},
-		"version qualifier":  {lambda.InvokeInput{Qualifier: new("7")}, nil, 404, "ResourceNotFound"},
-		"malformed name":     {lambda.InvokeInput{FunctionName: new("a b/c")}, nil, 400, "InvalidParameterValue"},
-		"malformed type":     {lambda.InvokeInput{InvocationType: "Later"}, nil, 400, "InvalidParameterValue"},
-		"malformed log type": {lambda.InvokeInput{LogType: "All"}, nil, 400, "InvalidParameterValue"},
-		"malformed ID":       {lambda.InvokeInput{DurableExecutionName: new("a b")}, nil, 400, "InvalidParameterValue"},
-		"malformed payload":  {lambda.InvokeInput{Payload: []byte("{")}, nil, 400, "InvalidRequestContent"},
-		"malformed context":  {lambda.InvokeInput{ClientContext: encodeBase64("[]")}, nil, 400, "InvalidRequestContent"},
-		"reused name":        {lambda.InvokeInput{DurableExecutionName: new("order-1"), Payload: []byte("1")}, nil, 409, "DurableExecutionAlreadyStarted"},
-		"no leader":          {lambda.InvokeInput{FunctionName: new("leaderless")}, nil, 500, "Service"},
-		"wrong token":        {lambda.InvokeInput{}, withToken("other"), 403, "InvalidSignature"},
-		"empty token":        {lambda.InvokeInput{}, withToken(""), 403, "InvalidSignature"},
-		"logs need admin":    {lambda.InvokeInput{LogType: "Tail"}, withToken(invokeToken), 403, "AccessDenied"},
-		"bearer token":       {lambda.InvokeInput{}, changeHeader("Authorization", "Bearer "+adminToken), 403, "IncompleteSignature"},
-		"changed header":     {lambda.InvokeInput{InvocationType: "DryRun"}, changeHeader("X-Amz-Invocation-Type", "Event"), 403, "InvalidSignature"},
-		"expired signature":  {lambda.InvokeInput{}, changeHeader("X-Amz-Date", time.Now().UTC().Add(-time.Hour).Format("20060102T150405Z")), 403, "InvalidSignature"},
+		"unknown function":       {lambda.InvokeInput{FunctionName: new("missing")}, nil, 404, "ResourceNotFound"},
+		"dry run of unknown":     {lambda.InvokeInput{FunctionName: new("missing"), InvocationType: "DryRun"}, nil, 404, "ResourceNotFound"},
+		"alias in the name":      {lambda.InvokeInput{FunctionName: new("echo:prod")}, nil, 404, "ResourceNotFound"},
+		"version qualifier":      {lambda.InvokeInput{Qualifier: new("7")}, nil, 404, "ResourceNotFound"},
+		"malformed name":         {lambda.InvokeInput{FunctionName: new("a b/c")}, nil, 400, "InvalidParameterValue"},
+		"malformed type":         {lambda.InvokeInput{InvocationType: "Later"}, nil, 400, "InvalidParameterValue"},
+		"malformed log type":     {lambda.InvokeInput{LogType: "All"}, nil, 400, "InvalidParameterValue"},
+		"malformed ID":           {lambda.InvokeInput{DurableExecutionName: new("a b")}, nil, 400, "InvalidParameterValue"},
+		"malformed payload":      {lambda.InvokeInput{Payload: []byte("{")}, nil, 400, "InvalidRequestContent"},
+		"malformed context":      {lambda.InvokeInput{ClientContext: encodeBase64("[]")}, nil, 400, "InvalidRequestContent"},
+		"reused name":            {lambda.InvokeInput{DurableExecutionName: new("order-1"), Payload: []byte("1")}, nil, 409, "DurableExecutionAlreadyStarted"},
+		"no leader":              {lambda.InvokeInput{FunctionName: new("leaderless")}, nil, 500, "Service"},
+		"wrong token":            {lambda.InvokeInput{}, withToken("other"), 403, "InvalidSignature"},
+		"empty token":            {lambda.InvokeInput{}, withToken(""), 403, "InvalidSignature"},
+		"logs need admin":        {lambda.InvokeInput{LogType: "Tail"}, withToken(invokeToken), 403, "AccessDenied"},
+		"wrong bearer token":     {lambda.InvokeInput{}, changeHeader("Authorization", "Bearer other"), 403, "IncompleteSignature"},
+		"logs need admin bearer": {lambda.InvokeInput{LogType: "Tail"}, changeHeader("Authorization", "Bearer "+invokeToken), 403, "AccessDenied"},
+		"changed header":         {lambda.InvokeInput{InvocationType: "DryRun"}, changeHeader("X-Amz-Invocation-Type", "Event"), 403, "InvalidSignature"},
+		"expired signature":      {lambda.InvokeInput{}, changeHeader("X-Amz-Date", time.Now().UTC().Add(-time.Hour).Format("20060102T150405Z")), 403, "InvalidSignature"},
 		"changed payload": {
 			lambda.InvokeInput{Payload: []byte("1")},
 			withChange(func(r *http.Request) { r.Body = io.NopCloser(strings.NewReader("2")) }), 403, "InvalidSignature",
@@ -265,6 +266,14 @@ func TestErrorShapes(t *testing.T) {
 		})
 	}
 	require.Len(t, shard.accepted, 1)
+}
+
+func TestBearerTokenReplacesTheSignature(t *testing.T) {
+	client, _ := startAPI(t)
+	output, err := client.Invoke(t.Context(), &lambda.InvokeInput{FunctionName: new("echo"), Payload: []byte("1")},
+		withChange(func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+invokeToken) }))
+	require.NoError(t, err)
+	require.Equal(t, "1", string(output.Payload))
 }
 
 func TestOtherOperationsAreUnknown(t *testing.T) {

@@ -44,7 +44,7 @@ func parseSignature(r *http.Request, now time.Time) (*signature, error) {
 	match := authorizationPattern.FindStringSubmatch(r.Header.Get("Authorization"))
 	if match == nil {
 		return nil, newError(kindIncompleteSignature,
-			"the request needs an Authorization header with Signature Version 4 for the service lambda; the secret access key is the cluster's token")
+			"the request needs an Authorization header with a valid bearer token, or Signature Version 4 for the service lambda with a token as the secret access key")
 	}
 	s := &signature{timestamp: r.Header.Get("X-Amz-Date"), scope: match[1], signedHeaders: match[2], value: match[3]}
 	signedAt, err := time.Parse(timestampLayout, s.timestamp)
