@@ -64,3 +64,17 @@ teardown, that is four acquisitions. The tables above predate this change (b80a6
 | `-bench AndKeep -benchtime 1500x`, alternating, busy development machine | Before | After |
 | --- | --- | --- |
 | Python restores a second, two runs | 491, 1,175 | 805, 1,361 |
+
+On the quiet machine, alternating 9115d72 and b80a6fb, the gain is within the noise. So the lock matters when its holders
+are preempted, and I was wrong to take it for the limit of an idle machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Python p50 (ms) | 2.9, 2.5, 2.5 | 2.7, 2.7, 2.4 |
+| Go p50 (ms) | 3.1, 3.1, 3.5 | 3.4, 3.2, 2.8 |
+| Node p50 (ms) | 6.7, 10.8, 10.3 | 6.1, 5.9, 5.9 |
+| Python restores a second, one host | 2,310, 2,575, 2,886 | 2,579, 2,827, 2,933 |
+
+The two slow Node runs are the snapshots that write three times as much memory, not an effect of mounts. One host stays
+under the goal of 4,000 a second while four together pass it, so the remaining limit is probably inside one host: its
+eight launchers, or its one image's inodes. I have not found which.
