@@ -49,7 +49,8 @@ verifier in its remote mode. One-way partitions and full disks are not in the lo
 ## Runs
 
 All on one 32-core AMD EPYC with 4 hosts, 64 clients and 500 new invocations a second, each kind of
-fault equally often. Other work raised the load average to as much as 2,300.
+fault equally often. Other work raised the load average to as much as 2,300; no run had the
+machine to itself.
 
 | Commit | Seed | Faults | Invocations | Deploys | Reruns | Worst origin ratio | Broken rules |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,6 +58,13 @@ fault equally often. Other work raised the load average to as much as 2,300.
 | `f72e49d` | 2 | 114 | 258,023 | 78 | 1,003 | 0.91 | 3,698 with a decision over 50 ms; the egress failure, which had no rule yet |
 | `4b4049c` | 3 | 190 | 454,539 | 136 | 1,478 | 1.10 | 1,929 with a decision over 50 ms |
 | `11bede1` | 4 | 133 | 350,197 | 92 | 1,432 | 1.03 | 410 with a decision over 50 ms |
+| `a52527f` | 5 | 76 | 187,532 | 58 | 670 | 1.01 | 786 with a decision over 50 ms |
 
 In the third run 95% of the slow decisions were 503s. The gateway sends those after 42 ms, and they are
-timed at the client, so 8 ms of scheduling delay on either side breaks the limit.
+timed at the client, so 8 ms of scheduling delay on either side breaks the limit. No run kept the
+50 ms throughout. In the last one, with four faults of each kind, the slowest decision during a store's
+isolation, pause or wipe took 47 ms, and the longest outages were 167, 253 and 352 ms. During a store's
+kill, rollback and corruption the slowest took 51, 53 and 110 ms, with outages of 1,292, 393 and 4,016 ms.
+
+The schedule changed once, before the last run. A fault came 1 s after recovery, but leaders return to a
+store after 2 s, so a second fault on the same store hit no leader. Every second store fault now waits 3 s.
