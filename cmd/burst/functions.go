@@ -41,13 +41,15 @@ func printVersions(versions []api.Version, err error) error {
 	if err != nil {
 		return err
 	}
-	return printOutput(versions, func(w io.Writer) {
-		fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED")
-		for _, version := range versions {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
-				humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), version.CreatedAt.Format(time.RFC3339))
-		}
-	})
+	return printOutput(versions, func(w io.Writer) { writeVersions(w, versions...) })
+}
+
+func writeVersions(w io.Writer, versions ...api.Version) {
+	fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED")
+	for _, version := range versions {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
+			humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), version.CreatedAt.Format(time.RFC3339))
+	}
 }
 
 func newRollbackCommand() *cobra.Command {
@@ -58,7 +60,10 @@ func newRollbackCommand() *cobra.Command {
 		ValidArgsFunction: completeFunctionName,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			version, err := c.Rollback(ctx, arguments[0], strings.Join(arguments[1:], ""))
-			return printVersions([]api.Version{version}, err)
+			if err != nil {
+				return err
+			}
+			return printOutput(version, func(w io.Writer) { writeVersions(w, version) })
 		}),
 	}
 }

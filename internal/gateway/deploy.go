@@ -103,7 +103,7 @@ const maxBuilderCount = 8
 var errBuildDeclined = errors.New("host declined the build")
 
 // chooseBuilders returns hosts in random order, and the CPU features that all hosts share. It prefers
-// hosts that have only those, since not every CPU can hide features.
+// hosts that can show a function only those.
 func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatures uint64, err error) {
 	hosts := slices.DeleteFunc(slices.Clone(view.Hosts()), (*wire.Member).GetDraining)
 	if len(hosts) == 0 {
@@ -113,8 +113,8 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 	for _, host := range hosts {
 		sharedFeatures &= host.CpuFeatures
 	}
-	hasMore := func(host *wire.Member) bool { return host.CpuFeatures != sharedFeatures }
-	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), hasMore); len(baselineHosts) > 0 {
+	showsMore := func(host *wire.Member) bool { return host.CpuFeatures != sharedFeatures && !host.CanHideCpuFeatures }
+	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), showsMore); len(baselineHosts) > 0 {
 		hosts = baselineHosts
 	}
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })

@@ -24,6 +24,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/host/builder"
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/fill"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
@@ -118,7 +119,7 @@ func New(config Config) (*Host, error) {
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
 		Member: &wire.Member{
 			Role: wire.Role_ROLE_HOST, Cell: config.Cell, Slots: uint32(config.Slots),
-			CpuFeatures: uint64(config.CPUFeatures), HttpUrl: config.HTTPURL,
+			CpuFeatures: uint64(config.CPUFeatures), CanHideCpuFeatures: checkpoint.CanMaskCPU(), HttpUrl: config.HTTPURL,
 		},
 	})
 	stageSeconds := newStageHistogram(config.Metrics)

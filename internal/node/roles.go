@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/host"
@@ -21,6 +22,11 @@ import (
 )
 
 func (n *node) addRoles() error {
+	// Every node exports these counters, whatever its roles.
+	exchange.RegisterHashFailures(n.metrics)
+	if !n.config.HasRole(api.RoleStore) {
+		origin.RegisterReadBytes(n.metrics)
+	}
 	for role, add := range map[string]func() error{
 		api.RoleStore: n.addStore, api.RoleScheduler: n.addScheduler, api.RoleGateway: n.addGateway, api.RoleHost: n.addHost,
 	} {

@@ -348,9 +348,11 @@ type Member struct {
 	// Base URL of the node's HTTP listener (/metrics, /healthz and, on a gateway, the API).
 	HttpUrl string `protobuf:"bytes,8,opt,name=http_url,json=httpUrl,proto3" json:"http_url,omitempty"`
 	// A draining host receives no new placements.
-	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The host can build a snapshot for CPUs with fewer features than its own.
+	CanHideCpuFeatures bool `protobuf:"varint,10,opt,name=can_hide_cpu_features,json=canHideCpuFeatures,proto3" json:"can_hide_cpu_features,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -442,6 +444,13 @@ func (x *Member) GetHttpUrl() string {
 func (x *Member) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Member) GetCanHideCpuFeatures() bool {
+	if x != nil {
+		return x.CanHideCpuFeatures
 	}
 	return false
 }
@@ -704,7 +713,7 @@ const file_common_proto_rawDesc = "" +
 	"\x11working_set_bytes\x18\b \x01(\x04R\x0fworkingSetBytes\x122\n" +
 	"\x15required_cpu_features\x18\t \x01(\x06R\x13requiredCpuFeatures\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
-	" \x01(\x03R\rcreatedUnixMs\"\xf4\x01\n" +
+	" \x01(\x03R\rcreatedUnixMs\"\xa7\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.burst.v1.RoleR\x04role\x12\x18\n" +
@@ -714,7 +723,9 @@ const file_common_proto_rawDesc = "" +
 	"\x05slots\x18\x06 \x01(\rR\x05slots\x12!\n" +
 	"\fcpu_features\x18\a \x01(\x06R\vcpuFeatures\x12\x19\n" +
 	"\bhttp_url\x18\b \x01(\tR\ahttpUrl\x12\x1a\n" +
-	"\bdraining\x18\t \x01(\bR\bdraining\"5\n" +
+	"\bdraining\x18\t \x01(\bR\bdraining\x121\n" +
+	"\x15can_hide_cpu_features\x18\n" +
+	" \x01(\bR\x12canHideCpuFeatures\"5\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"~\n" +

@@ -1,6 +1,11 @@
 package e2e
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -98,6 +103,34 @@ func TestHTTPInterface(t *testing.T) {
 			require.Equal(t, test.expectedStatus, response.StatusCode, "%s: %s", test.path, body)
 			require.Equal(t, "application/problem+json", response.Header.Get("Content-Type"))
 			require.Contains(t, decodeJSON[api.Problem](t, body).Detail, test.expectedDetail)
+		}
+	})
+
+	t.Run("a client that sends an oversized event whole reads the refusal", func(t *testing.T) {
+		config := c.ClientConfig()
+		request, err := http.NewRequest(http.MethodPost, config.Endpoints[0]+invocations, bytes.NewReader(make([]byte, 4*api.MaxEventBytes)))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+config.Token)
+		conn, err := net.Dial("tcp", request.URL.Host)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, request.Write(conn))
+		response, err := http.ReadResponse(bufio.NewReader(conn), request)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
+	})
+
+	t.Run("every node exports the documented counters", func(t *testing.T) {
+		description, err := c.Describe()
+		require.NoError(t, err)
+		for _, node := range description.Nodes {
+			response, err := http.Get(node.MetricsURL)
+			require.NoError(t, err)
+			metrics, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			for _, name := range []string{"link_sent_bytes", "link_received_bytes", "origin_read_bytes", "chunk_hash_failures"} {
+				require.Contains(t, string(metrics), "\nburst_"+name+"_total ", node.Name)
+			}
 		}
 	})
 

@@ -30,7 +30,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &metrics{
-		readBytes:       newCounter("burst_origin_read_bytes_total", "Chunk bytes that the origin sent for hosts, including aborted reads."),
+		readBytes:       RegisterReadBytes(registerer),
 		readErrors:      newCounter("burst_origin_read_errors_total", "Origin reads that failed."),
 		repairedChunks:  newCounter("burst_origin_repaired_chunks_total", "Chunks copied to a store that lacked its replica."),
 		collectedChunks: newCounter("burst_origin_collected_chunks_total", "Unreferenced chunks deleted."),
@@ -46,4 +46,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		m.verdicts[decision] = requests.WithLabelValues(label)
 	}
 	return m
+}
+
+// RegisterReadBytes returns the counter of origin reads. Nodes without an origin export it as zero.
+func RegisterReadBytes(registerer prometheus.Registerer) prometheus.Counter {
+	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "burst_origin_read_bytes_total", Help: "Chunk bytes that the origin sent for hosts, including aborted reads.",
+	})
 }

@@ -21,15 +21,13 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
 	headerRequestID = "X-Amzn-Requestid"
 	maxLogTailBytes = 4 << 10
-
-	maxDiscardedBytes = 4 * api.MaxEventBytes
-	discardTimeout    = 5 * time.Second
 
 	// budgetAccount is charged for every event of this API. A signature covers the body, so the body
 	// is read before the sender is known, and an unknown sender must not be free to choose accounts.
@@ -52,21 +50,13 @@ func Mount(mux *http.ServeMux, config Config) {
 	h := &handler{config}
 	mux.HandleFunc("POST /2015-03-31/functions/{name}/invocations", func(w http.ResponseWriter, r *http.Request) {
 		if err := h.serveInvoke(w, r); err != nil {
-			discardBody(w, r)
+			problem.DiscardBody(w, r)
 			writeError(w, err)
 		}
 	})
 	mux.HandleFunc("/2015-03-31/", func(w http.ResponseWriter, _ *http.Request) {
 		writeError(w, newError(kindUnknownOperation, "burst implements only Lambda's Invoke operation; manage functions with the burst command"))
 	})
-}
-
-// discardBody reads the rest of a refused request, within limits. SDKs send the whole body before
-// they read the response, so they would otherwise see a connection reset in place of the error.
-func discardBody(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength <= maxDiscardedBytes && http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardedBytes) // the response is the same either way
-	}
 }
 
 func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {

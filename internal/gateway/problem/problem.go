@@ -5,12 +5,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
+)
+
+const (
+	maxDiscardedBytes = 64 << 20
+	discardTimeout    = 5 * time.Second
 )
 
 // New returns an error that Write sends with an HTTP status.
@@ -58,6 +65,16 @@ type HandlerFunc func(http.ResponseWriter, *http.Request) error
 
 func (handle HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := handle(w, r); err != nil {
+		DiscardBody(w, r)
 		Write(w, err)
+	}
+}
+
+// DiscardBody reads the rest of a refused request, within limits. Many HTTP/1 clients send the whole
+// body before they read the response, and would otherwise see a connection reset in place of the error.
+func DiscardBody(w http.ResponseWriter, r *http.Request) {
+	isBodyComing := r.ProtoMajor == 1 && r.ContentLength != 0 && r.Header.Get("Expect") == ""
+	if isBodyComing && r.ContentLength <= maxDiscardedBytes && http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardedBytes) // the response is the same either way
 	}
 }

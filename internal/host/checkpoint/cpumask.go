@@ -87,6 +87,13 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	return thread.Continue(0)
 }
 
+// CanMaskCPU reports whether this machine can hide CPU features from a process.
+func CanMaskCPU() bool {
+	// Enabling CPUID changes nothing, but fails where it could not be disabled.
+	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, 1, 0)
+	return errno == 0
+}
+
 func (m *CPUMask) setCPUIDEnabled(thread *tracee.Thread, isEnabled uint64) error {
 	address, err := findSyscallInstruction(thread.ID)
 	if err != nil {
