@@ -60,7 +60,12 @@ func (v *Volume) loadBlock(b *block) {
 	if b.key.set != nil {
 		*b.data, b.err = b.key.set.ReadPack(v.ctx, *b.data, b.key.index)
 	} else {
-		v.prefetchTable()
+		select {
+		case <-v.installed:
+			v.prefetchTable()
+		default:
+			// A subscription would queue behind the rest of the working sets.
+		}
 		*b.data, b.err = v.manifest.ReadChunk(v.ctx, (*b.data)[:0], b.key.index)
 	}
 }

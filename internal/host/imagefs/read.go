@@ -37,6 +37,9 @@ func (v *Volume) readFile(id manifest.NodeID, buffer []byte, offset int64, isFau
 // readPage never waits for the notifier, which may itself be waiting for this page.
 func (v *Volume) readPage(page manifest.Page, buffer []byte, pageOffset int, isFault bool) error {
 	if key, found := v.findPack(page); found {
+		if isFault {
+			v.source.expediteDelivery(v.ctx, key.set.PackChunks[key.index])
+		}
 		position := slices.Index(key.set.GetPackPages(key.index), page)
 		if v.copyFromBlock(key, buffer, position*manifest.PageSize+pageOffset) == nil {
 			return nil

@@ -80,13 +80,33 @@ func (s *prefetchSource) runSubscription(ctx context.Context, hashes []chunk.Has
 	}
 }
 
+// findDelivery returns nil if hash is not subscribed.
+func (s *prefetchSource) findDelivery(hash chunk.Hash) *delivery {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.deliveries[hash]
+}
+
 // waitDelivery returns when the subscription has no more to do for hash, or ctx ends.
 func (s *prefetchSource) waitDelivery(ctx context.Context, hash chunk.Hash) {
-	s.mutex.Lock()
-	subscribed := s.deliveries[hash]
-	s.mutex.Unlock()
-	if subscribed != nil {
+	if subscribed := s.findDelivery(hash); subscribed != nil {
 		_ = waitClosed(ctx, subscribed.done)
+	}
+}
+
+// expediteDelivery asks the fault source for a subscribed chunk that has not arrived. The fault source
+// shares the subscription's fetch, and raises its priority.
+func (s *prefetchSource) expediteDelivery(ctx context.Context, hash chunk.Hash) {
+	subscribed := s.findDelivery(hash)
+	if subscribed == nil {
+		return
+	}
+	select {
+	case <-subscribed.done:
+	default:
+		ctx, cancel := context.WithTimeout(ctx, s.timeout)
+		defer cancel()
+		_, _ = s.faultSource.Get(ctx, hash)
 	}
 }
 
