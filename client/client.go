@@ -13,17 +13,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
 )
 
-// maxProblemBytes bounds how much of an error response is read.
-const maxProblemBytes = 1 << 20
+const (
+	// maxProblemBytes bounds how much of an error response is read.
+	maxProblemBytes = 1 << 20
+
+	// A quiet connection is pinged, and a gateway that stays silent counts as failed.
+	pingInterval   = time.Second
+	silenceTimeout = 2 * time.Second
+)
 
 // Config configures a Client.
 type Config struct {
@@ -68,7 +76,13 @@ func NewHTTPClient() *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: &http.Transport{Protocols: protocols, DisableCompression: true}}
+	return &http.Client{Transport: &http.Transport{
+		Protocols:           protocols,
+		DisableCompression:  true,
+		DialContext:         (&net.Dialer{Timeout: silenceTimeout}).DialContext,
+		TLSHandshakeTimeout: silenceTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: silenceTimeout},
+	}}
 }
 
 // Close closes idle connections.
@@ -97,12 +111,17 @@ func (c *Client) send(ctx context.Context, method, requestURL string, header htt
 	return c.httpClient.Do(request)
 }
 
-// sendIdempotent tries each endpoint at most once, until one responds.
+// sendIdempotent tries each endpoint at most once, until one responds with anything but a 503,
+// which a gateway that is cut off from the cluster gives.
 func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
 	nextEndpoint := c.newRotation()
 	for range c.endpoints {
+		if response != nil {
+			response.Body.Close()
+		}
 		response, err = c.send(ctx, method, nextEndpoint()+path, nil, bytes.NewReader(body))
-		if !isNetworkError(err) || ctx.Err() != nil {
+		isTemporary := isNetworkError(err) || err == nil && response.StatusCode == http.StatusServiceUnavailable
+		if !isTemporary || ctx.Err() != nil {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -23,6 +24,9 @@ func callCatalog[Request, Response any](
 ) (response Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
+	if err := probeCatalog(ctx, stores); err != nil {
+		return response, err
+	}
 	err = stores.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		response, err = method(wire.NewCatalogClient(conn), ctx, request)
 		return err
@@ -34,6 +38,18 @@ func callCatalog[Request, Response any](
 func (g *Gateway) checkFunction(ctx context.Context, function string) error {
 	_, err := callCatalog(ctx, g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: function})
 	return err
+}
+
+// probeCatalog lets a gateway that is cut off fail early, so that its client tries another.
+func probeCatalog(ctx context.Context, stores *router.Router) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
+	defer cancel()
+	return stores.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		if _, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{}); err != nil {
+			return fmt.Errorf("reach the catalog's leader: %w", err)
+		}
+		return nil
+	})
 }
 
 func (g *Gateway) listVersions(w http.ResponseWriter, r *http.Request) error {

@@ -24,7 +24,9 @@ import (
 const (
 	// catalogTimeout outlasts a leader election and a write to every shard.
 	catalogTimeout = 30 * time.Second
-	maxJSONBytes   = 64 << 10
+	// catalogProbeTimeout outlasts an election on a busy machine.
+	catalogProbeTimeout = 4 * time.Second
+	maxJSONBytes        = 64 << 10
 )
 
 // Config configures a Gateway.

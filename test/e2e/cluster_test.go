@@ -81,3 +81,15 @@ func TestResultsAndVersionsSurviveEveryDisk(t *testing.T) {
 	require.Empty(t, c.invoke(t, "echo", "", "{}").FunctionError)
 	checkCluster()
 }
+
+func TestCommandsPassAFailedGateway(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2})
+	source := writeFiles(t, map[string]string{"app.py": echoSource})
+	for _, fault := range []struct{ inject, undo faultAction }{{c.Pause, c.Resume}, {c.Isolate, c.Heal}, {c.Kill, c.Restart}} {
+		applyFaults(t, "gateway-0", fault.inject)
+		runCommand(t, c.newCommand(t, "deploy", "echo", source, "--runtime", "python", "--handler", "app.handler"))
+		require.Contains(t, runCommand(t, c.newCommand(t, "functions")), "echo")
+		require.Contains(t, runCommand(t, c.newCommand(t, "invoke", "echo")), "run")
+		applyFaults(t, "gateway-0", fault.undo)
+	}
+}

@@ -19,6 +19,9 @@ const (
 	likelyLossSilence = 40 * time.Millisecond
 	// provenSilence is the silence after which a holder justifies a second read beyond those shares.
 	provenSilence = 200 * time.Millisecond
+	// A chunk whose holders are all lost this long after its read was most likely evicted everywhere.
+	// Its second read is granted without a search, which costs a rarely used version about 200 ms.
+	likelyEvictionAge = 30 * time.Second
 
 	maxHolderCount     = 3
 	maxTrackedChunks   = 1 << 19
@@ -91,7 +94,7 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	state.holders = slices.DeleteFunc(state.holders, func(holder string) bool {
 		return holder == c.reader || slices.Contains(c.report.GetLostHolders(), holder)
 	})
-	decision := judgeClaim(state, totals, c.report)
+	decision := judgeClaim(now, state, totals, c.report)
 	if decision == redirectToHolders {
 		return decision, slices.Clone(state.holders)
 	}
@@ -105,7 +108,7 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	return decision, nil
 }
 
-func judgeClaim(state *chunkState, totals *versionState, report *wire.ReaderReport) verdict {
+func judgeClaim(now time.Time, state *chunkState, totals *versionState, report *wire.ReaderReport) verdict {
 	if state.readCount == 0 {
 		return grantFirstRead
 	}
@@ -121,6 +124,8 @@ func judgeClaim(state *chunkState, totals *versionState, report *wire.ReaderRepo
 	case hasLiveHolder, hasHolders && isSpent:
 		return redirectToHolders
 	case !isSpent && (totals.repeatedReadCount+1)*100 <= totals.firstReadCount*sharePercent:
+		return grantSecondRead
+	case !isSpent && !hasHolders && now.Sub(state.lastReadTime) > likelyEvictionAge:
 		return grantSecondRead
 	case hasHolders && silence < provenSilence:
 		return redirectToHolders

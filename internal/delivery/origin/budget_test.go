@@ -141,3 +141,13 @@ func TestSimulatedReadersStayWithinTheBound(t *testing.T) {
 		})
 	}
 }
+
+func TestEvictedChunkIsReadAgainOnceWithoutASearch(t *testing.T) {
+	b, now := newBudget(), time.Now()
+	for index, expected := range []verdict{grantFirstRead, grantSecondRead, searchHolders} {
+		report := &wire.ReaderReport{LostHolders: []string{fmt.Sprint(index - 1)}}
+		actual, _ := b.decide(now, claim{reader: fmt.Sprint(index), report: report})
+		require.Equal(t, expected, actual)
+		now = now.Add(2 * likelyEvictionAge)
+	}
+}
