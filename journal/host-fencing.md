@@ -22,3 +22,8 @@ rejection has to be final.
 - **A host declines a build before the bundle is sent.** The full-disk test failed when a deploy's three
   tries all drew the full host out of two. The bundle is a stream that cannot be replayed, so the gateway
   could not move on by itself. The host now checks its queue and disk first, and the gateway asks the next.
+- **A hook that hangs is the function's fault.** It first ended as a platform error after 60 s, six times
+  over. Elapsed time cannot tell it from a restore on a starved machine, and calling that a timeout would save
+  a wrong result. So the bootstraps announce when the function's hooks begin, and only then does its timeout run.
+- **Closed versions stay cached.** Hosts first reported only their 32 open versions, while preseeding 6,000
+  versions on 2,000 hosts puts about 190 on each. The gain from reporting the rest was not measured.

@@ -69,3 +69,32 @@ is now published as it is, which bounds the bloat by that size. A fixed 3 s samp
 invocation short: 1,969 pages were learned where a faster run gave 10,800. A sample now ends on time only
 when other invocations overlap it. Hosts wait a random, exponentially weighted delay before they publish,
 so that about one of them uploads; that was not measured.
+
+## Large working sets and disk-heavy functions
+
+These figures are from an otherwise idle 32-core EPYC virtual machine with 1 Gbit/s links, three runs each.
+`burst bench broadcast --hosts 8 --slots 2 --working-set-mb N --hold 1500ms --seed 3`:
+
+| Working set | One link | Delivery, one subscription | Delivery, first 96 chunks alone | Start p50, the same two |
+| --- | --- | --- | --- | --- |
+| 3 MB (4.2 with the runtime) | 24 ms | | 137, 140, 147 ms | 71-76 ms |
+| 24 MB | 192 ms | 493, 367, 288 ms | 302, 303, 303 ms | 206-311 ms; 230-250 ms |
+| 100 MB | 800 ms | 1,887, 989, 1,045 ms | 1,013, 1,016, 1,036 ms | 844-866 ms; 820-889 ms |
+
+24 MB takes 1.58 times the link's time, which misses the goal of 1.5. Asking for the head first removed the
+slow runs but did not bring the start forward, as had been expected. The restore did begin early. It then
+touched a page that the warm-up had touched only late, and waited for nearly the whole set. A fault on a pack
+that has not arrived now fetches it at fault priority. On the shared machine (6 hosts, one run each), the
+slowest start at 100 MB fell from 1,030 to 494 ms; at 24 MB the median fell from 207 to 157 ms and the slowest
+rose from 257 to 280 ms.
+
+A Python handler that reads files of its package, on 4 hosts with empty caches; time inside the handler:
+
+| Reads | Cold | Warm | One link needs |
+| --- | --- | --- | --- |
+| One file of 160 MiB that compresses by 2x, outside the working set | 1,441-1,483 ms | | about 680 ms |
+| 2,000 files of 20 kB, with a warm-up event | 363-400 ms (580-599 for the whole command) | 307-350 ms | about 170 ms |
+| The same without one | 3,498-3,707 ms | | |
+| The same once a working set is learned | 395-464 ms (496-556 for the whole command) | | |
+
+The two invocations that the learner sampled took 1,368 to 1,581 ms.

@@ -218,3 +218,29 @@ func TestGoDeployRecordsWorkingSetWithoutRunningHandler(t *testing.T) {
 	require.Empty(t, cluster.invoke(t, "witness", "", "{}").FunctionError)
 	require.Positive(t, runCount.Load())
 }
+
+func TestAfterRestoreHookThatHangsIsTheFunctionsTimeout(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	// The witness answers only during the deploy.
+	var isDeployed atomic.Bool
+	witness := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if isDeployed.Load() {
+			<-request.Context().Done()
+		}
+	}))
+	defer witness.Close()
+	deployment := newPythonDeployment(t, "hook", fmt.Sprintf(`
+from urllib.request import urlopen
+from snapshot_restore_py import register_after_restore
+register_after_restore(urlopen, %q)
+def handler(event, context): pass
+`, witness.URL))
+	deployment.AllowEgress = []string{witness.Listener.Addr().String()}
+	deployment.TimeoutMs = 2000
+	cluster.deploy(t, deployment)
+	isDeployed.Store(true)
+	invocation := cluster.invoke(t, "hook", "", "{}")
+	witness.CloseClientConnections()
+	require.Equal(t, "Sandbox.Timeout", invocation.FunctionError)
+	require.Contains(t, string(invocation.Body), "After-restore hooks")
+}

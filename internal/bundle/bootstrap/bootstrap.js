@@ -128,6 +128,10 @@ async function waitForRestore() {
   if (hasConnections) {
     await runPendingCallbacks(); // connection pools see that their peers are gone
   }
+  if (hooks.afterRestoreHooks.length > 0) {
+    client.send(formatPost("/restore/hooks", "")); // from here on, a delay is the function's
+    client.receiveReply();
+  }
   await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
 }
 

@@ -194,6 +194,9 @@ def wait_for_restore(client: Client) -> None:
     try:
         for reseed in reseeders:
             reseed()
+        if after_restore:  # from here on, a delay is the function's
+            client.send(format_post(b"/restore/hooks", b""))
+            client.receive_reply()
         for hook, args, kwargs in after_restore:
             hook(*args, **kwargs)
     except Exception as error:

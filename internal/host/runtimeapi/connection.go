@@ -127,6 +127,8 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 		return s.acceptPoll(conn, InvocationNext)
 	case "GET " + string(RestoreNext):
 		return s.acceptPoll(conn, RestoreNext)
+	case "POST /restore/hooks":
+		return s.acceptHookStart()
 	case "POST /init/error", "POST /restore/error":
 		return s.acceptStartError(parseErrorObject(request.Header.Get(errorTypeHeader), body))
 	}

@@ -9,11 +9,14 @@ import (
 	"time"
 )
 
-// restoreTimeout bounds the time from Invoke until the process asks for the
-// event, stall time excluded. It exists for after-restore hooks that hang. Lambda
-// allows 10 s, but an overloaded machine can hold up a healthy restore for longer,
-// and rerunning it then only adds load.
-const restoreTimeout = time.Minute
+const (
+	// restoreTimeout bounds the time from Invoke until the process asks for the event or begins the
+	// function's hooks, stall time excluded. An overloaded machine can hold up a healthy restore for
+	// long, and rerunning it then only adds load.
+	restoreTimeout = time.Minute
+	// After-restore hooks get the invocation's timeout, but at least Lambda's limit.
+	minHookTimeout = 10 * time.Second
+)
 
 var (
 	errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
@@ -31,7 +34,7 @@ type run struct {
 // asks for the next event, exits or times out. Calls must not overlap.
 //
 // A handler that raises, exits or times out, and an after-restore hook that
-// raises, give a Result with FunctionError set. An error means that the platform
+// raises or times out, give a Result with FunctionError set. An error means that the platform
 // failed or ctx ended, and that the invocation should run elsewhere. After an
 // error, or a result that is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
@@ -69,8 +72,16 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 // beginRun waits for a poll and claims its connection.
 func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, net.Conn, error) {
 	stopTimeout := startTimeout(restoreTimeout, invocation.StallTime, func() { s.end(errRestoreTimeout) })
-	defer stopTimeout()
-	if err := s.waitIdle(ctx); err != nil {
+	defer func() { stopTimeout() }()
+	err := s.waitIdle(ctx, func() {
+		stopTimeout()
+		timeout := max(invocation.Timeout, minHookTimeout)
+		message := fmt.Sprintf("After-restore hooks timed out after %.2f seconds", timeout.Seconds())
+		stopTimeout = startTimeout(timeout, invocation.StallTime, func() {
+			s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
+		})
+	})
+	if err != nil {
 		return nil, nil, err
 	}
 

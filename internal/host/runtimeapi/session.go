@@ -33,6 +33,7 @@ type Session struct {
 	connections []net.Conn
 	poller      net.Conn // holds the unanswered poll, if any
 	run         *run     // the invocation in progress, if any
+	hasHooks    bool     // the function's own after-restore hooks have begun
 	cause       error    // why the session ended; nil while it is alive
 }
 
@@ -86,7 +87,7 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 // WaitIdle lets the after-restore hooks run and waits until the process asks
 // for an event. If a hook fails or the process exits, the error is an *InitError.
 func (s *Session) WaitIdle(ctx context.Context) error {
-	return s.convertToInitError(s.waitIdle(ctx))
+	return s.convertToInitError(s.waitIdle(ctx, nil))
 }
 
 // ReportExit ends the session because the process has exited, with cause nil
@@ -117,12 +118,35 @@ func (s *Session) end(cause error) {
 	s.log.close()
 }
 
-func (s *Session) waitIdle(ctx context.Context) error {
+// waitIdle calls onHooks, if it is set, when the function's own after-restore hooks are running.
+func (s *Session) waitIdle(ctx context.Context, onHooks func()) error {
 	if err := s.waitUntil(ctx, func() bool { return s.state != stateInitializing }); err != nil {
 		return err
 	}
 	s.startRestoreHooks()
-	return s.waitUntil(ctx, func() bool { return s.state == stateIdle && s.poller != nil })
+	isIdle := func() bool { return s.state == stateIdle && s.poller != nil }
+	if onHooks != nil {
+		isInHooks := false
+		err := s.waitUntil(ctx, func() bool {
+			isInHooks = s.state == stateRestoring && s.hasHooks
+			return isInHooks || isIdle()
+		})
+		if err != nil || !isInHooks {
+			return err
+		}
+		onHooks()
+	}
+	return s.waitUntil(ctx, isIdle)
+}
+
+// acceptHookStart handles the notice, which only our own bootstraps send, that the platform's part of a
+// restore is over and the function's hooks begin.
+func (s *Session) acceptHookStart() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasHooks = true
+	s.notifyLocked()
+	return replyAccepted
 }
 
 // startRestoreHooks answers a pending /restore/next.

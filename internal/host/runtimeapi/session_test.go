@@ -238,6 +238,21 @@ func TestRestoreThatNeverPollsIsAPlatformError(t *testing.T) {
 	})
 }
 
+func TestHookThatHangsIsAFunctionTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := newSession(t)
+		client := connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) })
+		client.receive(http.StatusOK)
+		const restoreTime = 30 * time.Second
+		time.AfterFunc(restoreTime, func() { client.post("/restore/hooks", "", http.StatusAccepted) })
+		startedAt := time.Now()
+		result, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: time.Second})
+		require.NoError(t, err)
+		assert.Equal(t, ErrorTypeTimeout, result.FunctionError)
+		assert.Equal(t, restoreTime+minHookTimeout, time.Since(startedAt))
+	})
+}
+
 func TestCancelEndsInvocation(t *testing.T) {
 	session := newSession(t)
 	client := connectClient(t, func(conn net.Conn) { session.Resume(conn, InvocationNext) })
