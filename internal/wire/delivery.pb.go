@@ -272,7 +272,9 @@ type ReaderReport struct {
 	// Holders that do not answer, and the shortest of their silences, discounted for congestion.
 	SilentHolders []string `protobuf:"bytes,2,rep,name=silent_holders,json=silentHolders,proto3" json:"silent_holders,omitempty"`
 	SilenceMs     uint32   `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// The reader has asked every possible holder.
+	// The reader has another request for the chunk open, at a store that does not answer.
+	Hedge bool `protobuf:"varint,6,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// The reader has recently asked every possible holder.
 	Searched bool `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Time since the fleet's caches were dropped; zero if they never were.
 	CacheAgeUs    uint64 `protobuf:"varint,5,opt,name=cache_age_us,json=cacheAgeUs,proto3" json:"cache_age_us,omitempty"`
@@ -329,6 +331,13 @@ func (x *ReaderReport) GetSilenceMs() uint32 {
 		return x.SilenceMs
 	}
 	return 0
+}
+
+func (x *ReaderReport) GetHedge() bool {
+	if x != nil {
+		return x.Hedge
+	}
+	return false
 }
 
 func (x *ReaderReport) GetSearched() bool {
@@ -422,6 +431,136 @@ func (x *ChunkReply) GetHolders() []string {
 	return nil
 }
 
+type ChunkClaim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Version []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Reader  string                 `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"`
+	Report  *ReaderReport          `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	// Set instead of report to undo a grant for which nothing could be sent.
+	Revoked       *ClaimVerdict `protobuf:"bytes,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkClaim) Reset() {
+	*x = ChunkClaim{}
+	mi := &file_delivery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkClaim) ProtoMessage() {}
+
+func (x *ChunkClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkClaim.ProtoReflect.Descriptor instead.
+func (*ChunkClaim) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChunkClaim) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ChunkClaim) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ChunkClaim) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
+func (x *ChunkClaim) GetReport() *ReaderReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ChunkClaim) GetRevoked() *ClaimVerdict {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+type ClaimVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A value of the origin package's verdict type.
+	Verdict       uint32   `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Holders       []string `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimVerdict) Reset() {
+	*x = ClaimVerdict{}
+	mi := &file_delivery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimVerdict) ProtoMessage() {}
+
+func (x *ClaimVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimVerdict.ProtoReflect.Descriptor instead.
+func (*ClaimVerdict) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClaimVerdict) GetVerdict() uint32 {
+	if x != nil {
+		return x.Verdict
+	}
+	return 0
+}
+
+func (x *ClaimVerdict) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 type HashList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
@@ -431,7 +570,7 @@ type HashList struct {
 
 func (x *HashList) Reset() {
 	*x = HashList{}
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +582,7 @@ func (x *HashList) String() string {
 func (*HashList) ProtoMessage() {}
 
 func (x *HashList) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +595,7 @@ func (x *HashList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashList.ProtoReflect.Descriptor instead.
 func (*HashList) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{4}
+	return file_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HashList) GetHashes() []byte {
@@ -477,7 +616,7 @@ type FindMissingRequest struct {
 
 func (x *FindMissingRequest) Reset() {
 	*x = FindMissingRequest{}
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +628,7 @@ func (x *FindMissingRequest) String() string {
 func (*FindMissingRequest) ProtoMessage() {}
 
 func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +641,7 @@ func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingRequest.ProtoReflect.Descriptor instead.
 func (*FindMissingRequest) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{5}
+	return file_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindMissingRequest) GetHashes() []byte {
@@ -529,7 +668,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +680,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +693,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{6}
+	return file_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChunkBatch) GetHashes() []byte {
@@ -583,7 +722,7 @@ type ReadCount struct {
 
 func (x *ReadCount) Reset() {
 	*x = ReadCount{}
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +734,7 @@ func (x *ReadCount) String() string {
 func (*ReadCount) ProtoMessage() {}
 
 func (x *ReadCount) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +747,7 @@ func (x *ReadCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCount.ProtoReflect.Descriptor instead.
 func (*ReadCount) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{7}
+	return file_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadCount) GetVersion() []byte {
@@ -644,7 +783,7 @@ type ReadCounts struct {
 
 func (x *ReadCounts) Reset() {
 	*x = ReadCounts{}
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +795,7 @@ func (x *ReadCounts) String() string {
 func (*ReadCounts) ProtoMessage() {}
 
 func (x *ReadCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +808,7 @@ func (x *ReadCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCounts.ProtoReflect.Descriptor instead.
 func (*ReadCounts) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{8}
+	return file_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadCounts) GetCounts() []*ReadCount {
@@ -708,7 +847,7 @@ type OriginReplicationStatus struct {
 
 func (x *OriginReplicationStatus) Reset() {
 	*x = OriginReplicationStatus{}
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +859,7 @@ func (x *OriginReplicationStatus) String() string {
 func (*OriginReplicationStatus) ProtoMessage() {}
 
 func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +872,7 @@ func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginReplicationStatus.ProtoReflect.Descriptor instead.
 func (*OriginReplicationStatus) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{9}
+	return file_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OriginReplicationStatus) GetGeneration() uint64 {
@@ -776,12 +915,13 @@ const file_delivery_proto_rawDesc = "" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12.\n" +
 	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x12\x16\n" +
-	"\x06direct\x18\x06 \x01(\bR\x06direct\"\xb5\x01\n" +
+	"\x06direct\x18\x06 \x01(\bR\x06direct\"\xcb\x01\n" +
 	"\fReaderReport\x12!\n" +
 	"\flost_holders\x18\x01 \x03(\tR\vlostHolders\x12%\n" +
 	"\x0esilent_holders\x18\x02 \x03(\tR\rsilentHolders\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\x12\x1a\n" +
+	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\x12\x14\n" +
+	"\x05hedge\x18\x06 \x01(\bR\x05hedge\x12\x1a\n" +
 	"\bsearched\x18\x04 \x01(\bR\bsearched\x12 \n" +
 	"\fcache_age_us\x18\x05 \x01(\x04R\n" +
 	"cacheAgeUs\"\x95\x01\n" +
@@ -791,7 +931,17 @@ const file_delivery_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\"\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\"\xb4\x01\n" +
+	"\n" +
+	"ChunkClaim\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\x12\x16\n" +
+	"\x06reader\x18\x03 \x01(\tR\x06reader\x12.\n" +
+	"\x06report\x18\x04 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x120\n" +
+	"\arevoked\x18\x05 \x01(\v2\x16.burst.v1.ClaimVerdictR\arevoked\"B\n" +
+	"\fClaimVerdict\x12\x18\n" +
+	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\"\"\n" +
 	"\bHashList\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"D\n" +
 	"\x12FindMissingRequest\x12\x16\n" +
@@ -830,9 +980,10 @@ const file_delivery_proto_rawDesc = "" +
 	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x05\x12\x16\n" +
 	"\x12CHUNK_STATUS_ALIVE\x10\x062F\n" +
 	"\x05Swarm\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xe6\x03\n" +
+	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xa3\x04\n" +
 	"\x06Origin\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x120\n" +
+	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x12;\n" +
+	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
 	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x12/\n" +
 	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x12?\n" +
 	"\vFindMissing\x12\x1c.burst.v1.FindMissingRequest\x1a\x12.burst.v1.HashList\x125\n" +
@@ -854,51 +1005,57 @@ func file_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_delivery_proto_goTypes = []any{
 	(ChunkStatus)(0),                // 0: burst.v1.ChunkStatus
 	(*ChunkRequests)(nil),           // 1: burst.v1.ChunkRequests
 	(*ChunkRequest)(nil),            // 2: burst.v1.ChunkRequest
 	(*ReaderReport)(nil),            // 3: burst.v1.ReaderReport
 	(*ChunkReply)(nil),              // 4: burst.v1.ChunkReply
-	(*HashList)(nil),                // 5: burst.v1.HashList
-	(*FindMissingRequest)(nil),      // 6: burst.v1.FindMissingRequest
-	(*ChunkBatch)(nil),              // 7: burst.v1.ChunkBatch
-	(*ReadCount)(nil),               // 8: burst.v1.ReadCount
-	(*ReadCounts)(nil),              // 9: burst.v1.ReadCounts
-	(*OriginReplicationStatus)(nil), // 10: burst.v1.OriginReplicationStatus
-	nil,                             // 11: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	(*Empty)(nil),                   // 12: burst.v1.Empty
+	(*ChunkClaim)(nil),              // 5: burst.v1.ChunkClaim
+	(*ClaimVerdict)(nil),            // 6: burst.v1.ClaimVerdict
+	(*HashList)(nil),                // 7: burst.v1.HashList
+	(*FindMissingRequest)(nil),      // 8: burst.v1.FindMissingRequest
+	(*ChunkBatch)(nil),              // 9: burst.v1.ChunkBatch
+	(*ReadCount)(nil),               // 10: burst.v1.ReadCount
+	(*ReadCounts)(nil),              // 11: burst.v1.ReadCounts
+	(*OriginReplicationStatus)(nil), // 12: burst.v1.OriginReplicationStatus
+	nil,                             // 13: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	(*Empty)(nil),                   // 14: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
 	2,  // 0: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
 	3,  // 1: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
 	0,  // 2: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
-	8,  // 3: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	11, // 4: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	1,  // 5: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
-	1,  // 6: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
-	5,  // 7: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
-	7,  // 8: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
-	6,  // 9: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	7,  // 10: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
-	5,  // 11: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
-	9,  // 12: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	12, // 13: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	4,  // 14: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
-	4,  // 15: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
-	5,  // 16: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	12, // 17: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	5,  // 18: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	12, // 19: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	7,  // 20: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	9,  // 21: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	10, // 22: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 3: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
+	6,  // 4: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
+	10, // 5: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
+	13, // 6: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	1,  // 7: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
+	1,  // 8: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
+	5,  // 9: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
+	7,  // 10: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
+	9,  // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	8,  // 12: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
+	9,  // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	7,  // 14: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
+	11, // 15: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	14, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	4,  // 17: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
+	4,  // 18: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
+	6,  // 19: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	7,  // 20: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	14, // 21: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	7,  // 22: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	14, // 23: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	9,  // 24: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	11, // 25: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	12, // 26: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	17, // [17:27] is the sub-list for method output_type
+	7,  // [7:17] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_delivery_proto_init() }
@@ -913,7 +1070,7 @@ func file_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_delivery_proto_rawDesc), len(file_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -122,6 +122,7 @@ var Swarm_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Origin_Exchange_FullMethodName             = "/burst.v1.Origin/Exchange"
+	Origin_DecideClaim_FullMethodName          = "/burst.v1.Origin/DecideClaim"
 	Origin_Retain_FullMethodName               = "/burst.v1.Origin/Retain"
 	Origin_Upload_FullMethodName               = "/burst.v1.Origin/Upload"
 	Origin_FindMissing_FullMethodName          = "/burst.v1.Origin/FindMissing"
@@ -139,6 +140,8 @@ const (
 type OriginClient interface {
 	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error)
+	// DecideClaim applies this store's read budget to a request that reached another store.
+	DecideClaim(ctx context.Context, in *ChunkClaim, opts ...grpc.CallOption) (*ClaimVerdict, error)
 	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
 	// collection grace period of the others. Any store coordinates it.
 	Retain(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error)
@@ -175,6 +178,16 @@ func (c *originClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (g
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Origin_ExchangeClient = grpc.BidiStreamingClient[ChunkRequests, ChunkReply]
+
+func (c *originClient) DecideClaim(ctx context.Context, in *ChunkClaim, opts ...grpc.CallOption) (*ClaimVerdict, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClaimVerdict)
+	err := c.cc.Invoke(ctx, Origin_DecideClaim_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *originClient) Retain(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -254,6 +267,8 @@ func (c *originClient) GetReplicationStatus(ctx context.Context, in *Empty, opts
 type OriginServer interface {
 	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
 	Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error
+	// DecideClaim applies this store's read budget to a request that reached another store.
+	DecideClaim(context.Context, *ChunkClaim) (*ClaimVerdict, error)
 	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
 	// collection grace period of the others. Any store coordinates it.
 	Retain(context.Context, *HashList) (*HashList, error)
@@ -280,6 +295,9 @@ type UnimplementedOriginServer struct{}
 
 func (UnimplementedOriginServer) Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error {
 	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedOriginServer) DecideClaim(context.Context, *ChunkClaim) (*ClaimVerdict, error) {
+	return nil, status.Error(codes.Unimplemented, "method DecideClaim not implemented")
 }
 func (UnimplementedOriginServer) Retain(context.Context, *HashList) (*HashList, error) {
 	return nil, status.Error(codes.Unimplemented, "method Retain not implemented")
@@ -329,6 +347,24 @@ func _Origin_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Origin_ExchangeServer = grpc.BidiStreamingServer[ChunkRequests, ChunkReply]
+
+func _Origin_DecideClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkClaim)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).DecideClaim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_DecideClaim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).DecideClaim(ctx, req.(*ChunkClaim))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Origin_Retain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HashList)
@@ -463,6 +499,10 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.Origin",
 	HandlerType: (*OriginServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "DecideClaim",
+			Handler:    _Origin_DecideClaim_Handler,
+		},
 		{
 			MethodName: "Retain",
 			Handler:    _Origin_Retain_Handler,

@@ -22,6 +22,8 @@ const (
 	// A chunk whose holders are all lost this long after its read was most likely evicted everywhere.
 	// Its second read is granted without a search, which costs a rarely used version about 200 ms.
 	likelyEvictionAge = 30 * time.Second
+	// maxTransitTime is how long a granted chunk may be on its way.
+	maxTransitTime = 10 * time.Second
 
 	maxHolderCount     = 3
 	maxTrackedChunks   = 1 << 19
@@ -29,7 +31,7 @@ const (
 	budgetedReadCount  = 2
 )
 
-// verdict is the budget's answer to a request.
+// verdict is the budget's answer to a request. Its values cross the wire.
 type verdict int
 
 const (
@@ -91,15 +93,24 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	if cacheAge := time.Duration(c.report.GetCacheAgeUs()) * time.Microsecond; cacheAge > 0 && now.Sub(state.lastReadTime) > cacheAge {
 		*state = chunkState{}
 	}
+	isRepeat := slices.Contains(state.holders, c.reader)
+	if isRepeat && c.report.GetHedge() {
+		return redirectToHolders, slices.Clone(state.holders) // The chunk is on its way to this reader.
+	}
 	state.holders = slices.DeleteFunc(state.holders, func(holder string) bool {
 		return holder == c.reader || slices.Contains(c.report.GetLostHolders(), holder)
 	})
 	decision := judgeClaim(now, state, totals, c.report)
+	if isRepeat && decision == grantSecondRead && !c.report.GetSearched() && now.Sub(state.lastReadTime) < maxTransitTime {
+		decision = searchHolders // This request may be the one that the reader's hedge overtook.
+	}
+	// A reader that searches either finds a copy or returns, so it can stand in for lost holders.
+	if decision >= grantFirstRead || isRepeat || len(state.holders) == 0 {
+		state.holders = slices.Insert(state.holders[:min(len(state.holders), maxHolderCount-1)], 0, c.reader)
+	}
 	if decision == redirectToHolders {
 		return decision, slices.Clone(state.holders)
 	}
-	// A reader that searches either finds a copy or returns, so it is a holder as well.
-	state.holders = slices.Insert(state.holders[:min(len(state.holders), maxHolderCount-1)], 0, c.reader)
 	if decision != searchHolders {
 		state.readCount++
 		state.lastReadTime = now
@@ -121,7 +132,7 @@ func judgeClaim(now time.Time, state *chunkState, totals *versionState, report *
 		sharePercent = hedgeSharePercent
 	}
 	switch {
-	case hasLiveHolder, hasHolders && isSpent:
+	case hasLiveHolder, hasHolders && isSpent && report.GetSearched():
 		return redirectToHolders
 	case !isSpent && (totals.repeatedReadCount+1)*100 <= totals.firstReadCount*sharePercent:
 		return grantSecondRead

@@ -23,10 +23,12 @@ func TestBudgetVerdictsForOneChunk(t *testing.T) {
 		expected     verdict
 	}{
 		{"first reader", "a", nil, grantFirstRead},
+		{"hedge of the same reader", "a", &wire.ReaderReport{Hedge: true, Searched: true}, redirectToHolders},
 		{"second reader", "b", nil, redirectToHolders},
 		{"short silence", "b", silent(20, true, "a"), redirectToHolders},
 		{"long silence", "b", silent(300, false, "a"), searchHolders},
 		{"long silence and a search", "b", silent(300, true, "a"), grantSecondRead},
+		{"budget spent and holders silent", "c", silent(300, false, "a", "b"), searchHolders},
 		{"no timeout permits a third read", "c", silent(3600e3, true, "a", "b"), redirectToHolders},
 		{"one holder lost", "c", &wire.ReaderReport{LostHolders: []string{"a"}, Searched: true}, redirectToHolders},
 		{"both holders lost", "c", &wire.ReaderReport{LostHolders: []string{"b"}}, searchHolders},

@@ -245,3 +245,23 @@ func TestInvalidOriginURLIsRejected(t *testing.T) {
 		require.ErrorContains(t, err, expected, url)
 	}
 }
+
+// Each reader takes a different store for the only one that answers.
+func TestStoresShareOneReadBudget(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	chunks := chunktest.GenerateSet(1, 64, 100)
+	cluster.Upload(chunks)
+	cluster.WaitFullyReplicated()
+	for _, store := range cluster.Stores() {
+		stream, err := wire.NewOriginClient(cluster.Client.Conn(store.Address, transport.ClassFault)).Exchange(t.Context())
+		require.NoError(t, err)
+		request := &wire.ChunkRequest{Version: chunks.Hashes[0][:], Hashes: chunk.JoinHashes(chunks.Hashes)}
+		require.NoError(t, stream.Send(&wire.ChunkRequests{Reader: "reader of " + store.Name, Requests: []*wire.ChunkRequest{request}}))
+		for range chunks.Hashes {
+			_, err := stream.Recv()
+			require.NoError(t, err)
+		}
+	}
+	require.Less(t, cluster.GetReadBytes(chunks.Hashes[0]), 2*chunks.StoredBytes)
+}

@@ -79,6 +79,21 @@ func (s *server) Exchange(stream exchange.ServerStream) error {
 	return s.exchange.Serve(stream)
 }
 
+func (s *server) DecideClaim(_ context.Context, request *wire.ChunkClaim) (*wire.ClaimVerdict, error) {
+	hash, hashErr := chunk.HashFromBytes(request.Hash)
+	version, versionErr := chunk.HashFromBytes(request.Version)
+	if err := errors.Join(hashErr, versionErr); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	c := claim{hash: hash, version: version, reader: request.Reader, report: request.Report}
+	if request.Revoked != nil {
+		s.service.arbiter.revokeLocally(c, verdict(request.Revoked.Verdict))
+		return request.Revoked, nil
+	}
+	decision, holders := s.service.arbiter.decideLocally(c)
+	return &wire.ClaimVerdict{Verdict: uint32(decision), Holders: holders}, nil
+}
+
 func (s *server) Retain(ctx context.Context, request *wire.HashList) (*wire.HashList, error) {
 	hashes, err := parseHashes(request.Hashes)
 	if err != nil {

@@ -3,7 +3,8 @@
 // The Service runs on every store. By default each chunk has three replicas, on the stores that rank
 // first for it; an upload is acknowledged when a majority of them has synced it, and stores repair each
 // other in the background. With an S3 URL the bucket keeps the chunks and the stores only front it.
-// Either way a chunk's first-ranked store owns its read budget, which is soft state.
+// Either way a chunk's first-ranked store owns its read budget, which is soft state. Another store
+// that is asked for the chunk consults the owner.
 package origin
 
 import (
@@ -75,9 +76,7 @@ type Service struct {
 	metrics *metrics
 	backend backend
 	counts  *readCounts
-
-	budgetMu sync.Mutex
-	budget   *budget
+	arbiter *arbiter
 }
 
 // New opens the store's chunks or the bucket, and registers the Origin service.
@@ -87,7 +86,7 @@ func New(config Config) (*Service, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
-	s := &Service{config: config, metrics: newMetrics(config.Metrics), budget: newBudget()}
+	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config)}
 	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
 	handler := &server{service: s, exchange: exchange.Server{Endpoint: config.Endpoint, Handle: s.handleRequest}}
 	var err error
@@ -123,9 +122,7 @@ func (s *Service) handleRequest(request exchange.Request) {
 }
 
 func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {
-	s.budgetMu.Lock()
-	decision, holders := s.budget.decide(time.Now(), c)
-	s.budgetMu.Unlock()
+	decision, holders, revoke := s.arbiter.decide(ctx, c)
 	s.metrics.verdicts[decision].Inc()
 	switch decision {
 	case redirectToHolders:
@@ -140,9 +137,7 @@ func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {
 	if err == nil {
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
 	}
-	s.budgetMu.Lock()
-	s.budget.revoke(c, decision)
-	s.budgetMu.Unlock()
+	revoke()
 	if errors.Is(err, chunk.ErrNotFound) {
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_MISS}
 	}

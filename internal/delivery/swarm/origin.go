@@ -14,13 +14,15 @@ import (
 const (
 	// searchWidth is the number of hosts that a search asks at once.
 	searchWidth = 16
+	// searchLifetime is how long a search counts as evidence that no host has the chunk.
+	searchLifetime = 2 * time.Second
 	// The delay between requests to the origin doubles from minOriginDelay once immediateRoundCount
 	// requests, enough for a redirect, a search and a read, have not produced the chunk.
 	immediateRoundCount = 3
 	minOriginDelay      = 10 * time.Millisecond
 	maxOriginDelay      = 80 * time.Millisecond
-	// lastStoreSilence is how long two stores must be silent before a third is asked. Each store has
-	// its own read budget, so asking all three could cost three reads.
+	// lastStoreSilence is how long two stores must be silent before a third is asked. Two stores seldom
+	// fail together, so the cause is more likely this host's own congestion.
 	lastStoreSilence = 2 * time.Second
 )
 
@@ -35,9 +37,11 @@ type originPhase struct {
 	missedStores []string
 	// failedStores are skipped until every store has failed.
 	failedStores []string
-	hasSearched  bool
-	roundCount   int
-	notBefore    time.Time
+	// searchTime is when the last search ended.
+	searchTime  time.Time
+	isSearching bool
+	roundCount  int
+	notBefore   time.Time
 }
 
 func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
@@ -51,6 +55,9 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		if current.hasWorkingSource(now) {
 			return
 		}
+	}
+	if phase.isSearching {
+		phase.isSearching, phase.searchTime = false, now
 	}
 	if now.Before(phase.notBefore) {
 		current.timer.Reset(phase.notBefore.Sub(now))
@@ -110,10 +117,11 @@ func (f *fetcher) askStoreLocked(current *fetch, stores []*wire.Store, now time.
 // report, which lets the requests of a subscription share one message.
 func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderReport {
 	phase := &current.origin
-	if len(phase.holders) == 0 && !phase.hasSearched && f.dropTime.IsZero() {
+	hasSearched, isHedge := now.Sub(phase.searchTime) < searchLifetime, current.isReadingOrigin()
+	if len(phase.holders) == 0 && !hasSearched && !isHedge && f.dropTime.IsZero() {
 		return nil
 	}
-	report := &wire.ReaderReport{Searched: phase.hasSearched}
+	report := &wire.ReaderReport{Searched: hasSearched, Hedge: isHedge}
 	if !f.dropTime.IsZero() {
 		report.CacheAgeUs = uint64(now.Sub(f.dropTime).Microseconds()) + 1
 	}
@@ -133,6 +141,9 @@ func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderR
 // inspectHolderLocked finds a holder lost only if it has said so, or has both stopped answering and left
 // the cluster. A member that this host cannot reach may still serve others.
 func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.Time) (silence time.Duration, isLost bool) {
+	if address == f.self {
+		return 0, false
+	}
 	if slices.Contains(current.origin.missedHosts, address) {
 		return 0, true
 	}
@@ -155,7 +166,7 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		phase.holders, phase.missedHosts = reply.Holders, nil
 		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
 	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
-		phase.hasSearched = true
+		phase.isSearching = true
 		phase.hostGroups = slices.Collect(slices.Chunk(f.topology.plan.ListPossibleHolders(current.hash), searchWidth))
 	case wire.ChunkStatus_CHUNK_STATUS_MISS:
 		phase.missedStores = append(phase.missedStores, address)

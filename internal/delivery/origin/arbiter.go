@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// The wait for an owner starts at minOwnerTimeout. When an owner that was taken for silent answers
+	// a ping, it is maxOwnerTimeout for the next slowOwnerMemory.
+	minOwnerTimeout = 300 * time.Millisecond
+	maxOwnerTimeout = 5 * time.Second
+	slowOwnerMemory = 30 * time.Second
+	// silenceLifetime is how long a store counts as silent after a call to it has timed out.
+	silenceLifetime = statusTimeout + time.Second
+)
+
+// arbiter gives each chunk one read budget: that of the best-ranked store which this store can reach.
+//
+// A reader's own timeout must not select the budget. Among many congested readers, some take each store
+// for silent, and every store would then grant a first read of every chunk.
+type arbiter struct {
+	config Config
+
+	mu     sync.Mutex
+	budget *budget
+	owners map[string]*ownerState // by name
+}
+
+type ownerState struct {
+	silentUntil, slowUntil time.Time
+	isPinging              bool
+}
+
+func newArbiter(config Config) *arbiter {
+	return &arbiter{config: config, budget: newBudget(), owners: map[string]*ownerState{}}
+}
+
+// decide returns the verdict on a claim, the holders of a redirect, and a function that undoes a grant.
+func (a *arbiter) decide(ctx context.Context, c claim) (verdict, []string, func()) {
+	request := &wire.ChunkClaim{Hash: c.hash[:], Version: c.version[:], Reader: c.reader, Report: c.report}
+	for rank, store := range tree.RankStores(a.config.Router.Stores(), c.hash) {
+		if store.Name == a.config.Endpoint.Name() {
+			break
+		}
+		// Only the first store is given up quickly, so timeouts can create a second budget but hardly a third.
+		if reply, found := a.askOwner(ctx, store, request, rank == 0); found {
+			return verdict(reply.Verdict), reply.Holders, func() {
+				request.Report, request.Revoked = nil, reply
+				a.askOwner(ctx, store, request, true)
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return redirectToHolders, nil, nil // The reader is gone, and no owner has been found to be.
+	}
+	decision, holders := a.decideLocally(c)
+	return decision, holders, func() { a.revokeLocally(c, decision) }
+}
+
+func (a *arbiter) decideLocally(c claim) (verdict, []string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.budget.decide(time.Now(), c)
+}
+
+func (a *arbiter) revokeLocally(c claim, granted verdict) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.budget.revoke(c, granted)
+}
+
+func (a *arbiter) askOwner(ctx context.Context, store *wire.Store, request *wire.ChunkClaim, isUrgent bool) (*wire.ClaimVerdict, bool) {
+	a.mu.Lock()
+	state := a.owners[store.Name]
+	if state == nil {
+		state = &ownerState{}
+		a.owners[store.Name] = state
+	}
+	now, timeout := time.Now(), maxOwnerTimeout
+	isSilent := isUrgent && now.Before(state.silentUntil)
+	if isUrgent && now.After(state.slowUntil) {
+		timeout = minOwnerTimeout
+	}
+	if isSilent {
+		a.startPingLocked(store, state)
+	}
+	a.mu.Unlock()
+	if isSilent {
+		return nil, false
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := newControlClient(a.config.Endpoint, store).DecideClaim(ctx, request)
+	if status.Code(err) == codes.DeadlineExceeded {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		state.silentUntil = time.Now().Add(silenceLifetime)
+		a.startPingLocked(store, state)
+	}
+	return reply, err == nil && verdict(reply.Verdict) <= grantExcessRead
+}
+
+// startPingLocked finds out in the background whether a silent store is only slow.
+func (a *arbiter) startPingLocked(store *wire.Store, state *ownerState) {
+	if state.isPinging {
+		return
+	}
+	state.isPinging = true
+	go func() {
+		_, err := getReplicationStatus(context.Background(), a.config.Endpoint, store)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if err == nil {
+			*state = ownerState{slowUntil: time.Now().Add(slowOwnerMemory)}
+		} else {
+			*state = ownerState{silentUntil: time.Now().Add(silenceLifetime), slowUntil: state.slowUntil}
+		}
+	}()
+}

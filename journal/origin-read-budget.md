@@ -1,0 +1,77 @@
+# The origin's read budget, and when to hedge
+
+## Problem
+
+A dead peer should cost about 10 ms, so readers hedge early. On a saturated processor or link, live peers
+miss that deadline too. The starting design's two reads per chunk would then give 2x against a goal of 1.1x.
+
+## Decisions
+
+- **Second reads are a budget per version.** 3% of first reads are free for a short silence, and 8% after 40 ms
+  or a loss, which covers one root's stripe (6.25%). Beyond that a reader needs 200 ms of silence and a search.
+- **No timeout or broken connection permits a third read.** My first version counted a disconnected holder as
+  lost, so every host that was cut off from its peers, but not from the stores, could have read everything. A
+  holder is now lost only if it reports a miss or has left the cluster.
+- **The verdict is made when the reply can be sent,** not when the request arrives. A root that dies with a
+  stripe subscribed is charged only for what was sent.
+- **Readers probe; servers send no keepalives.** The server then needs no timer, and the reader gets round
+  trips to adapt to.
+
+## The first timeout collapsed
+
+It was twice the smoothed peak round trip, between 8 and 120 ms. With the race detector, 20 Mbit/s links and 21
+to 32 hosts, needless hedges added the load that caused more. No other test showed it. Origin reads, one run
+each, in the scenario tests of `internal/delivery/swarm`:
+
+| Scenario | First timeout | With `exchange.Congestion` |
+| --- | --- | --- |
+| Herding on a 4 Mbit/s origin | 2.42x | 1.02x |
+| Top root killed or silent | 2.48x, 2.98x | 1.02x, 1.06x |
+| No fault, 20 hosts | up to 1.17x | up to 1.01x |
+
+Three things changed together, and I did not separate them: the limit became 2 s, each recent silence but one
+doubles the timeout, and hosts and stores share the estimate. Later, silences in reports were divided by that
+slowdown, and hedges were withdrawn when the parent answers again. The latter gave 2,115 and 2,667 ms against 2,297
+and 5,514 ms for 24 MB at 200 Mbit/s, alternating, at a load average of 130 to 180: weak evidence.
+
+## Three stores had three budgets
+
+I had argued that a reader asks a third store too rarely to matter. Running the unchanged scenario tests on two cores,
+beside another test binary, broke the promise: 3.05x, 3.20x and 3.23x, with every chunk first read at all three stores.
+Among many congested readers, some took each store for silent. Two other runs failed a fetch after 20 s. I did not trace
+those; the likely cause is that a spent budget kept redirecting to the silent root, although other hosts had the chunk.
+
+- A store that does not own a chunk now asks the owner for the verdict. It uses its own budget only if it cannot reach the
+  owner itself within 300 ms, or 5 s once the owner has proved slow. The third store always waits 5 s for the second.
+- A reader's hedge for a chunk that is already on its way to it is never a second read.
+- A spent budget with silent holders orders a search.
+
+Under the same conditions, with as many missed probes (up to 936), all 30 scenario runs passed. Of the 18 without a store
+failure, 14 read at most 1.07x; the others read 1.42x, 1.88x, 1.99x and 2.15x, where stores timed out on each other.
+
+## Results
+
+Seeded simulation of the production budget, where all 32 hosts bypass the trees (worst of ten seeds):
+
+| Faults | Reads |
+| --- | --- |
+| None | 1.00x |
+| Half of all probes late | 1.03x |
+| Half of all probes time out for 5 s, and eight crashes | 1.20x |
+| 90% of probes time out for 5 s | 2.03x |
+
+On 104 hosts over 21 machines, with the busiest server killed, `burst` read 1.01x. With a SeaweedFS bucket, its own
+counter showed 1.00 to 1.02x when healthy, failing one request in five, or truncating one body in five. With
+replies delayed by up to 1.5 s it showed 1.00x once, and 1.43x at a load average of 120. That was before
+the stores shared a budget. Our count was 1.21x in that run; a
+read of the bucket now outlives its caller so that it is counted, but I did not confirm that as the cause.
+
+Latency of faults on a failed root's stripe, 368 concurrent readers on 23 hosts (`BenchmarkFault`, cef5e9b,
+quiet 32-core EPYC, one process, three runs; the median fault takes 0.4 ms):
+
+| Top root | p99, ms | Maximum, ms | Origin reads |
+| --- | --- | --- | --- |
+| Killed | 3.4 / 2.6 / 2.9 | 5 / 10 / 8 | 1.06x |
+| Silent | 58 / 48 / 43 | 123 / 98 / 57 | 1.06x |
+
+The goal is 50 ms, which one silent run misses. Over all faults the p99 was 8 to 16 ms in both cases.
