@@ -80,8 +80,8 @@ func simulateReaders(t *testing.T, seed uint64, falseSilenceRate float64, falseS
 			t.Fatalf("seed %d: fetches do not finish", seed)
 		}
 		if step%300 == 0 && step/300 <= crashCount {
-			victim := random.IntN(hostCount)
-			isCrashed[victim], hasChunk[victim] = true, [chunkCount]bool{}
+			failedHost := random.IntN(hostCount)
+			isCrashed[failedHost], hasChunk[failedHost] = true, [chunkCount]bool{}
 		}
 		index := random.IntN(len(fetches))
 		fetch := fetches[index]

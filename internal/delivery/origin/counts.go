@@ -77,7 +77,7 @@ func (c *readCounts) save() error {
 		return nil
 	}
 	for version := range c.byteCounts {
-		saved.Counts = append(saved.Counts, c.listLocked(version)...)
+		saved.Counts = append(saved.Counts, c.listCountsLocked(version)...)
 	}
 	c.isUnsaved = false
 	c.mu.Unlock()
@@ -120,13 +120,13 @@ func (c *readCounts) merge(counts []*wire.ReadCount) {
 	}
 }
 
-func (c *readCounts) list(version chunk.Hash) []*wire.ReadCount {
+func (c *readCounts) listCounts(version chunk.Hash) []*wire.ReadCount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.listLocked(version)
+	return c.listCountsLocked(version)
 }
 
-func (c *readCounts) listLocked(version chunk.Hash) []*wire.ReadCount {
+func (c *readCounts) listCountsLocked(version chunk.Hash) []*wire.ReadCount {
 	var counts []*wire.ReadCount
 	for processID, byteCount := range c.byteCounts[version] {
 		counts = append(counts, &wire.ReadCount{Version: version[:], ProcessId: processID, ByteCount: byteCount})
@@ -146,13 +146,13 @@ func (c *readCounts) removeUnless(isLive func(chunk.Hash) bool) {
 	}
 }
 
-// share sends the changed versions to every store, without waiting for any. A store that misses them
+// publishCounts sends the changed versions to every store, without waiting for any. A store that misses them
 // still learns later totals, and GetReadBytes asks all stores.
-func (c *readCounts) share(ctx context.Context) {
+func (c *readCounts) publishCounts(ctx context.Context) {
 	changed := &wire.ReadCounts{}
 	c.mu.Lock()
 	for version := range c.unshared {
-		changed.Counts = append(changed.Counts, c.listLocked(version)...)
+		changed.Counts = append(changed.Counts, c.listCountsLocked(version)...)
 	}
 	clear(c.unshared)
 	c.mu.Unlock()
@@ -170,7 +170,7 @@ func (c *readCounts) run(ctx context.Context) {
 		select {
 		case <-c.added:
 			if membership.SleepWithJitter(ctx, shareDelay) {
-				c.share(ctx)
+				c.publishCounts(ctx)
 				continue
 			}
 		case <-saveTicker.C:

@@ -153,7 +153,7 @@ func (s *server) MergeReadCounts(_ context.Context, request *wire.ReadCounts) (*
 	if err != nil {
 		return &wire.ReadCounts{}, nil // The caller asks about no version.
 	}
-	return &wire.ReadCounts{Counts: s.service.counts.list(version)}, nil
+	return &wire.ReadCounts{Counts: s.service.counts.listCounts(version)}, nil
 }
 
 func (s *server) GetReplicationStatus(context.Context, *wire.Empty) (*wire.OriginReplicationStatus, error) {

@@ -188,14 +188,14 @@ func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 		return host.FillRoots(ctx, deployed.id, deployed.Hashes)
 	})
 	time.Sleep(4 * time.Second) // lets the congestion estimates decay
-	victim := f.findTopRoot(deployed.id)
-	victimPlan := victim.fetcher.getTopology().plan
+	failedHost := f.findTopRoot(deployed.id)
+	failedPlan := failedHost.fetcher.getTopology().plan
 	var resultsMu sync.Mutex
 	var all, affected []float64
 	startCPU, failTime := getCPUTime(), time.Now().Add(faultCount*faultInterval/3)
-	defer time.AfterFunc(time.Until(failTime), func() { fail(victim) }).Stop()
+	defer time.AfterFunc(time.Until(failTime), func() { fail(failedHost) }).Stop()
 	var running sync.WaitGroup
-	for _, host := range f.listHostsExcept(victim) {
+	for _, host := range f.listHostsExcept(failedHost) {
 		order := slices.DeleteFunc(rand.Perm(len(deployed.Hashes)), func(index int) bool { return host.HasChunk(deployed.Hashes[index]) })
 		for indexes := range slices.Chunk(order[:readerCount*faultCount], faultCount) {
 			running.Go(func() {
@@ -207,7 +207,7 @@ func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 					}
 					resultsMu.Lock()
 					all = append(all, time.Since(startTime).Seconds()*1e3)
-					if time.Now().After(failTime) && victimPlan.GetStripe(hash).Root == victim.endpoint.Address() {
+					if time.Now().After(failTime) && failedPlan.GetStripe(hash).Root == failedHost.endpoint.Address() {
 						affected = append(affected, all[len(all)-1])
 					}
 					resultsMu.Unlock()
@@ -220,7 +220,7 @@ func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 	b.ReportMetric(float64((getCPUTime()-startCPU).Microseconds())/float64(len(all)), "cpu-us/fault")
 	b.ReportMetric(getQuantile(all, 0.5), "p50-ms")
 	b.ReportMetric(getQuantile(all, 0.99), "p99-ms")
-	b.ReportMetric(getQuantile(affected, 0.99), "victim-p99-ms")
-	b.ReportMetric(getQuantile(affected, 1), "victim-max-ms")
+	b.ReportMetric(getQuantile(affected, 0.99), "failed-stripe-p99-ms")
+	b.ReportMetric(getQuantile(affected, 1), "failed-stripe-max-ms")
 	b.ReportMetric(float64(f.origin.GetReadBytes(deployed.id))/float64(deployed.StoredBytes), "x-origin")
 }

@@ -149,7 +149,7 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 	if !first.isBulk && stripe.Root == f.self && f.onRootMiss != nil {
 		f.onRootMiss(version)
 	}
-	started.timer = time.AfterFunc(reviewInterval, func() { f.review(started) })
+	started.timer = time.AfterFunc(reviewInterval, func() { f.reviewFetch(started) })
 	f.fetches[hash] = started
 	return started
 }
@@ -275,8 +275,8 @@ func (c *fetch) withdrawHedges(peer *exchange.Peer, now time.Time) {
 	}
 }
 
-// review handles a fetch's timer.
-func (f *fetcher) review(current *fetch) {
+// reviewFetch handles a fetch's timer.
+func (f *fetcher) reviewFetch(current *fetch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.fetches[current.hash] != current {

@@ -138,15 +138,15 @@ func TestCorruptCacheIsDetectedAndRefetched(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 4})
 	deployed := f.deploy(1, 64, 4<<10)
 	f.runReads(f.hosts, deployed, subscribeAll)
-	victim := f.hosts[0]
-	f.waitUntil(func() bool { return victim.cache.SizeBytes() == deployed.StoredBytes+64*chunklog.RecordOverhead })
-	victim.stop()
-	require.NoError(t, cache.Corrupt(victim.directory))
-	f.startHost(victim)
+	failedHost := f.hosts[0]
+	f.waitUntil(func() bool { return failedHost.cache.SizeBytes() == deployed.StoredBytes+64*chunklog.RecordOverhead })
+	failedHost.stop()
+	require.NoError(t, cache.Corrupt(failedHost.directory))
+	f.startHost(failedHost)
 	f.publishView(f.hosts, f.hosts)
 
 	f.runReads(f.hosts, deployed, faultAll)
-	require.EqualValues(t, 64, f.getMetric(victim, hashFailuresMetric))
+	require.EqualValues(t, 64, f.getMetric(failedHost, hashFailuresMetric))
 	require.Less(t, f.getOriginRatio(deployed), originBound)
 }
 
@@ -174,10 +174,10 @@ func TestDyingPeerInMidTransfer(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetConfig{hostCount: 21, cellSize: 11, linkBitsPerSecond: 20e6})
 			deployed := f.deploy(1, 256, 8<<10)
-			victim := f.findTopRoot(deployed.id)
-			wait := f.startReads(f.listHostsExcept(victim), deployed, subscribeAndFault)
-			f.waitUntil(func() bool { return f.getMetric(victim, servedBytesMetric) > 0 })
-			fail(victim)
+			failedHost := f.findTopRoot(deployed.id)
+			wait := f.startReads(f.listHostsExcept(failedHost), deployed, subscribeAndFault)
+			f.waitUntil(func() bool { return f.getMetric(failedHost, servedBytesMetric) > 0 })
+			fail(failedHost)
 			wait()
 			require.Less(t, f.getOriginRatio(deployed), originBound)
 		})
@@ -188,19 +188,19 @@ func TestDyingPeerInMidTransfer(t *testing.T) {
 func TestSilentPeerIsAvoidedUntilItAnswers(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 5})
 	deployed := f.deploy(1, 64, 4<<10)
-	victim := f.findTopRoot(deployed.id)
-	victim.stop()
-	f.startHost(victim)
-	victim.endpoint.SetIsolated(true)
+	failedHost := f.findTopRoot(deployed.id)
+	failedHost.stop()
+	f.startHost(failedHost)
+	failedHost.endpoint.SetIsolated(true)
 	f.publishView(f.hosts, f.hosts)
-	others := f.listHostsExcept(victim)
+	others := f.listHostsExcept(failedHost)
 	f.runReads(others, deployed, faultAll)
 	require.Less(t, f.getOriginRatio(deployed), originBound)
 
-	peer := others[0].fetcher.hosts.GetPeer(victim.endpoint.Address())
+	peer := others[0].fetcher.hosts.GetPeer(failedHost.endpoint.Address())
 	health, _ := peer.GetHealth()
 	require.NotEqual(t, exchange.Healthy, health)
-	victim.endpoint.SetIsolated(false)
+	failedHost.endpoint.SetIsolated(false)
 	f.waitUntil(func() bool {
 		health, _ := peer.GetHealth()
 		return health == exchange.Healthy
@@ -219,9 +219,9 @@ func TestStoreFailureInMidTransfer(t *testing.T) {
 			deployed := f.deploy(1, 256, 8<<10)
 			f.origin.RestartWithLinkRate(20e6)
 			wait := f.startReads(f.hosts, deployed, subscribeAndFault)
-			victim := f.origin.Nodes[0]
-			f.waitUntil(func() bool { return origintest.SumMetric(t, victim.Metrics, "burst_origin_read_bytes_total") > 0 })
-			fail(victim)
+			failedStore := f.origin.Nodes[0]
+			f.waitUntil(func() bool { return origintest.SumMetric(t, failedStore.Metrics, "burst_origin_read_bytes_total") > 0 })
+			fail(failedStore)
 			wait()
 			require.Less(t, f.getOriginRatio(deployed), originBound)
 		})
