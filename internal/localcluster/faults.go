@@ -136,6 +136,9 @@ func (c *Cluster) injectFault(ctx context.Context, name, fault string) error {
 }
 
 func (c *Cluster) postFault(ctx context.Context, node Node, fault string) error {
+	if stat, err := readProcessStat(node.PID); err == nil && stat.State == "T" {
+		return fmt.Errorf("%s on %s: the node is paused; resume it first", fault, node.Name)
+	}
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
 	defer cancel()
 	status, body, err := c.callNode(ctx, node, http.MethodPost, "/faults/"+fault)
