@@ -97,7 +97,7 @@ func (d *disk) writeTo(ctx context.Context, store *wire.Store, chunks []storedCh
 
 func (d *disk) findMissingOn(ctx context.Context, store *wire.Store, hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
 	if store.Name == d.config.Endpoint.Name() {
-		return d.replica.findMissing(hashes, retain)
+		return d.replica.findMissing(ctx, hashes, retain)
 	}
 	missing, err := newBulkClient(d.config.Endpoint, store).FindMissing(ctx, &wire.FindMissingRequest{Hashes: chunk.JoinHashes(hashes), Retain: retain})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -24,6 +25,8 @@ const (
 	scrubBytesPerSecond = 32 << 20
 	scrubBurstBytes     = 512 << 20
 	scrubBatchBytes     = 1 << 20
+	// maxConcurrentRetains leaves processors for Raft.
+	maxConcurrentRetains = 4
 )
 
 // replica holds the chunks on this store's disk. A chunk's tag is the time of its last upload, in
@@ -37,6 +40,9 @@ type replica struct {
 	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it, and from moving one
 	// during a listing.
 	sweepMu sync.RWMutex
+	// retains bounds the batches that are being verified for uploads. A caller stops waiting for the
+	// slowest replica, so without a queue that drops cancelled batches, its backlog would only grow.
+	retains *semaphore.Weighted
 }
 
 func openReplica(directory string, metrics *metrics) (*replica, error) {
@@ -44,7 +50,7 @@ func openReplica(directory string, metrics *metrics) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{log: log, metrics: metrics, openTime: time.Now()}
+	r := &replica{log: log, metrics: metrics, openTime: time.Now(), retains: semaphore.NewWeighted(maxConcurrentRetains)}
 	r.generation.Store(rand.Uint64())
 	return r, nil
 }
@@ -76,10 +82,14 @@ func (r *replica) retainChunk(hash chunk.Hash) bool {
 }
 
 // findMissing implements Origin.FindMissing.
-func (r *replica) findMissing(hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
+func (r *replica) findMissing(ctx context.Context, hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
 	if !retain {
 		return slices.DeleteFunc(slices.Clone(hashes), r.log.Has), nil
 	}
+	if err := r.retains.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.retains.Release(1)
 	r.sweepMu.RLock()
 	defer r.sweepMu.RUnlock()
 	var present, missing []chunk.Hash

@@ -111,7 +111,7 @@ func (s *server) Upload(ctx context.Context, batch *wire.ChunkBatch) (*wire.Empt
 	return &wire.Empty{}, s.service.backend.upload(ctx, chunks)
 }
 
-func (s *server) FindMissing(_ context.Context, request *wire.FindMissingRequest) (*wire.HashList, error) {
+func (s *server) FindMissing(ctx context.Context, request *wire.FindMissingRequest) (*wire.HashList, error) {
 	if s.disk == nil {
 		return nil, errNoReplica
 	}
@@ -119,7 +119,7 @@ func (s *server) FindMissing(_ context.Context, request *wire.FindMissingRequest
 	if err != nil {
 		return nil, err
 	}
-	missing, err := s.disk.replica.findMissing(hashes, request.Retain)
+	missing, err := s.disk.replica.findMissing(ctx, hashes, request.Retain)
 	return &wire.HashList{Hashes: chunk.JoinHashes(missing)}, err
 }
 
