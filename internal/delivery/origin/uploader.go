@@ -29,7 +29,9 @@ const (
 	// uploadHedgeDelay is how long a call may take before it is repeated on another store. The first
 	// attempt continues, so that a slow bucket or link cannot make every attempt fail.
 	uploadHedgeDelay = 2 * time.Second
-	uploadRetryDelay = 100 * time.Millisecond
+	// The delay after a failed attempt doubles, since each one makes the stores verify the batch again.
+	minUploadRetryDelay = 100 * time.Millisecond
+	maxUploadRetryDelay = 2 * time.Second
 )
 
 // Uploader is a chunk.Sink that stores chunks in the origin. It sends each batch to one store, which
@@ -144,6 +146,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, byteCount int, ca
 	defer cancel()
 	outcomes, isOpen := make(chan outcome), map[string]bool{}
 	var lastErr error
+	retryDelay := minUploadRetryDelay
 	for ctx.Err() == nil {
 		store := u.selectStore(isOpen)
 		if store != nil && (byteCount == 0 || u.endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount) == nil) {
@@ -164,9 +167,10 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, byteCount int, ca
 			}
 			delete(isOpen, ended.store)
 			u.slowStores.Store(ended.store, struct{}{})
-			if membership.SleepWithJitter(ctx, uploadRetryDelay) {
+			if membership.SleepWithJitter(ctx, retryDelay) {
 				lastErr = fmt.Errorf("%s: %w", ended.store, ended.err)
 			}
+			retryDelay = min(2*retryDelay, maxUploadRetryDelay)
 		case <-time.After(uploadHedgeDelay):
 			u.slowStores.Store(store.GetName(), struct{}{})
 		case <-ctx.Done():
