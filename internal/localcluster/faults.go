@@ -136,7 +136,7 @@ func (c *Cluster) injectFault(ctx context.Context, name, fault string) error {
 }
 
 func (c *Cluster) postFault(ctx context.Context, node Node, fault string) error {
-	if stat, err := readProcessStat(node.PID); err == nil && stat.State == "T" {
+	if node.isPaused() {
 		return fmt.Errorf("%s on %s: the node is paused; resume it first", fault, node.Name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)

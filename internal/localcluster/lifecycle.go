@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +21,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	probeTimeout = 2 * time.Second
 	logTailBytes = 2000
+	// cgroupRemovalTimeout allows for sandboxes that are still exiting.
+	cgroupRemovalTimeout = 20 * time.Second
 )
 
 // probeClient ignores proxy settings, since nodes listen on loopback.
@@ -171,7 +174,7 @@ func (c *Cluster) Down() error {
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), cgroupRemovalTimeout)
 	defer cancel()
 	for parent := range cgroupParents {
 		err := pollUntil(ctx, func() (bool, error) {
@@ -179,7 +182,8 @@ func (c *Cluster) Down() error {
 			return err == nil, err
 		})
 		if err != nil {
-			return fmt.Errorf("remove the hosts' cgroups under %s: %w", parent, err)
+			// The busy one may be another cluster's, and the next host to start tries again.
+			slog.Warn("a stale cgroup is still in use", "parent", parent, "error", err)
 		}
 	}
 	return nil

@@ -82,6 +82,11 @@ func (n Node) IsRunning() bool {
 	return err == nil && stat.Starttime == n.StartTime && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
+func (n Node) isPaused() bool {
+	stat, err := readProcessStat(n.PID)
+	return err == nil && stat.State == "T"
+}
+
 // listDescendants returns the processes below pid, parents first.
 func listDescendants(pid int) []int {
 	var descendants []int
@@ -110,10 +115,15 @@ func signalProcesses(signal syscall.Signal, pids ...int) (err error) {
 // killNodes returns when the nodes have exited. A host's sandboxes die with it.
 func killNodes(nodes []Node) error {
 	for _, node := range nodes {
-		if node.IsRunning() {
-			if err := signalProcesses(syscall.SIGKILL, node.PID); err != nil {
-				return err
-			}
+		if !node.IsRunning() {
+			continue
+		}
+		pids := []int{node.PID}
+		if node.isPaused() {
+			pids = append(pids, listDescendants(node.PID)...) // stopped, they cannot notice its exit
+		}
+		if err := signalProcesses(syscall.SIGKILL, pids...); err != nil {
+			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)

@@ -2,7 +2,11 @@ package e2e
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,5 +95,24 @@ func TestCommandsPassAFailedGateway(t *testing.T) {
 		require.Contains(t, runCommand(t, c.newCommand(t, "functions")), "echo")
 		require.Contains(t, runCommand(t, c.newCommand(t, "invoke", "echo")), "run")
 		applyFaults(t, "gateway-0", fault.undo)
+	}
+}
+
+func TestKillEndsThePausedHostsSandboxes(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1})
+	c.deployPython(t, "echo", echoSource)
+	c.invoke(t, "echo", "", "{}")
+	host, err := c.GetNode("host-0")
+	require.NoError(t, err)
+	applyFaults(t, "host-0", c.Pause)
+	children := strings.Fields(runCommand(t, exec.Command("sh", "-c", fmt.Sprintf("cat /proc/%d/task/*/children", host.PID))))
+	require.NotEmpty(t, children)
+
+	applyFaults(t, "host-0", c.Kill)
+	for _, child := range children {
+		require.Eventually(t, func() bool {
+			status, err := os.ReadFile("/proc/" + child + "/status")
+			return err != nil || strings.Contains(string(status), "zombie")
+		}, waitTimeout, pollInterval)
 	}
 }
