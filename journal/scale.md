@@ -1,0 +1,105 @@
+# From 100 to 2,000 hosts on separate machines
+
+All runs used lent 8-core AMD EPYC virtual machines (Linux 7.3 and 6.18 mixed), with several host processes on each.
+Their network is a software tunnel that runs on the same cores: a round trip is 2 ms idle and about 4 ms under load,
+and hosts on one machine share roughly 1 Gbit/s. System calls and wake-ups cost several times what they do on the
+development machine. Unless stated, a figure is one run. The current figures are in `docs/performance.md`.
+
+## 1. One machine was not enough
+
+The first full `burst`, 100 hosts on a shared 32-core machine, gave every answer right and a p99 start of 69 s, with
+3,375 reruns from expired leases. My guess was CPU contention from other work. That was part of it; the larger part
+was 26,000 memory cgroups, whose cost in the kernel is quadratic (`sandbox-density.md`), and sandboxes that had the
+same scheduling weight as a whole node.
+
+## 2. Gateways on 2-core machines
+
+104 hosts, commit `dfaf44c`: p99 start 10.6 s (`burst`) and 8.2 s (`cold`), 22-24% accepted at first try, no wrong
+answer, origin 1.01x. Both gateway machines were at 100%, a third of it in the tunnel and a sixth stolen. Each 503 was
+retried, which fed the overload. With 8-core gateways (and the commits of the next four minutes): p99 155 ms, 91% at
+first try. A gateway needs about 1.5 ms of CPU for each invocation there.
+
+## 3. Round trips in the decision
+
+At that point the median decision took 22 ms: placement 10-14 ms (leader to scheduler to host and back), then a commit
+of 8-16 ms. Reserving slots ahead (`reserving-ahead.md`) took placement to under 0.25 ms for 99% of arrivals, and
+deeper pipelining shortened the commit (`store-commit-path.md`). Together, and with stores on 8 cores instead of 4:
+median decision 9-12 ms, 100% at first try. They were not separated on real machines.
+
+## 4. Chunk size
+
+Each key-dependent fault moved 26 kB for one 4 kB page. 128 hosts, `burst`, commit `bb9eee5`:
+
+| Chunk | Start p50 / p99 | Overhead p50 / p99 | Host CPU for each start | Bytes for each start |
+| --- | --- | --- | --- | --- |
+| 64 KiB, first burst on fresh machines | 20.7 / 171 ms | 141 / 742 ms | 27.8 ms | 299 kB |
+| 64 KiB | 16.8 / 83 ms | 118 / 378 ms | 25.7 ms | 297 kB |
+| **16 KiB** | 14.9 / 56 ms | 98 / 282 ms | 22.7 ms | 125 kB |
+| 8 KiB | 14.2 / 73 ms | 99 / 350 ms | 23.6 ms | 100 kB |
+
+I expected CPU to fall with the bytes. It fell 12% while bytes fell 58%: the cost is for each fetch, not for each byte.
+The first row shows that a machine's first burst is twice as slow in the tail, so it cannot be compared with later ones.
+
+## 5. Working sets without a warm-up event
+
+`onsale` at 512 hosts (`8a72465`): p99 start 774 ms, although the ledger saw the event delivered within 150 ms. The
+working set ended where a restored copy becomes idle, so the path from there to the handler was over 100 serial
+faults. It hit the version deployed in mid-burst and every long-tail version. A dry invocation at deploy
+(`language-bootstraps.md`) fixed it. The same run filled whole long-tail versions after 128 misses (2.7 GB from the
+origin in 25 s); the trigger is now a share of the version's size. With both, at 2,000 hosts: p99 47 ms.
+
+This is why start latency is measured in the handler and not from the header.
+
+## 6. Delivery ahead in `cold`
+
+The whole tail of `cold` is its first 300 ms. I suspected that delivery ahead competes with the first hosts. At 512
+hosts the p99 was 172 and 93 ms with it, and 95 ms without: no visible difference, so it stays.
+
+## 7. A store's restart
+
+A store with 9 GB of chunks scanned them for 25 s before it joined Raft. Segments now have index files
+(`chunk-storage.md`).
+
+## 8. The long tail after caches were lost
+
+After every host had restarted with an empty cache, a lone cold start took 170-270 ms on an idle fleet, and the
+long-tail p99 was 776 and 1,429 ms in two runs. The origin remembered holders that had nothing, and searched about a
+hundred hosts over new connections before it read a chunk again. Eviction causes the same. A second read is now granted
+at once when the first is over 30 s old. A third read still needs the search, which promise 4 requires. The effect of
+this change alone was not measured.
+
+## 9. Deploying 6,000 versions
+
+| Hosts | Gateways | Deploys in flight | Rate |
+| --- | --- | --- | --- |
+| 128 | 6 | 96 | 26 a second |
+| 640 | 10 | 160 | 26 a second |
+| 2,000 | 10 | 200 | 16 a second |
+| 2,000 | 10 | 320 | none in 200 s |
+| 2,000, after the fix below | 10 | 120 | 19 a second |
+
+Wrong guess: that builds were confined to the hosts with the oldest CPU. Any host that can mask its CPU now builds,
+and the rate did not rise. The stores are the likely limit. Each deploy makes all replicas read and hash every chunk
+that it shares with earlier versions, the whole interpreter, and at 2,000 hosts two thirds of the deploys also waited
+out the 3 s for preseeding.
+
+The fourth row was a collapse. A coordinator returns once a majority has answered, but the slowest replica went on
+checking batches that nobody waited for. One store had 463,000 goroutines, spent a third of its time scanning their
+stacks, and lost Raft elections every few seconds. A replica now checks four batches at a time and drops cancelled
+ones, and uploads back off. The 320-deploy load was not repeated. Not tried: trusting a chunk that was verified in
+the last minute, which should remove most of the work.
+
+## 10. Mistakes in the method
+
+- A script wiped a cluster while the benchmark was still replaying results, which showed as 437 changed results.
+- Each generator computed its own start time, and two disagreed, so `merge` refused one `onsale` run at 128 hosts.
+- A script restarted stores 2 s after killing them. Three bloated ones still held their port, and for six minutes I
+  looked for a second bug in a cluster with a third of its stores down.
+
+## 11. The ceiling
+
+`sustained` at 2,000 hosts (`a052f2a`): 10,000 starts a second at p99 50 ms, with host machines 41% busy; 16,000 at
+p99 284 ms, with them 70% busy on average and 82% at most, stores at 58%. In the second run the p99 of later intervals
+was mostly under 100 ms; the first seconds, when every host fetches key pages, set the tail. At 512 hosts on 32
+machines, 5,000 a second used 53%. The limit is host CPU, about 30 ms for each start with the sandbox and the tunnel.
+30,000 a second would need some 2,000 cores of these hosts, which is an extrapolation.
