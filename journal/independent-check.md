@@ -85,7 +85,7 @@ No finding lost data or gave a wrong answer. Each fix was confirmed with the fin
 | 9 | Killing a paused host left its stopped child processes. Every later `cluster down` and `demo` on the machine then stalled and failed. | Fixed |
 | 10 | The docs did not say that a function retains five versions. | Added to `docs/api.md` |
 | 11 | Four rounds of `drop-caches` and one invocation took a version to 3.26x. | Documented limit of promise 4 |
-| 12 | At ac18012 the README had a placeholder for its figures, and `docs/performance.md` did not exist. | Reported |
+| 12 | At ac18012 the README had a placeholder for its figures, and `docs/performance.md` did not exist. | Fixed after the check |
 
 ## Review of changed tests
 
@@ -98,4 +98,4 @@ No finding lost data or gave a wrong answer. Each fix was confirmed with the fin
 | b97f0aa: a bearer token is accepted on the Lambda API | As strict; a wrong token and a missing permission are tested |
 | c844181: the simulation's leader confirmation waits for apply | Matches the store's contract. The earlier model was never committed, so it could not be compared. |
 | 408c228: CI uses AWS CLI 2.36.47 instead of 2.9.19 | The test is unchanged, but the client that failed it is no longer run. `docs/lambda.md` states that its retries run a function again. |
-| beac405: the cached host in `TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost` also runs the version | **Weaker**: it no longer shows that a cached working set alone beats a cold host. Unchanged at ac18012. |
+| beac405: the cached host in `TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost` also runs the version | **Weaker**: it no longer shows that a cached working set alone beats a cold host. Unchanged at ac18012; `TestCachedWorkingSetAloneBeatsColdHost` was added after the check. |

@@ -95,6 +95,9 @@ the last minute, which should remove most of the work.
 - Each generator computed its own start time, and two disagreed, so `merge` refused one `onsale` run at 128 hosts.
 - A script restarted stores 2 s after killing them. Three bloated ones still held their port, and for six minutes I
   looked for a second bug in a cluster with a third of its stores down.
+- A background job that deploys missing long-tail versions was never stopped, and most likely ran through the final
+  `burst` and `cold` runs at 2,000 hosts: they moved 50 GB each instead of 11, and their p99 rose from 43 ms to 63-77
+  and 74-194 ms. There was no machine time left to repeat them.
 
 ## 11. The ceiling
 

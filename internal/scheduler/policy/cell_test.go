@@ -125,6 +125,15 @@ func TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost(t *testing.T) {
 	require.Empty(t, f.hosts[0].received)
 }
 
+func TestCachedWorkingSetAloneBeatsColdHost(t *testing.T) {
+	for cachedIndex := range 3 {
+		f, version := newFixture(3, 100), newTestVersion("a")
+		f.hosts[cachedIndex].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true})
+		f.submit(&wire.PlaceRequest{Version: version})
+		require.Len(t, f.hosts[cachedIndex].received, 1)
+	}
+}
+
 func TestAffinityStopsAtTheLoadCap(t *testing.T) {
 	f, version := newFixture(10, 20), newTestVersion("a")
 	f.cell.options.DisableDeliveryAhead = true
