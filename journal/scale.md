@@ -106,3 +106,14 @@ p99 284 ms, with them 70% busy on average and 82% at most, stores at 58%. In the
 was mostly under 100 ms; the first seconds, when every host fetches key pages, set the tail. At 512 hosts on 32
 machines, 5,000 a second used 53%. The limit is host CPU, about 30 ms for each start with the sandbox and the tunnel.
 30,000 a second would need some 2,000 cores of these hosts, which is an extrapolation.
+
+## 12. The last comparison with the baseline
+
+Twelve alternating runs at 128 hosts are in `docs/performance.md`: the start p99 fell 2.8 times in `burst` and 2.4 times
+in `cold`, and the overhead p99 only 1.5 and 2.3 times. The first run of the new commit missed its start time and was made
+last instead, which gave the machines' first burst to the baseline. The baseline's other two `burst` runs had a p99 of
+54 and 108 ms.
+
+Overhead is the goal that is furthest off: 16 serial faults, each at least a round trip. Not tried: delivering the most
+popular key pages with the working set on more than a learned sample, and fetching a whole snapshot on a host whose fault
+rate is high.
