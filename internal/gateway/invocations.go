@@ -90,6 +90,9 @@ func describeUnconfirmed(w http.ResponseWriter, id string, err error) error {
 	if unconfirmed, ok := errors.AsType[*invoker.UnconfirmedError](err); ok {
 		w.Header().Set(api.HeaderInvocationID, id)
 		setRetryAfter(w.Header(), unconfirmed.RetryAfter)
+		if unconfirmed.DecisionLatency > 0 {
+			w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(unconfirmed.DecisionLatency))
+		}
 	}
 	return err
 }

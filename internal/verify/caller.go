@@ -161,7 +161,7 @@ func (c *caller) send(ctx context.Context, invocation *history.Invocation, opera
 	exchange := history.Exchange{
 		Operation: operation, Call: call, Return: c.getElapsed(), Status: response.Status, Version: response.Version,
 		FunctionError: response.FunctionError, Host: response.Host, Attempt: response.Attempt,
-		HasRetryAfter: response.HasRetryAfter, Decision: response.Decision,
+		HasRetryAfter: response.HasRetryAfter, Gateway: response.Gateway, Decision: response.Decision, GatewayDecision: response.GatewayDecision,
 	}
 	if response.Status != http.StatusAccepted {
 		exchange.Body = string(response.Body)

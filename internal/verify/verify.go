@@ -134,7 +134,7 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 		})
 	}
 	record := &history.History{
-		Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
+		BeganAt: s.origin, Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
 		Limits: limits, Faults: s.runUntilDone(ctx),
 	}
 	stopLoad()

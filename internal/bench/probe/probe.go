@@ -52,8 +52,12 @@ type Response struct {
 	Reused        bool
 	HasRetryAfter bool
 	RetryAfter    time.Duration
-	// Decision is the gateway's Burst-Accept-Latency-Ms. For a refusal without that header, it is the
-	// time from the request's last byte to the response.
+	// Gateway is the URL of the gateway that the request went to.
+	Gateway string
+	// GatewayDecision is the gateway's Burst-Accept-Latency-Ms.
+	GatewayDecision time.Duration
+	// Decision equals GatewayDecision, except for a 503, where it is the time from the request's last
+	// byte to the response. That includes the network, and any delay before the gateway's timer starts.
 	Decision        time.Duration
 	StartLatency    time.Duration
 	HostClockOffset time.Duration
@@ -180,8 +184,10 @@ func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, r
 	if at := sentAt.Load(); at != nil {
 		response.SentAt = *at
 	}
-	if at := lastByteAt.Load(); at != nil && method == http.MethodPost && response.IsRefused() && response.Decision == 0 {
-		response.Decision = time.Since(*at)
+	response.Gateway, response.Decision = connection.gateway, response.GatewayDecision
+	isTimedHere := response.Status == http.StatusServiceUnavailable || response.IsRefused() && response.Decision == 0
+	if at := lastByteAt.Load(); at != nil && method == http.MethodPost && isTimedHere {
+		response.Decision = max(response.Decision, time.Since(*at))
 	}
 	return response
 }
@@ -212,7 +218,7 @@ func (p *Pool) exchange(ctx context.Context, connection connection, method, url 
 		Reused:          header.Get("Burst-Start") == "reuse",
 		HasRetryAfter:   header.Get("Retry-After") != "" && header.Get("Retry-After-Ms") != "",
 		RetryAfter:      parseDuration(header.Get("Retry-After-Ms"), time.Millisecond),
-		Decision:        parseDuration(header.Get("Burst-Accept-Latency-Ms"), time.Millisecond),
+		GatewayDecision: parseDuration(header.Get("Burst-Accept-Latency-Ms"), time.Millisecond),
 		StartLatency:    parseDuration(header.Get("Burst-Start-Latency-Ms"), time.Millisecond),
 		HostClockOffset: parseDuration(header.Get("Burst-Host-Clock-Offset-Ns"), time.Nanosecond),
 	}, err

@@ -76,7 +76,9 @@ type Outcome struct {
 // not have been accepted, and a retry with its ID completes once.
 type UnconfirmedError struct {
 	RetryAfter time.Duration
-	cause      error
+	// DecisionLatency runs from the event's last byte to this error. It is zero if no event was read.
+	DecisionLatency time.Duration
+	cause           error
 }
 
 func newUnconfirmedError(cause error) *UnconfirmedError {
@@ -99,8 +101,10 @@ func (i *Invoker) Submit(ctx context.Context, request Request) (Outcome, error) 
 	defer request.Event.Release()
 	outcome, err := i.submit(ctx, request)
 	if err != nil {
-		i.metrics.recordDecision(decisionUnconfirmed, time.Since(request.Event.receivedAt))
-		return Outcome{}, newUnconfirmedError(err)
+		unconfirmed := newUnconfirmedError(err)
+		unconfirmed.DecisionLatency = time.Since(request.Event.receivedAt)
+		i.metrics.recordDecision(decisionUnconfirmed, unconfirmed.DecisionLatency)
+		return Outcome{}, unconfirmed
 	}
 	if remaining := request.Wait - time.Since(request.Event.receivedAt); outcome.isPending() && remaining > 0 {
 		// The stream broke. The acceptance stands even if this read fails too.

@@ -198,7 +198,8 @@ func (c *checker) checkDecided(s *subject) error {
 func (c *checker) checkDecisionTime(s *subject) error {
 	for _, exchange := range s.Exchanges {
 		if exchange.Decision > report.DecisionLimit && !c.hasPause(api.RoleGateway, exchange.Call, exchange.Return) {
-			return fmt.Errorf("the decision %d at %s took %s", exchange.Status, exchange.Call, exchange.Decision)
+			return fmt.Errorf("the decision %d at %s took %s, of which %s in %s",
+				exchange.Status, exchange.Call, exchange.Decision, exchange.GatewayDecision, exchange.Gateway)
 		}
 	}
 	return nil

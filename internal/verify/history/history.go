@@ -35,14 +35,17 @@ type Exchange struct {
 	Call      time.Duration `json:"call_ns"`
 	Return    time.Duration `json:"return_ns"`
 	// Status is zero after a transport error or a client timeout.
-	Status        int           `json:"status"`
-	Body          string        `json:"body,omitempty"`
-	Version       string        `json:"version,omitempty"`
-	FunctionError string        `json:"function_error,omitempty"`
-	Host          string        `json:"host,omitempty"`
-	Attempt       int           `json:"attempt,omitempty"`
-	HasRetryAfter bool          `json:"has_retry_after,omitempty"`
-	Decision      time.Duration `json:"decision_ns,omitempty"`
+	Status        int    `json:"status"`
+	Body          string `json:"body,omitempty"`
+	Version       string `json:"version,omitempty"`
+	FunctionError string `json:"function_error,omitempty"`
+	Host          string `json:"host,omitempty"`
+	Attempt       int    `json:"attempt,omitempty"`
+	HasRetryAfter bool   `json:"has_retry_after,omitempty"`
+	// Gateway, Decision and GatewayDecision are those of probe.Response.
+	Gateway         string        `json:"gateway"`
+	Decision        time.Duration `json:"decision_ns,omitempty"`
+	GatewayDecision time.Duration `json:"gateway_decision_ns,omitempty"`
 }
 
 func (e Exchange) isAccepted() bool {
@@ -121,11 +124,13 @@ type Limits struct {
 
 // History is the record of one run.
 type History struct {
-	FormatVersion int           `json:"format_version"`
-	Seed          uint64        `json:"seed"`
-	StateMB       int           `json:"state_mb"`
-	Duration      time.Duration `json:"duration_ns"`
-	HasWitness    bool          `json:"has_witness"`
+	FormatVersion int    `json:"format_version"`
+	Seed          uint64 `json:"seed"`
+	StateMB       int    `json:"state_mb"`
+	// BeganAt is the wall-clock time of offset zero, for comparison with logs. No check uses it.
+	BeganAt    time.Time     `json:"began_at"`
+	Duration   time.Duration `json:"duration_ns"`
+	HasWitness bool          `json:"has_witness"`
 	// HasOutsideFaults is set when Faults is incomplete, so any rerun may have a cause.
 	HasOutsideFaults bool          `json:"has_outside_faults"`
 	Limits           Limits        `json:"limits"`
