@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// A watcher gets the first change after a quiet period at once, and further changes in batches.
+	// A watcher gets the first change after a quiet period by itself, and further changes in batches.
 	// For a host the pause grows with the fleet, which bounds the leader's updates per second.
 	minUpdatePause      = 5 * time.Millisecond
 	hostPausePerMember  = 250 * time.Microsecond
@@ -93,6 +94,9 @@ func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membersh
 		membership.SleepWithJitter(ctx, pause)
 		if err := l.waitForChange(ctx, changed); err != nil {
 			return err
+		}
+		if isHost {
+			clock.Sleep(ctx, router.DrawFanOutDelay(memberCount))
 		}
 	}
 }

@@ -10,13 +10,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// announcementDelay merges the changes of one failover into few messages for each watcher.
-	announcementDelay = 3 * time.Millisecond
-	// deferrableSpacing spreads the messages to deferrable watchers, over 50 ms for 2,000 of them. Sent
-	// at once, they would delay the gateways' messages and the new leaders' first commits.
-	deferrableSpacing = 25 * time.Microsecond
-)
+// announcementDelay merges the changes of one failover into few messages for each watcher.
+const announcementDelay = 3 * time.Millisecond
 
 // announcer implements wire.StoreRoutingServer.
 type announcer struct {
@@ -51,6 +46,8 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 		a.deferrableCount.Add(1)
 		defer a.deferrableCount.Add(-1)
 	}
+	// A change reaches all watchers together, so the first repetition after it draws a random phase.
+	repeatDelay := rand.N(router.AnnouncementInterval)
 	for {
 		current := a.current.Load()
 		if current.announcement != nil {
@@ -62,9 +59,11 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 		select {
 		case <-current.replaced:
 			if request.IsDeferrable {
-				time.Sleep(rand.N(time.Duration(a.deferrableCount.Load()) * deferrableSpacing))
+				time.Sleep(router.DrawFanOutDelay(int(a.deferrableCount.Load())))
 			}
-		case <-time.After(router.AnnouncementInterval):
+			repeatDelay = rand.N(router.AnnouncementInterval)
+		case <-time.After(repeatDelay):
+			repeatDelay = router.AnnouncementInterval
 		case <-a.closed:
 			return errStopped
 		case <-stream.Context().Done():
