@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// decisionTimeout leaves the rest of the promised 50 ms for scheduling delay and the response.
-	decisionTimeout = 40 * time.Millisecond
+	// decisionTimeout leaves the rest of the promised 50 ms for the client's round trip and for
+	// scheduling delay. journal/decision-deadline.md has their distribution.
+	decisionTimeout = 35 * time.Millisecond
 
 	// An event above largeEventBytes gets its replication time on top: three transfers at a third of
 	// 1 Gbit/s.
@@ -49,6 +50,8 @@ type Invoker struct {
 	metrics *metrics
 	// refusalTimes maps a function to the time.Time of its last refusal with a large event.
 	refusalTimes sync.Map
+	// probes maps a shard to the context.Context of its unanswered probe.
+	probes sync.Map
 }
 
 // New returns an Invoker.
@@ -124,17 +127,21 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		return outcome, errNoStore
 	}
 	event := request.Event
-	deadline := event.receivedAt.Add(decisionTimeout)
+	timedFrom := event.receivedAt
 	if len(event.data) > largeEventBytes {
-		deadline = deadline.Add(time.Duration(len(event.data)) * replicationTimePerByte)
+		timedFrom = timedFrom.Add(time.Duration(len(event.data)) * replicationTimePerByte)
 	}
+	deadline := timedFrom.Add(decisionTimeout)
 	// One timer ends the call: first at the decision's deadline, then at the end of the wait.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(time.Until(deadline), func() { cancel(errDecisionLate) })
+	refuse := func() { cancel(errDecisionLate) }
+	timer := time.AfterFunc(time.Until(deadline), refuse)
 	defer timer.Stop()
-
 	shard := i.router.ShardFor(request.Function, request.ID)
+	stopEarlyRefusal := i.refuseEarlyInOutage(shard, time.Until(timedFrom.Add(outageDecisionTimeout)), refuse)
+	defer stopEarlyRefusal()
+
 	isEarlierTryOpen := false
 	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		send := func(data, offeredHash []byte) (stream wire.Ledger_SubmitClient, err error) {
@@ -156,6 +163,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		if err != nil {
 			return err
 		}
+		stopEarlyRefusal()
 		i.noteDecision(request, outcome.Status)
 		if isEarlierTryOpen && isRefusal(outcome.Status) {
 			return errEarlierTryOpen // so "this request never runs" cannot be promised
@@ -173,6 +181,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errDecisionLate) {
 		err = errDecisionLate
+		i.startProbe(shard, request)
 	}
 	return outcome, err
 }
@@ -183,21 +192,26 @@ func isRefusal(status wire.InvocationStatus) bool {
 
 // Get returns an invocation's state, after waiting up to wait for its result. The error is always
 // an *UnconfirmedError.
-func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Duration) (state *wire.InvocationState, err error) {
+func (i *Invoker) Get(ctx context.Context, function, id string, wait time.Duration) (*wire.InvocationState, error) {
 	if i.router.ShardCount() == 0 {
 		return nil, newUnconfirmedError(errNoStore)
 	}
 	waitEnd := time.Now().Add(wait)
 	ctx, cancel := context.WithDeadline(ctx, waitEnd.Add(readTimeout))
 	defer cancel()
+	state, err := i.readState(ctx, function, id, waitEnd)
+	if err != nil {
+		return nil, newUnconfirmedError(err)
+	}
+	return state, nil
+}
+
+func (i *Invoker) readState(ctx context.Context, function, id string, waitEnd time.Time) (state *wire.InvocationState, err error) {
 	shard := i.router.ShardFor(function, id)
 	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		waitMs := uint32(max(time.Until(waitEnd).Milliseconds(), 0))
 		state, err = wire.NewLedgerClient(conn).Get(ctx, &wire.GetRequest{Shard: shard, Function: function, InvocationId: id, WaitMs: waitMs})
 		return err
 	})
-	if err != nil {
-		return nil, newUnconfirmedError(err)
-	}
-	return state, nil
+	return state, err
 }

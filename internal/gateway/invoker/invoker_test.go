@@ -95,6 +95,7 @@ func TestSubmit(t *testing.T) {
 				i := New(&scriptedShard{replies: test.replies}, nil, nil)
 				event, err := readEvent(i, "f", bytes.NewReader([]byte("{}")))
 				require.NoError(t, err)
+				defer time.Sleep(probeTimeout)
 				start := time.Now()
 				outcome, err := i.Submit(t.Context(), Request{Function: "f", ID: "id", Event: event, Wait: wait})
 				require.Equal(t, test.expectedElapsed, time.Since(start))
