@@ -60,6 +60,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.IntVar(&config.LinkMbit, "link-mbit", 0, "link rate in Mbit/s each way; chunks are paced below it")
 	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
 	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
+	flags.IntVar(&config.Nice, "nice", node.DefaultNice, "CPU priority of a node without the host role, from -20 (highest) to 19")
 
 	flags.BoolVar(&config.Placement.IgnoreCache, "place-by-load", false, "store, scheduler: ignore what hosts have cached (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: deliver a version only where it is placed (for comparisons)")

@@ -35,6 +35,9 @@ type Config struct {
 	// ShapeLink enforces LinkMbit in this process, for a link that is really faster.
 	ShapeLink bool
 
+	// Nice is the CPU priority of a node without the host role.
+	Nice int
+
 	// Stores and schedulers.
 	Placement policy.Options
 
@@ -71,6 +74,8 @@ func (c Config) validate() error {
 		return errors.New("--name must not be empty")
 	case c.LinkMbit < 0 || c.Slots < 0:
 		return fmt.Errorf("--link-mbit %d and --slots %d must not be negative", c.LinkMbit, c.Slots)
+	case c.Nice < -20 || c.Nice > 19:
+		return fmt.Errorf("--nice %d must be from -20 to 19", c.Nice)
 	case len(c.Tokens.Admin) == 0 && (c.HasRole(api.RoleGateway) || c.AllowFaultInjection):
 		return errors.New("set BURST_TOKEN to the cluster's administrator token, a long random string")
 	case (c.HTTPCertificatePath == "") != (c.HTTPKeyPath == ""):

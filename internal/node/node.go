@@ -71,6 +71,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 
 	if !config.HasRole(api.RoleHost) {
 		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+		if err := setNice(config.Nice); err != nil {
+			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
+		}
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, task := range n.tasks {
