@@ -34,6 +34,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/host/versions"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/scheduler/session"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -130,8 +131,9 @@ func New(config Config) (*Host, error) {
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
 		Capacity: config.Slots, Restore: h.versions.Restore, CanRestore: h.canRestore, OnChange: h.sessions.MarkChanged,
 	})
+	results := relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
-		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: h.completeRun,
+		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: results.Complete,
 		Clock: config.Clock, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)

@@ -27,13 +27,6 @@ func drawPublishDelay(hostCount int) time.Duration {
 	return time.Duration(max(0, fraction) * float64(maxPublishDelay))
 }
 
-func (h *Host) completeRun(ctx context.Context, request *wire.CompleteRequest) error {
-	return h.config.Router.Call(ctx, request.Run.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := wire.NewLedgerClient(conn).Complete(ctx, request)
-		return err
-	})
-}
-
 // publishWorkingSet uploads a learned working set, unless another host has published one first.
 func (h *Host) publishWorkingSet(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)

@@ -16,6 +16,7 @@ import (
 	"github.com/burst-runtime/burst/internal/scheduler"
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
 	"github.com/burst-runtime/burst/internal/scheduler/session"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -145,7 +146,9 @@ func startCluster(t *testing.T, size clusterSize) *cluster {
 	}
 	for index := range size.schedulerCount {
 		n := addNode(&wire.Member{Name: fmt.Sprintf("scheduler-%d", index), Role: wire.Role_ROLE_SCHEDULER})
-		s, err := scheduler.New(scheduler.Config{Endpoint: n.endpoint, Members: c.members})
+		routes, err := router.New(router.Config{Endpoint: n.endpoint, Seeds: []string{n.member.Address}}) // never run
+		require.NoError(t, err)
+		s, err := scheduler.New(scheduler.Config{Endpoint: n.endpoint, Router: routes, Members: c.members})
 		require.NoError(t, err)
 		n.stop = transporttest.Start(t, n.endpoint.Serve, s.Run)
 		c.schedulers[n.member.Name] = n

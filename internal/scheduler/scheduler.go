@@ -17,6 +17,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -38,10 +39,11 @@ type Config struct {
 	Metrics  prometheus.Registerer
 }
 
-// Scheduler serves wire.Scheduler and relays its hosts' lease renewals.
+// Scheduler serves wire.Scheduler and relays its hosts' lease renewals, releases and results.
 type Scheduler struct {
 	wire.UnimplementedSchedulerServer
 	config     Config
+	runRelay   *relay.Server
 	tickNeeded chan struct{}
 
 	// mu guards the fields below and every Cell. It is taken before an outbox's lock.
@@ -53,8 +55,8 @@ type Scheduler struct {
 
 // New registers the scheduler's services. The caller keeps the role's membership.Lease.
 func New(config Config) (*Scheduler, error) {
-	if config.Endpoint == nil || config.Members == nil {
-		return nil, errors.New("create scheduler: Endpoint and Members are required")
+	if config.Endpoint == nil || config.Router == nil || config.Members == nil {
+		return nil, errors.New("create scheduler: Endpoint, Router and Members are required")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Scheduler{
@@ -71,11 +73,15 @@ func New(config Config) (*Scheduler, error) {
 	}
 	wire.RegisterSchedulerServer(config.Endpoint, s)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
+	s.runRelay = relay.NewServer(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}, config.Metrics)
 	return s, nil
 }
 
 // Run drives timeouts and summaries, and follows the member view, until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) error {
+	var relaying sync.WaitGroup
+	defer relaying.Wait()
+	relaying.Go(func() { s.runRelay.Run(ctx) })
 	cleanup := time.NewTicker(cleanupInterval)
 	defer cleanup.Stop()
 	viewChanged := s.config.Members.Changed()

@@ -14,10 +14,12 @@ import (
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
+	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -34,19 +36,24 @@ const (
 )
 
 // fixture is three real stores, and a fake that is their placer and their only host. The host
-// returns each event as its result once the gate is open.
+// returns each event as its result once the gate is open. A real relay stands for its scheduler.
 type fixture struct {
 	wire.UnimplementedHostServer
-	tb       testing.TB
-	cluster  *replicationtest.Cluster
-	router   *router.Router
-	members  *membership.Watcher
-	address  string
-	epoch    atomic.Uint64
-	isFull   atomic.Bool
-	gate     chan struct{}
-	runs     sync.Map
-	runCount atomic.Int64
+	tb      testing.TB
+	cluster *replicationtest.Cluster
+	router  *router.Router
+	members *membership.Watcher
+	// address is where the stores call the host, and hostAddress where the scheduler does.
+	address, hostAddress string
+	epoch                atomic.Uint64
+	isFull               atomic.Bool
+	gate                 chan struct{}
+	runs                 sync.Map
+	runCount             atomic.Int64
+
+	scheduler *wire.Member
+	// results sends the host's reports.
+	results *relay.Client
 }
 
 func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32) *fixture {
@@ -63,9 +70,12 @@ func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32)
 		},
 	})
 	endpoint, shards := f.cluster.NewClient("host")
-	f.router, f.address = shards, endpoint.Address()
+	f.router, f.address, f.hostAddress = shards, endpoint.Address(), endpoint.Address()
 	wire.RegisterHostServer(endpoint, f)
 	transporttest.Start(tb, endpoint.Serve)
+	f.results = relay.NewClient(relay.Config{Endpoint: endpoint, Router: shards, Members: f.members})
+
+	f.startScheduler()
 	f.startEpoch()
 
 	version := &wire.Version{Function: testFunction, Manifest: []byte("v1"), Generation: 1, Config: &wire.FunctionConfig{MaxConcurrency: maxConcurrency}}
@@ -76,9 +86,16 @@ func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32)
 	return f
 }
 
+func (f *fixture) startScheduler() {
+	endpoint, routes := f.cluster.NewClient("scheduler")
+	relay.NewServer(relay.Config{Endpoint: endpoint, Router: routes, Members: f.members}, nil)
+	transporttest.Start(f.tb, endpoint.Serve)
+	f.scheduler = &wire.Member{Name: endpoint.Name(), Role: wire.Role_ROLE_SCHEDULER, Address: endpoint.Address(), Epoch: f.epoch.Add(1)}
+}
+
 func (f *fixture) startEpoch() {
-	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.address, Epoch: f.epoch.Add(1)}
-	f.members.SetView(membership.NewView([]*wire.Member{host}))
+	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.hostAddress, Epoch: f.epoch.Add(1)}
+	f.members.SetView(membership.NewView([]*wire.Member{f.scheduler, host}))
 }
 
 func (f *fixture) Place(context.Context, *wire.PlaceRequest) (*wire.Placement, error) {
@@ -100,7 +117,7 @@ func (f *fixture) Release(_ context.Context, request *wire.ReleaseRequest) (*wir
 		go func() {
 			<-f.gate
 			report := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, Result: &wire.Result{Body: request.Event, Attempt: request.Attempt}}
-			_, _ = callLedger(f, request.Run.Shard, wire.LedgerClient.Complete, report) // a lost report fails the test's wait
+			_ = f.results.Complete(f.tb.Context(), report) // a lost report fails the test's wait
 		}()
 	}
 	return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_RUNNING}, nil
@@ -210,6 +227,36 @@ func TestOneTokenMovesBetweenShardsAndSurvivesItsOwner(t *testing.T) {
 	require.Equal(t, statusCompleted, f.get("first", waitTimeout).Status)
 	for index := range 30 {
 		require.Eventually(t, func() bool { return f.submit(fmt.Sprint(index), nil, true).Status == statusCompleted }, waitTimeout, time.Millisecond)
+	}
+}
+
+func TestInvocationsFinishWhileStoresAndHostCannotReachEachOther(t *testing.T) {
+	for name, breakPath := range map[string]func(*transport.Endpoint){
+		"dropped":  func(endpoint *transport.Endpoint) { endpoint.SetIsolated(true) },
+		"rejected": (*transport.Endpoint).Close,
+	} {
+		t.Run(name, func(t *testing.T) {
+			const invocationCount = 12
+			f := startFixture(t, 0, 0)
+			unreachable := transporttest.NewEndpoint(t, "unreachable")
+			breakPath(unreachable)
+			routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(t, "router"), Seeds: []string{unreachable.Address()}})
+			require.NoError(t, err)
+			transporttest.Start(t, routes.Run)
+			f.address = unreachable.Address()
+			f.results = relay.NewClient(relay.Config{Endpoint: transporttest.NewEndpoint(t, "host"), Router: routes, Members: f.members})
+			close(f.gate)
+
+			for index := range invocationCount {
+				require.Equal(t, statusAccepted, f.submit(fmt.Sprint(index), []byte{byte(index)}, false).Status)
+			}
+			for index := range invocationCount {
+				result := f.get(fmt.Sprint(index), waitTimeout/2).GetResult()
+				require.Equal(t, []byte{byte(index)}, result.GetBody())
+				require.EqualValues(t, 1, result.GetAttempt())
+			}
+			require.EqualValues(t, invocationCount, f.runCount.Load())
+		})
 	}
 }
 

@@ -12,15 +12,12 @@ import (
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // This file implements coordinator.Environment. Its methods are called with leader.mu held.
 
 const (
-	// placeTimeout exceeds the second for which a scheduler queues an accepted invocation.
-	placeTimeout = 3 * time.Second
 	// releaseTimeout covers the host's wait for the handler, and the largest events on a busy link.
 	// The rerun after a host's failure does not wait for it.
 	releaseTimeout = 10 * time.Second
@@ -83,9 +80,7 @@ func (l *leader) readState(read func(replication.Reader)) bool {
 func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 	l.effects = append(l.effects, func() func() {
 		defer observeSince(l.service.stages.place, time.Now())
-		ctx, cancel := context.WithTimeout(l.ctx, placeTimeout)
-		defer cancel()
-		placement, err := l.service.config.Placer.Place(ctx, request)
+		placement, err := l.service.config.Placer.Place(l.ctx, request)
 		var response *wire.PlaceResponse
 		if refusal, isRefused := errors.AsType[*placer.RefusedError](err); isRefused {
 			response = &wire.PlaceResponse{RetryAfterMs: uint32(refusal.RetryAfter.Milliseconds()), RefusalReason: refusal.Reason}
@@ -125,7 +120,7 @@ func (l *leader) sendRelease(address string, request *wire.ReleaseRequest, store
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, releaseTimeout)
 	defer cancel()
-	return wire.NewHostClient(l.service.config.Endpoint.Conn(address, transport.ClassControl)).Release(ctx, request)
+	return l.service.relay.Release(ctx, l.service.hosts.Connect(address), request)
 }
 
 func (l *leader) AcquireTokens(request *wire.AcquireTokensRequest, done func(grantedCount uint32)) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
@@ -41,7 +42,7 @@ const (
 
 // Placer reserves slots. *placer.Placer implements it.
 type Placer interface {
-	// Place returns a *placer.RefusedError if there is no slot.
+	// Place returns a *placer.RefusedError if there is no slot. It bounds its own wait.
 	Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error)
 	Cancel(placement *wire.Placement, reservationID uint64)
 }
@@ -67,6 +68,8 @@ type Service struct {
 	stages             *stageMetrics
 	coordinatorMetrics *coordinator.Metrics
 	storedEventBytes   *semaphore.Weighted
+	hosts              *membership.HostConnections
+	relay              *relay.Client
 
 	// leaders maps a shard's group ID to its *leader while this node leads it.
 	leaders sync.Map
@@ -88,6 +91,8 @@ func New(config Config) (*Service, error) {
 		stages:             newStageMetrics(config.Metrics),
 		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
 		storedEventBytes:   semaphore.NewWeighted(maxStoredEventBytes),
+		hosts:              membership.NewHostConnections(config.Endpoint, config.Router),
+		relay:              relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}),
 	}
 	s.registerBacklogMetrics()
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
@@ -102,37 +107,13 @@ func (s *Service) NewStateMachine(groupID uint32) replication.StateMachine {
 // Run keeps a connection open to every host until ctx ends, so that no release waits for a
 // handshake, not even the first one after this node has become a leader.
 func (s *Service) Run(ctx context.Context) error {
-	connected := map[string]bool{}
 	s.config.Members.Follow(ctx, func(view *membership.View) {
-		current := make(map[string]bool, len(view.Hosts()))
 		for _, host := range view.Hosts() {
-			current[host.Address] = true
-			s.config.Endpoint.Conn(host.Address, transport.ClassControl)
+			s.hosts.Connect(host.Address)
 		}
-		for address := range connected {
-			if !current[address] && !s.hasOtherRole(view, address) {
-				s.config.Endpoint.Disconnect(address)
-			}
-		}
-		connected = current
+		s.hosts.DisconnectDeparted(view)
 	})
 	return nil
-}
-
-// hasOtherRole reports whether the node at address is also a store or a scheduler, whose
-// connections other parts of this node use.
-func (s *Service) hasOtherRole(view *membership.View, address string) bool {
-	for _, store := range s.config.Router.Stores() {
-		if store.Address == address {
-			return true
-		}
-	}
-	for _, scheduler := range view.Schedulers() {
-		if scheduler.Address == address {
-			return true
-		}
-	}
-	return false
 }
 
 // getLeader returns a not-leader error unless this node leads the shard.
