@@ -12,6 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/store/catalog"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -42,7 +43,7 @@ func Restore(ctx context.Context, target Target, input io.Reader) (err error) {
 		}
 	}()
 	config := replication.Config{DataDirectory: target.DataDirectory, Stores: target.Stores}
-	return replication.Restore(ctx, config, target.Name, frames, func(groupID uint32, state replication.ReadWriter) error {
+	return replication.Restore(ctx, config, target.Name, frames, func(groupID uint32, state kv.ReadWriter) error {
 		if groupID != router.CatalogGroup {
 			return nil
 		}

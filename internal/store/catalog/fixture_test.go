@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -70,8 +71,8 @@ func (l *fakeLedger) getLatest(shard uint32) *wire.SetFunctionRequest {
 
 type emptyStateMachine struct{}
 
-func (emptyStateMachine) Load(replication.Reader) error                    { return nil }
-func (emptyStateMachine) Apply(replication.ReadWriter, []byte) any         { return nil }
+func (emptyStateMachine) Load(kv.Reader) error                             { return nil }
+func (emptyStateMachine) Apply(kv.ReadWriter, []byte) any                  { return nil }
 func (emptyStateMachine) Lead(context.Context, *replication.Group, uint64) {}
 
 type fixture struct {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -27,13 +27,13 @@ func isPropagated(function *wire.CatalogFunction) bool {
 	return function.PropagatedSequence >= function.Sequence
 }
 
-func (s *state) beginDeploy(store replication.ReadWriter, function string, unixMs int64) outcome {
+func (s *state) beginDeploy(store kv.ReadWriter, function string, unixMs int64) outcome {
 	s.counters.LastIntentId++
 	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: function, CreatedUnixMs: unixMs})
 	return outcome{intentID: s.counters.LastIntentId}
 }
 
-func (s *state) commitDeploy(store replication.ReadWriter, request *wire.CommitDeployRequest, unixMs int64) outcome {
+func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequest, unixMs int64) outcome {
 	version := request.Version
 	intent := s.intents.rows[request.IntentId]
 	switch {
@@ -56,7 +56,7 @@ func (s *state) commitDeploy(store replication.ReadWriter, request *wire.CommitD
 	return result
 }
 
-func (s *state) rollBack(store replication.ReadWriter, key *wire.VersionKey) outcome {
+func (s *state) rollBack(store kv.ReadWriter, key *wire.VersionKey) outcome {
 	function, index, err := s.findVersionLocked(key)
 	switch {
 	case err != nil:
@@ -70,7 +70,7 @@ func (s *state) rollBack(store replication.ReadWriter, key *wire.VersionKey) out
 }
 
 // makeCurrent gives version the next generation and puts it first.
-func (s *state) makeCurrent(store replication.ReadWriter, version *wire.Version) outcome {
+func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version) outcome {
 	if err := s.checkCPUFeatures(version); err != nil {
 		return outcome{err: err}
 	}
@@ -114,7 +114,7 @@ func retire(function *wire.CatalogFunction, keptCount int) {
 	function.Versions = function.Versions[:keptCount]
 }
 
-func (s *state) deleteFunction(store replication.ReadWriter, name string) outcome {
+func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 	function := s.functions.copyRow(name)
 	if len(function.Versions) > 0 {
 		retire(function, 0)
@@ -127,7 +127,7 @@ func (s *state) deleteFunction(store replication.ReadWriter, name string) outcom
 	return outcome{sequence: function.Sequence}
 }
 
-func (s *state) addWorkingSet(store replication.ReadWriter, request *wire.AddWorkingSetRequest) outcome {
+func (s *state) addWorkingSet(store kv.ReadWriter, request *wire.AddWorkingSetRequest) outcome {
 	function, index, err := s.findVersionLocked(request.Key)
 	if err != nil {
 		return outcome{err: err}
@@ -146,14 +146,14 @@ func (s *state) addWorkingSet(store replication.ReadWriter, request *wire.AddWor
 	return outcome{}
 }
 
-func (s *state) markPropagated(store replication.ReadWriter, command *wire.CatalogCommand_MarkPropagated) outcome {
+func (s *state) markPropagated(store kv.ReadWriter, command *wire.CatalogCommand_MarkPropagated) outcome {
 	function := s.functions.copyRow(command.Function)
 	function.PropagatedSequence = max(function.PropagatedSequence, command.Sequence)
 	s.saveFunction(store, command.Function, function)
 	return outcome{}
 }
 
-func (s *state) forgetRetired(store replication.ReadWriter, command *wire.CatalogCommand_ForgetRetired) outcome {
+func (s *state) forgetRetired(store kv.ReadWriter, command *wire.CatalogCommand_ForgetRetired) outcome {
 	function := s.functions.copyRow(command.Function)
 	function.RetiredVersions = slices.DeleteFunc(function.RetiredVersions, func(version *wire.Version) bool {
 		return slices.Contains(command.Generations, version.Generation)
@@ -170,7 +170,7 @@ func (s *state) advanceSequence(function *wire.CatalogFunction) uint64 {
 }
 
 // saveFunction stores a function, or removes a deleted one that nothing refers to any more.
-func (s *state) saveFunction(store replication.ReadWriter, name string, function *wire.CatalogFunction) {
+func (s *state) saveFunction(store kv.ReadWriter, name string, function *wire.CatalogFunction) {
 	if isPropagated(function) {
 		delete(s.unpropagated, name)
 	} else {

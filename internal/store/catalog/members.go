@@ -9,14 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // maxDeltaRevisions is how far behind a watcher may be and still get a delta.
 const maxDeltaRevisions = 8192
 
-func (s *state) register(store replication.ReadWriter, command *wire.CatalogCommand_Register) outcome {
+func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Register) outcome {
 	request := command.Request
 	member := request.Member
 	var superseded []uint64
@@ -60,7 +60,7 @@ func (s *state) findOpenCell(cellSize int) string {
 	}
 }
 
-func (s *state) endEpochs(store replication.ReadWriter, epochs []uint64) outcome {
+func (s *state) endEpochs(store kv.ReadWriter, epochs []uint64) outcome {
 	for _, epoch := range epochs {
 		if s.members.rows[epoch] != nil {
 			s.members.delete(store, epoch)
@@ -70,7 +70,7 @@ func (s *state) endEpochs(store replication.ReadWriter, epochs []uint64) outcome
 	return outcome{}
 }
 
-func (s *state) setDraining(store replication.ReadWriter, request *wire.SetDrainingRequest) outcome {
+func (s *state) setDraining(store kv.ReadWriter, request *wire.SetDrainingRequest) outcome {
 	if s.nodes.rows[request.Name] == nil {
 		return outcome{err: status.Errorf(codes.NotFound, "no host, scheduler or gateway is named %q", request.Name)}
 	}

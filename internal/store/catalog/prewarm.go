@@ -11,7 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -43,7 +43,7 @@ func isPrewarmDue(request *wire.PrewarmRequest) bool {
 	return time.Until(time.UnixMilli(request.AtUnixMs)) <= prewarmLeadTime
 }
 
-func (s *state) schedulePrewarm(store replication.ReadWriter, request *wire.PrewarmRequest) outcome {
+func (s *state) schedulePrewarm(store kv.ReadWriter, request *wire.PrewarmRequest) outcome {
 	if _, _, err := s.findVersionLocked(&wire.VersionKey{Function: request.Function}); err != nil {
 		return outcome{err: err}
 	}
@@ -55,7 +55,7 @@ func (s *state) schedulePrewarm(store replication.ReadWriter, request *wire.Prew
 	return outcome{}
 }
 
-func (s *state) finishPrewarm(store replication.ReadWriter, request *wire.PrewarmRequest) outcome {
+func (s *state) finishPrewarm(store kv.ReadWriter, request *wire.PrewarmRequest) outcome {
 	if proto.Equal(s.prewarms.rows[request.Function], request) {
 		s.prewarms.delete(store, request.Function)
 	}

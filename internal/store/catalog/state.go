@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -60,7 +60,7 @@ func newState() *state {
 }
 
 // Load implements replication.StateMachine.
-func (s *state) Load(store replication.Reader) error {
+func (s *state) Load(store kv.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.counters = &wire.CatalogCounters{FormatVersion: formatVersion}
@@ -72,7 +72,7 @@ func (s *state) Load(store replication.Reader) error {
 	if s.counters.FormatVersion != formatVersion {
 		return fmt.Errorf("load catalog: format version is %d, expected %d", s.counters.FormatVersion, formatVersion)
 	}
-	for _, load := range []func(replication.Reader) error{
+	for _, load := range []func(kv.Reader) error{
 		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load,
 	} {
 		if err := load(store); err != nil {
@@ -90,7 +90,7 @@ func (s *state) Load(store replication.Reader) error {
 }
 
 // Apply implements replication.StateMachine. It returns an outcome.
-func (s *state) Apply(store replication.ReadWriter, encoded []byte) any {
+func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 	command := new(wire.CatalogCommand)
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		return outcome{err: status.Errorf(codes.Internal, "decode catalog command: %v", err)}
@@ -102,7 +102,7 @@ func (s *state) Apply(store replication.ReadWriter, encoded []byte) any {
 	return result
 }
 
-func (s *state) applyLocked(store replication.ReadWriter, command *wire.CatalogCommand) outcome {
+func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
 		return s.register(store, operation.Register)

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/kv"
 )
 
 // table is a map whose rows are also stored, each under a prefix byte followed by its key. A row is
@@ -20,12 +20,12 @@ func newTable[K string | uint64, R proto.Message](prefix byte) table[K, R] {
 	return table[K, R]{prefix: prefix, rows: make(map[K]R)}
 }
 
-func (t table[K, R]) set(store replication.ReadWriter, key K, row R) {
+func (t table[K, R]) set(store kv.ReadWriter, key K, row R) {
 	t.rows[key] = row
 	store.Set(t.encodeKey(key), encodeRow(row))
 }
 
-func (t table[K, R]) delete(store replication.ReadWriter, key K) {
+func (t table[K, R]) delete(store kv.ReadWriter, key K) {
 	delete(t.rows, key)
 	store.Delete(t.encodeKey(key))
 }
@@ -43,7 +43,7 @@ func (t table[K, R]) newRow() R {
 	return row.ProtoReflect().New().Interface().(R)
 }
 
-func (t table[K, R]) load(store replication.Reader) (err error) {
+func (t table[K, R]) load(store kv.Reader) (err error) {
 	clear(t.rows)
 	store.Scan([]byte{t.prefix}, []byte{t.prefix + 1}, func(key, value []byte) bool {
 		row := t.newRow()

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
-	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (l *leader) ConfirmLeader(done func()) {
 func (l *leader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.effects = append(l.effects, func() func() {
 		var result *wire.LedgerResult
-		if !l.readState(func(state replication.Reader) { result = l.ledger.FindResult(state, key) }) {
+		if !l.readState(func(state kv.Reader) { result = l.ledger.FindResult(state, key) }) {
 			return nil
 		}
 		return func() { done(result) }
@@ -73,7 +73,7 @@ func (l *leader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 }
 
 // readState returns false if the term has ended.
-func (l *leader) readState(read func(replication.Reader)) bool {
+func (l *leader) readState(read func(kv.Reader)) bool {
 	return l.retryInTerm(func() error { return l.group.Read(read) })
 }
 
@@ -114,7 +114,7 @@ func (l *leader) sendRelease(address string, request *wire.ReleaseRequest, store
 		}
 		defer l.service.storedEventBytes.Release(weight)
 		key, found := ledger.GetRunKey(request.Run), false
-		if !l.readState(func(state replication.Reader) { request.Event, found = ledger.ReadEvent(state, key) }) || !found {
+		if !l.readState(func(state kv.Reader) { request.Event, found = ledger.ReadEvent(state, key) }) || !found {
 			return nil, fmt.Errorf("read event of %+v: the invocation or the term has ended", key)
 		}
 	}

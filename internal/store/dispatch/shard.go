@@ -10,6 +10,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -29,12 +30,12 @@ type shard struct {
 	ledger  *ledger.Ledger
 }
 
-func (s *shard) Load(state replication.Reader) error {
+func (s *shard) Load(state kv.Reader) error {
 	return s.ledger.Load(state)
 }
 
 // Apply returns a ledger.Outcome.
-func (s *shard) Apply(state replication.ReadWriter, encoded []byte) any {
+func (s *shard) Apply(state kv.ReadWriter, encoded []byte) any {
 	command := &wire.LedgerCommand{}
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		panic(fmt.Sprintf("shard %d: decode committed command: %v", s.groupID, err))

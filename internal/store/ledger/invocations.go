@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -25,11 +26,11 @@ func (l *Ledger) HasRecord(key Key) bool {
 }
 
 // ReadEvent returns a copy of an unfinished invocation's event.
-func ReadEvent(state Reader, key Key) (event []byte, found bool) {
+func ReadEvent(state kv.Reader, key Key) (event []byte, found bool) {
 	return state.Get(encodeInvocationKey(tableEvents, key))
 }
 
-func (l *Ledger) findInvocation(state Reader, key Key) Outcome {
+func (l *Ledger) findInvocation(state kv.Reader, key Key) Outcome {
 	if record := l.records[key]; record != nil {
 		return Outcome{Record: record}
 	}
@@ -38,7 +39,7 @@ func (l *Ledger) findInvocation(state Reader, key Key) Outcome {
 
 // applyAccept records nothing if the function is unknown, or if a deploy has set a cap for which
 // the leader took no token.
-func (l *Ledger) applyAccept(state ReadWriter, accept *wire.LedgerCommand_Accept) Outcome {
+func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Accept) Outcome {
 	record := accept.Record
 	key := GetRecordKey(record)
 	if known := l.findInvocation(state, key); known != (Outcome{}) {
@@ -57,7 +58,7 @@ func (l *Ledger) applyAccept(state ReadWriter, accept *wire.LedgerCommand_Accept
 	return Outcome{Record: record}
 }
 
-func (l *Ledger) applyMove(state ReadWriter, move *wire.LedgerCommand_Move) Outcome {
+func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) Outcome {
 	key := GetRunKey(move.Run)
 	current := l.findInvocation(state, key)
 	if current.Record == nil || current.Record.Assignment != move.Run.Assignment {
@@ -74,7 +75,7 @@ func (l *Ledger) applyMove(state ReadWriter, move *wire.LedgerCommand_Move) Outc
 	return Outcome{Record: record}
 }
 
-func (l *Ledger) applyComplete(state ReadWriter, complete *wire.LedgerCommand_Complete) Outcome {
+func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand_Complete) Outcome {
 	key := GetRunKey(complete.Run)
 	current := l.findInvocation(state, key)
 	record := current.Record
@@ -99,7 +100,7 @@ func (l *Ledger) applyComplete(state ReadWriter, complete *wire.LedgerCommand_Co
 	return Outcome{Result: result}
 }
 
-func (l *Ledger) saveRecord(state ReadWriter, key Key, record *wire.LedgerRecord) {
+func (l *Ledger) saveRecord(state kv.ReadWriter, key Key, record *wire.LedgerRecord) {
 	state.Set(encodeInvocationKey(tableRecords, key), encodeMessage(record))
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func New() *Ledger {
 }
 
 // Load replaces the ledger's memory with the contents of state.
-func (l *Ledger) Load(state Reader) error {
+func (l *Ledger) Load(state kv.Reader) error {
 	loaded := New()
 	if err := loaded.readTables(state); err != nil {
 		return fmt.Errorf("load ledger: %w", err)
@@ -78,7 +79,7 @@ func (l *Ledger) Load(state Reader) error {
 	return nil
 }
 
-func (l *Ledger) readTables(state Reader) error {
+func (l *Ledger) readTables(state kv.Reader) error {
 	err := scanTable(state, tableMetadata, func(_ string, metadata *wire.LedgerMetadata) { l.metadata = metadata })
 	if err != nil {
 		return err
@@ -99,7 +100,7 @@ func (l *Ledger) readTables(state Reader) error {
 
 // Apply executes one committed command. It panics on a command that this build does not know,
 // because skipping it would make the replicas diverge.
-func (l *Ledger) Apply(state ReadWriter, command *wire.LedgerCommand) Outcome {
+func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
 	switch kind := command.Kind.(type) {
 	case *wire.LedgerCommand_Accept_:
 		return l.applyAccept(state, kind.Accept)
@@ -130,7 +131,7 @@ func (l *Ledger) GetVersion(function string) *wire.Version {
 }
 
 // applySetFunction keeps a deletion as an entry, so that a delayed older version stays superseded.
-func (l *Ledger) applySetFunction(state ReadWriter, entry *wire.SetFunctionRequest) {
+func (l *Ledger) applySetFunction(state kv.ReadWriter, entry *wire.SetFunctionRequest) {
 	function := entry.GetVersion().GetFunction()
 	if current := l.functions[function]; current != nil && !isNewer(entry, current) {
 		return

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -153,7 +154,7 @@ func TestLedgerMatchesSpecification(t *testing.T) {
 	})
 }
 
-func setFunction(shard *ledger.Ledger, state ledger.ReadWriter, entry *wire.SetFunctionRequest) {
+func setFunction(shard *ledger.Ledger, state kv.ReadWriter, entry *wire.SetFunctionRequest) {
 	shard.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: entry}})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const bucketsPerRetention = 2
 
 // FindResult returns an invocation's result, or nil if it has none. It panics on a value that does
 // not decode, because treating that as absent would run the invocation again.
-func (l *Ledger) FindResult(state Reader, key Key) *wire.LedgerResult {
+func (l *Ledger) FindResult(state kv.Reader, key Key) *wire.LedgerResult {
 	for _, bucket := range slices.Backward(l.getBuckets()) {
 		if !bucket.HasResults {
 			continue
@@ -42,7 +43,7 @@ func (l *Ledger) getBuckets() []*wire.LedgerMetadata_Bucket {
 	return l.metadata.Buckets
 }
 
-func (l *Ledger) saveResult(state ReadWriter, key Key, result *wire.LedgerResult) {
+func (l *Ledger) saveResult(state kv.ReadWriter, key Key, result *wire.LedgerResult) {
 	openIndex := len(l.metadata.Buckets) - 1
 	if !l.metadata.Buckets[openIndex].HasResults {
 		metadata := proto.CloneOf(l.metadata)
@@ -54,7 +55,7 @@ func (l *Ledger) saveResult(state ReadWriter, key Key, result *wire.LedgerResult
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,
 // and closes the open one when it has covered its share of that time.
-func (l *Ledger) applyAdvanceTime(state ReadWriter, advance *wire.LedgerCommand_AdvanceTime) {
+func (l *Ledger) applyAdvanceTime(state kv.ReadWriter, advance *wire.LedgerCommand_AdvanceTime) {
 	metadata := proto.CloneOf(l.metadata)
 	for _, bucket := range metadata.Buckets {
 		bucket.AgeNs += advance.ElapsedNs
@@ -71,7 +72,7 @@ func (l *Ledger) applyAdvanceTime(state ReadWriter, advance *wire.LedgerCommand_
 	l.saveMetadata(state, metadata)
 }
 
-func (l *Ledger) saveMetadata(state ReadWriter, metadata *wire.LedgerMetadata) {
+func (l *Ledger) saveMetadata(state kv.ReadWriter, metadata *wire.LedgerMetadata) {
 	state.Set([]byte{tableMetadata}, encodeMessage(metadata))
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -5,21 +5,9 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
 )
-
-// Reader reads one shard's keys. Get returns a copy; the arguments of visit are valid only during the call.
-type Reader interface {
-	Get(key []byte) ([]byte, bool)
-	Scan(start, end []byte, visit func(key, value []byte) bool)
-}
-
-// ReadWriter reads and writes one shard's keys. A read observes earlier writes.
-type ReadWriter interface {
-	Reader
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeleteRange(start, end []byte)
-}
 
 // formatVersion identifies the key layout below and the meaning of the stored messages.
 const formatVersion = 1
@@ -75,7 +63,7 @@ func encodeMessage(message proto.Message) []byte {
 func scanTable[T any, P interface {
 	*T
 	proto.Message
-}](state Reader, table byte, visit func(suffix string, message P)) (err error) {
+}](state kv.Reader, table byte, visit func(suffix string, message P)) (err error) {
 	state.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
 		message := P(new(T))
 		if err = proto.Unmarshal(value, message); err != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (h Holdings) CountAvailable(request *wire.AcquireTokensRequest) uint32 {
 }
 
 // applyGrantTokens grants nothing to a request that a later statement of its shard has superseded.
-func (l *Ledger) applyGrantTokens(state ReadWriter, grant *wire.LedgerCommand_GrantTokens) uint32 {
+func (l *Ledger) applyGrantTokens(state kv.ReadWriter, grant *wire.LedgerCommand_GrantTokens) uint32 {
 	request := grant.Request
 	holdings := l.GetHoldings(request.Function)
 	for _, statement := range grant.Recalled {

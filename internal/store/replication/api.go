@@ -10,38 +10,21 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// Reader reads the records of one group. It is valid only during the call that received it.
-type Reader interface {
-	// Get returns a copy of the value of key, and whether it exists.
-	Get(key []byte) ([]byte, bool)
-	// Scan visits the keys from start up to but excluding end, in order, until visit returns false.
-	// A nil end is unbounded. The slices are valid only during visit.
-	Scan(start, end []byte, visit func(key, value []byte) bool)
-}
-
-// ReadWriter is a Reader that sees its own writes. It copies its arguments.
-type ReadWriter interface {
-	Reader
-	Set(key, value []byte)
-	Delete(key []byte)
-	// DeleteRange deletes the keys that Scan would visit.
-	DeleteRange(start, end []byte)
-}
 
 // StateMachine is the replicated logic of one group on one store. Load and Apply are called from one
 // goroutine; Lead runs concurrently with them.
 type StateMachine interface {
 	// Load discards the machine's memory and rebuilds it from state. It is called at start, after a
 	// snapshot is installed, and with an empty state when the replica has moved to another store.
-	Load(state Reader) error
+	Load(state kv.Reader) error
 	// Apply executes a committed command deterministically. Its result goes to the local proposer.
 	// Its writes reach Group.Read shortly after it returns, and before the proposer is answered.
 	// Nothing modifies command afterwards.
-	Apply(state ReadWriter, command []byte) any
+	Apply(state kv.ReadWriter, command []byte) any
 	// Lead is called once this store leads the group and has applied all entries of earlier terms.
 	// ctx ends with the leadership. The next Lead is not called before this one has returned.
 	Lead(ctx context.Context, group *Group, term uint64)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -118,7 +119,7 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 }
 
 // applyCommands applies the commands of one entry. proposed is nil if another store proposed it.
-func (a *applier) applyCommands(records ReadWriter, data []byte, proposed *commandBatch) {
+func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *commandBatch) {
 	if proposed != nil {
 		proposed.results = make([]any, 0, proposed.commandCount)
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -73,7 +74,7 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each founder in config.Stores, with
 // the same backup, and then start them. A founder that is left empty copies its groups from the others.
 // amend may change the state of each group, and must be deterministic.
-func Restore(ctx context.Context, config Config, name string, input io.Reader, amend func(groupID uint32, state ReadWriter) error) (err error) {
+func Restore(ctx context.Context, config Config, name string, input io.Reader, amend func(groupID uint32, state kv.ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -70,7 +71,7 @@ func TestReaderIsScopedToItsGroup(t *testing.T) {
 	c.writeAll(1, savedValue)
 	group, _ := c.waitForGroup(1)
 	keyCount := 0
-	require.NoError(t, group.Read(func(state replication.Reader) {
+	require.NoError(t, group.Read(func(state kv.Reader) {
 		state.Scan(nil, nil, func(_, _ []byte) bool { keyCount++; return true })
 	}))
 	require.Equal(t, 2, keyCount, "expected the register and one request ID")

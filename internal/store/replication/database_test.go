@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -40,7 +41,7 @@ func BenchmarkMissingKey(b *testing.B) {
 	defer batch.Close()
 	writer := newRecordWriter(batch, prefix)
 	defer writer.close()
-	for name, reader := range map[string]Reader{"new iterator": &writer.recordReader, "reused iterator": writer} {
+	for name, reader := range map[string]kv.Reader{"new iterator": &writer.recordReader, "reused iterator": writer} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if _, exists := reader.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -66,7 +67,7 @@ type directoryMachine struct {
 	version uint64
 }
 
-func (m *directoryMachine) Load(state Reader) error {
+func (m *directoryMachine) Load(state kv.Reader) error {
 	m.version = 0
 	if encoded, exists := state.Get(directoryKey); exists {
 		m.accept(encoded)
@@ -74,7 +75,7 @@ func (m *directoryMachine) Load(state Reader) error {
 	return nil
 }
 
-func (m *directoryMachine) Apply(state ReadWriter, command []byte) any {
+func (m *directoryMachine) Apply(state kv.ReadWriter, command []byte) any {
 	isAccepted := m.accept(command)
 	if isAccepted {
 		state.Set(directoryKey, command)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/router"
 )
 
@@ -151,7 +152,7 @@ func (g *Group) ConfirmLeader(ctx context.Context) error {
 // Read runs read on the applied state, concurrently with Apply: each Get and each Scan sees the state
 // between two entries. It does not check leadership. It fails when the store has stopped or the state
 // was replaced; the caller must then discard what it read.
-func (g *Group) Read(read func(Reader)) error {
+func (g *Group) Read(read func(kv.Reader)) error {
 	applier := g.replica.applier
 	return applier.db.runWhileOpen(func() error {
 		read(&recordReader{source: applier.db, prefix: makeRecordPrefix(applier.groupID, g.generation)})

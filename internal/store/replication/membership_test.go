@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -110,7 +111,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	restore := func(index int, disk vfs.FS, data []byte) error {
 		config := c.Store(index).Config
 		config.FileSystem = disk
-		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), func(uint32, replication.ReadWriter) error { return nil })
+		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), func(uint32, kv.ReadWriter) error { return nil })
 	}
 	require.ErrorContains(t, restore(0, c.CopyDisk(0), backup.Bytes()), "already holds a store")
 	damaged := bytes.Clone(backup.Bytes())

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// recordReader implements Reader for the keys under prefix.
+// recordReader implements kv.Reader for the keys under prefix.
 type recordReader struct {
 	source pebble.Reader
 	prefix []byte
@@ -28,7 +28,7 @@ func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
 	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
 }
 
-// recordWriter implements ReadWriter. Reading requires an indexed batch, and a call of close afterwards.
+// recordWriter implements kv.ReadWriter. Reading requires an indexed batch, and a call of close afterwards.
 type recordWriter struct {
 	recordReader
 	batch *pebble.Batch

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -39,10 +40,10 @@ type registerMachine struct {
 	appliedCount int
 }
 
-func (*registerMachine) Load(replication.Reader) error { return nil }
+func (*registerMachine) Load(kv.Reader) error { return nil }
 
 // Apply returns the number of commands that this machine has applied.
-func (m *registerMachine) Apply(state replication.ReadWriter, command []byte) any {
+func (m *registerMachine) Apply(state kv.ReadWriter, command []byte) any {
 	requestKey := command[6:requestHeaderSize]
 	if _, isRepeat := state.Get(requestKey); !isRepeat {
 		state.Set(requestKey, nil)
@@ -75,7 +76,7 @@ func (s *registerStore) execute(ctx context.Context, request []byte) (value []by
 	if err := group.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
-	err = group.Read(func(state replication.Reader) { value, _ = state.Get(request[5:6]) })
+	err = group.Read(func(state kv.Reader) { value, _ = state.Get(request[5:6]) })
 	return value, err
 }
 

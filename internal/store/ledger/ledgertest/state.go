@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// State is a ledger.ReadWriter. It is not safe for concurrent use.
+// State is a kv.ReadWriter. It is not safe for concurrent use.
 type State map[string][]byte
 
 // Get returns a copy of the value of key.
@@ -19,7 +19,7 @@ func (s State) Get(key []byte) ([]byte, bool) {
 // Scan visits the keys in [start, end) in order, until visit returns false.
 func (s State) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if key >= string(start) && key < string(end) && !visit([]byte(key), s[key]) {
+		if isInRange(key, start, end) && !visit([]byte(key), s[key]) {
 			return
 		}
 	}
@@ -33,5 +33,9 @@ func (s State) Delete(key []byte) { delete(s, string(key)) }
 
 // DeleteRange removes the keys in [start, end).
 func (s State) DeleteRange(start, end []byte) {
-	maps.DeleteFunc(s, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })
+	maps.DeleteFunc(s, func(key string, _ []byte) bool { return isInRange(key, start, end) })
+}
+
+func isInRange(key string, start, end []byte) bool {
+	return key >= string(start) && (end == nil || key < string(end))
 }

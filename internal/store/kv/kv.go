@@ -1,0 +1,21 @@
+// Package kv defines the storage interface of a Raft group's state machine. It has no dependencies, so
+// that a state machine imports neither Raft nor Pebble.
+package kv
+
+// Reader reads the records of one group. It is valid only during the call that received it.
+type Reader interface {
+	// Get returns a copy of the value of key, and whether it exists.
+	Get(key []byte) ([]byte, bool)
+	// Scan visits the keys from start up to but excluding end, in order, until visit returns false.
+	// A nil end is unbounded. The slices are valid only during visit.
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+}
+
+// ReadWriter is a Reader that sees its own writes. It copies its arguments.
+type ReadWriter interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes the keys that Scan would visit.
+	DeleteRange(start, end []byte)
+}
