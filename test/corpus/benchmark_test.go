@@ -13,6 +13,12 @@ import (
 func BenchmarkFirstInvocation(b *testing.B) {
 	const pythonHandler = "import resource\ndef handler(event, context): return resource.getrusage(resource.RUSAGE_SELF).ru_minflt\n"
 	const nodeHandler = "process.resourceUsage(); exports.handler = async () => process.resourceUsage().minorPageFault;\n"
+	const nodeTable = "exports.table = Array.from({ length: 1e6 }, (_, key) => ({ key }));"
+	// Compiling allocates in V8's old generation.
+	const nodeCompiler = `exports.handler = async () => {
+		for (let index = 0; index < 300; index++) new Function("return " + index)();
+		return process.resourceUsage().minorPageFault;
+	};`
 	for _, c := range []struct {
 		name              string
 		suite             *suite
@@ -22,7 +28,9 @@ func BenchmarkFirstInvocation(b *testing.B) {
 		{"python-random-ssl", python, ".py", pythonHandler + "import random, ssl"},
 		{"node", node, ".js", nodeHandler},
 		{"node-fetch", node, ".js", `exports.handler = async () => { await fetch("data:,"); return process.resourceUsage().minorPageFault; };`},
-		{"node-large-heap", node, ".js", nodeHandler + "exports.table = Array.from({ length: 1e6 }, (_, key) => ({ key }));"},
+		{"node-large-heap", node, ".js", nodeHandler + nodeTable},
+		{"node-compile", node, ".js", nodeCompiler},
+		{"node-compile-large-heap", node, ".js", nodeCompiler + nodeTable},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			restore := c.suite.newInlineFunction(b, c.extension, c.source).takeSnapshot()

@@ -6,6 +6,7 @@
 
 const fs = require("node:fs");
 
+const { getHeapCodeStatistics } = require("node:v8");
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
 const { runDry } = require("./dry-run.js");
 const { configureLogging, Invocation, reportError } = require("./invocation.js");
@@ -110,14 +111,19 @@ function defineTimeOrigin() {
   });
 }
 
+/** Leaves V8 with no collection work, which every copy would otherwise repeat. */
+function collectGarbage() {
+  gc();
+  // gc returns before sweeping has ended, and V8 then links the swept pages to
+  // its free lists at a later allocation. Iterating the heap forces both now.
+  getHeapCodeStatistics();
+}
+
 async function waitForRestore() {
   await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
   await runPendingCallbacks();
   const hasConnections = hasOpenSocket();
-  // Every copy would have to finish a collection that is in progress now. The
-  // second call finishes the sweeping that the first one leaves.
-  gc();
-  gc();
+  collectGarbage();
   await runPendingCallbacks();
   defineTimeOrigin();
 
