@@ -87,19 +87,21 @@ def handler(event, context): return calls`,
 func TestHandlerErrors(t *testing.T) {
 	const pythonHook = "import snapshot_restore_py as s\ns.register_after_restore(lambda: 1 / 0)\ndef handler(e, c): pass"
 	runInlineCases(t, map[string]inlineCase{
-		"python raises":      {".py", "def handler(e, c): {}[1]", "KeyError"},
-		"python exits":       {".py", "def handler(e, c): exit(3)", runtimeapi.ErrorTypeExit},
-		"python unencodable": {".py", "def handler(e, c): return {1}", "Runtime.MarshalError"},
-		"python oversized":   {".py", "def handler(e, c): return 'x' * (7 << 20)", runtimeapi.ErrorTypeResponseTooLarge},
-		"python hook":        {".py", pythonHook, "Runtime.AfterRestoreError"},
-		"node rejects":       {".js", `exports.handler = async () => null.property;`, "TypeError"},
-		"node callback":      {".js", `exports.handler = (e, c, callback) => callback("text");`, "string"},
-		"node exits":         {".js", `exports.handler = async () => process.exit(3);`, runtimeapi.ErrorTypeExit},
-		"node unencodable":   {".js", `exports.handler = async () => 1n;`, "Runtime.MarshalError"},
-		"node oversized":     {".js", `exports.handler = async () => "x".repeat(7 << 20);`, runtimeapi.ErrorTypeResponseTooLarge},
-		"node uncaught":      {".js", `exports.handler = (e, c, callback) => setTimeout(() => { throw new RangeError(); });`, "RangeError"},
-		"node unhandled":     {".js", `exports.handler = async () => { Promise.reject(1); };`, "Runtime.UnhandledPromiseRejection"},
-		"node hook":          {".js", `require("snapshot-restore").registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
+		"python raises":           {".py", "def handler(e, c): {}[1]", "KeyError"},
+		"python exits":            {".py", "def handler(e, c): exit(3)", runtimeapi.ErrorTypeExit},
+		"python unencodable":      {".py", "def handler(e, c): return {1}", "Runtime.MarshalError"},
+		"python oversized":        {".py", "def handler(e, c): return 'x' * (7 << 20)", runtimeapi.ErrorTypeResponseTooLarge},
+		"python hook":             {".py", pythonHook, "Runtime.AfterRestoreError"},
+		"python hook exits":       {".py", "import os, snapshot_restore_py as s\ns.register_after_restore(os._exit, 3)\ndef handler(e, c): pass", runtimeapi.ErrorTypeExit},
+		"node hook never settles": {".js", `require("snapshot-restore").registerAfterRestore(() => new Promise(() => {})); exports.handler = () => 1;`, runtimeapi.ErrorTypeExit},
+		"node rejects":            {".js", `exports.handler = async () => null.property;`, "TypeError"},
+		"node callback":           {".js", `exports.handler = (e, c, callback) => callback("text");`, "string"},
+		"node exits":              {".js", `exports.handler = async () => process.exit(3);`, runtimeapi.ErrorTypeExit},
+		"node unencodable":        {".js", `exports.handler = async () => 1n;`, "Runtime.MarshalError"},
+		"node oversized":          {".js", `exports.handler = async () => "x".repeat(7 << 20);`, runtimeapi.ErrorTypeResponseTooLarge},
+		"node uncaught":           {".js", `exports.handler = (e, c, callback) => setTimeout(() => { throw new RangeError(); });`, "RangeError"},
+		"node unhandled":          {".js", `exports.handler = async () => { Promise.reject(1); };`, "Runtime.UnhandledPromiseRejection"},
+		"node hook":               {".js", `require("snapshot-restore").registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
 	}, func(t *testing.T, f *function, expected string) {
 		result := f.takeSnapshot()().invoke("{}")
 		assert.Equal(t, expected, result.FunctionError, "%s", result.Body)
@@ -171,24 +173,43 @@ func TestProvidedRuntimeChoosesItsSnapshotPoint(t *testing.T) {
 	assert.NotEqual(t, first[1], second[1])
 }
 
-// The subshells stand for curl, which opens a connection for each request.
-func TestShellBootstrapWaitsWithoutASubprocess(t *testing.T) {
-	t.Parallel()
-	const script = `#!/bin/bash
+// newShellFunction returns a provided runtime that runs script. The script's subshells stand for curl,
+// which opens a connection for each request.
+func newShellFunction(t *testing.T, script string) *function {
+	const prelude = `#!/bin/bash
 connect() { exec 3<>"/dev/tcp/${AWS_LAMBDA_RUNTIME_API/://}"; }
 request() { connect; printf '%s /2018-06-01/runtime/%s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s' "$1" "$2" ${#3} "$3" >&3; read -r _ <&3; }
+`
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return os.WriteFile(filepath.Join(directory, "bootstrap"), []byte(prelude+script), 0o644)
+	}).newFunction(t, "")
+}
+
+func TestShellBootstrapWaitsWithoutASubprocess(t *testing.T) {
+	t.Parallel()
+	restored := newShellFunction(t, `
 state=$(echo initialized | tr a-z A-Z)
 request GET restore/next
 while true; do
   (request GET invocation/next)
   (request POST invocation/id-1/response "$state")
-done`
-	shell := newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
-		return os.WriteFile(filepath.Join(directory, "bootstrap"), []byte(script), 0o644)
-	})
-	restored := shell.newFunction(t, "").takeSnapshot()()
+done`).takeSnapshot()()
 	for range 2 {
 		assert.Equal(t, "INITIALIZED", restored.call("{}"))
+	}
+}
+
+func TestProvidedRuntimeHookFailureIsTheFunctionsError(t *testing.T) {
+	t.Parallel()
+	for hook, expectedType := range map[string]string{"sleep 3600": runtimeapi.ErrorTypeTimeout, "exit 3": runtimeapi.ErrorTypeExit} {
+		t.Run(hook, func(t *testing.T) {
+			t.Parallel()
+			restored := newShellFunction(t, "request GET restore/next\n"+hook).takeSnapshot()()
+			result, err := restored.Invoke(t.Context(), runtimeapi.Invocation{ID: "id-1", Timeout: time.Second})
+			require.NoError(t, err)
+			assert.Equal(t, expectedType, result.FunctionError)
+			assert.Contains(t, string(result.Body), "After-restore hooks")
+		})
 	}
 }
 

@@ -244,3 +244,35 @@ def handler(event, context): pass
 	require.Equal(t, "Sandbox.Timeout", invocation.FunctionError)
 	require.Contains(t, string(invocation.Body), "After-restore hooks")
 }
+
+func TestAfterRestoreHookThatHangsFailsTheDeploy(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := newPythonDeployment(t, "hook", `
+import time
+from snapshot_restore_py import register_after_restore
+register_after_restore(time.sleep, 3600)
+def handler(event, context): pass
+`)
+	deployment.TimeoutMs = 2000
+	_, err := cluster.client.Deploy(newContext(t), deployment)
+	require.ErrorContains(t, err, "Sandbox.Timeout: After-restore hooks timed out after 10.00 seconds")
+}
+
+func TestWarmupEventReachesTheHandlerOrFailsTheDeploy(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	var requestedPath atomic.Value
+	witness := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { requestedPath.Store(request.URL.Path) }))
+	defer witness.Close()
+	deployment := newPythonDeployment(t, "warm", fmt.Sprintf(`
+from urllib.request import urlopen
+def handler(event, context): urlopen("%s/" + context.invoked_function_arn.split(":")[6])
+`, witness.URL))
+	deployment.AllowEgress = []string{witness.Listener.Addr().String()}
+	deployment.WarmupEvents = [][]byte{[]byte("{}")}
+	cluster.deploy(t, deployment)
+	require.Equal(t, "/warm", requestedPath.Load())
+
+	deployment.WarmupEvents = append(deployment.WarmupEvents, []byte("{seat: 1}"))
+	_, err := cluster.client.Deploy(newContext(t), deployment)
+	require.ErrorContains(t, err, "Runtime.UnmarshalError: warm-up event 2 is not JSON")
+}

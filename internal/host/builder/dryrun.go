@@ -38,7 +38,7 @@ const (
 // poll as it can go without running the handler. The function's result does not matter.
 func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
 	invocation := runtimeapi.Invocation{
-		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: b.spec.Function, IsDryRun: true,
+		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function), IsDryRun: true,
 		Timeout: dryRunTimeout, StallTime: volume.StallTime,
 	}
 	switch {
@@ -68,7 +68,7 @@ func waitSettled(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.
 		select {
 		case <-time.After(settleInterval):
 		case <-process.Done():
-			return cmp.Or(process.WaitIdle(ctx), errors.New("restored copy exited before any event"))
+			return cmp.Or(process.WaitIdle(ctx, 0, nil), errors.New("restored copy exited before any event"))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// restoreTimeout bounds a throwaway copy's restore, including its after-restore hooks.
+	// restoreTimeout bounds the wait for a throwaway copy's process.
 	restoreTimeout = time.Minute
 	// Copies are repeated up to maxCopyCount times, until repeatBudget has passed.
 	maxCopyCount = 24
 	repeatBudget = time.Second
+	// errorTypeUnmarshal is how a bootstrap rejects an event that it cannot parse.
+	errorTypeUnmarshal = "Runtime.UnmarshalError"
 )
 
 // recordWorkingSets proves that a restored copy asks for an event, and records the pages that it
@@ -59,7 +61,7 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 		return nil, fmt.Errorf("open the new snapshot: %w", err)
 	}
 	defer image.Close()
-	if err := b.useCopies(ctx, image, b.chooseDryRun(ctx, volume)); err != nil {
+	if err := b.useCopies(ctx, image, volume, b.chooseDryRun(ctx, volume)); err != nil {
 		return nil, err
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
@@ -68,7 +70,7 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	}
 	volume.StartTrace()
 	for index := range b.spec.WarmupEvents {
-		if err := b.useCopies(ctx, image, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
+		if err := b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error { return b.runWarmup(ctx, process, volume, index) }); err != nil {
 			return nil, err
 		}
 	}
@@ -77,10 +79,10 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 
 // useCopies calls useCopy once for our own bootstraps, which touch the same pages every time. Another
 // program's pages may depend on how its threads are scheduled, so it gets several copies.
-func (b *build) useCopies(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbox) error) error {
+func (b *build) useCopies(ctx context.Context, image *sandbox.Image, volume *imagefs.Volume, use func(*sandbox.Sandbox) error) error {
 	startedAt := time.Now()
 	for range maxCopyCount {
-		if err := useCopy(ctx, image, use); err != nil {
+		if err := b.useCopy(ctx, image, volume, use); err != nil {
 			return err
 		}
 		if b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || time.Since(startedAt) > repeatBudget {
@@ -91,10 +93,10 @@ func (b *build) useCopies(ctx context.Context, image *sandbox.Image, use func(*s
 }
 
 // useCopy restores a copy, calls use once it is idle, and waits for its death.
-func useCopy(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbox) error) error {
-	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *imagefs.Volume, use func(*sandbox.Sandbox) error) error {
+	restoreCtx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
-	process, err := image.Restore(ctx)
+	process, err := image.Restore(restoreCtx)
 	if err != nil {
 		return fmt.Errorf("restore the new snapshot: %w", err)
 	}
@@ -102,25 +104,33 @@ func useCopy(ctx context.Context, image *sandbox.Image, use func(*sandbox.Sandbo
 		process.Kill()
 		<-process.Done()
 	}()
-	if err := process.WaitIdle(ctx); err != nil {
+	if err := process.WaitIdle(ctx, b.getFunctionTimeout(), volume.StallTime); err != nil {
 		return fmt.Errorf("restore the new snapshot: %w", err)
 	}
 	return use(process)
 }
 
-// runWarmup tolerates a function error, because a handler that fails still shows which pages it needs.
+// runWarmup tolerates a handler's error, because a handler that fails still shows which pages it needs.
 func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume, index int) error {
 	result, err := process.Invoke(ctx, runtimeapi.Invocation{
-		ID:        fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
-		Event:     b.spec.WarmupEvents[index],
-		Timeout:   time.Duration(b.spec.GetConfig().GetTimeoutMs()) * time.Millisecond,
-		StallTime: volume.StallTime,
+		ID:          fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
+		Event:       b.spec.WarmupEvents[index],
+		FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function),
+		Timeout:     b.getFunctionTimeout(),
+		StallTime:   volume.StallTime,
 	})
 	if err != nil {
 		return fmt.Errorf("run warm-up event %d: %w", index+1, err)
 	}
-	if result.FunctionError != "" {
+	if result.FunctionError == errorTypeUnmarshal {
+		message := fmt.Sprintf("warm-up event %d is not JSON, so the handler did not run", index+1)
+		return &sandbox.InitError{Type: errorTypeUnmarshal, Message: message, LogTail: result.LogTail}
+	} else if result.FunctionError != "" {
 		b.Logger.Warn("warm-up event failed", "function", b.spec.Function, "event", index+1, "error", result.FunctionError)
 	}
 	return nil
+}
+
+func (b *build) getFunctionTimeout() time.Duration {
+	return time.Duration(b.spec.GetConfig().GetTimeoutMs()) * time.Millisecond
 }

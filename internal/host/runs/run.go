@@ -80,7 +80,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
 	return sandbox.Invoke(ctx, runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
-		FunctionARN: "arn:aws:lambda:us-east-1:000000000000:function:" + request.Run.Function,
+		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
 		StallTime: func() time.Duration {
 			return min(sandbox.StallTime()-initialStall, maxPageStall) + t.suspension.advance()

@@ -128,7 +128,8 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 	case "GET " + string(RestoreNext):
 		return s.acceptPoll(conn, RestoreNext)
 	case "POST /restore/hooks":
-		return s.acceptHookStart()
+		s.ReportHooksStarted()
+		return replyAccepted
 	case "POST /init/error", "POST /restore/error":
 		return s.acceptStartError(parseErrorObject(request.Header.Get(errorTypeHeader), body))
 	}

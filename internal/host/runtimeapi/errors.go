@@ -73,7 +73,8 @@ func (e *exitError) Error() string {
 	return "Runtime exited with error: " + e.cause.Error()
 }
 
-// startError is the cause recorded when a process posts /init/error or /restore/error.
+// startError is the cause recorded when a process posts /init/error or /restore/error,
+// or when its after-restore hooks exit or time out.
 type startError struct{ errorObject }
 
 func (e *startError) Error() string { return e.Type + ": " + e.Message }

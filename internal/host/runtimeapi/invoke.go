@@ -9,17 +9,7 @@ import (
 	"time"
 )
 
-const (
-	// restoreTimeout bounds the time from Invoke until the process asks for the event or begins the
-	// function's hooks, stall time excluded. An overloaded machine can hold up a healthy restore for
-	// long, and rerunning it then only adds load.
-	restoreTimeout = time.Minute
-	// After-restore hooks get the invocation's timeout, but at least Lambda's limit.
-	minHookTimeout = 10 * time.Second
-)
-
 var (
-	errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
 	errHandlerTimeout = errors.New("the handler timed out")
 	errNotIdle        = errors.New("the process is not waiting for an event")
 )
@@ -33,10 +23,10 @@ type run struct {
 // Invoke sends an event to the process and returns its result once the process
 // asks for the next event, exits or times out. Calls must not overlap.
 //
-// A handler that raises, exits or times out, and an after-restore hook that
-// raises or times out, give a Result with FunctionError set. An error means that the platform
-// failed or ctx ended, and that the invocation should run elsewhere. After an
-// error, or a result that is not Reusable, the caller must kill the process.
+// A handler or after-restore hook that raises, exits or times out gives a Result
+// with FunctionError set. An error means that the platform failed or ctx ended,
+// and that the invocation should run elsewhere. After an error, or a result that
+// is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
 	current, conn, err := s.beginRun(ctx, invocation)
 	if posted, ok := errors.AsType[*startError](err); ok {
@@ -71,17 +61,7 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 
 // beginRun waits for a poll and claims its connection.
 func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, net.Conn, error) {
-	stopTimeout := startTimeout(restoreTimeout, invocation.StallTime, func() { s.end(errRestoreTimeout) })
-	defer func() { stopTimeout() }()
-	err := s.waitIdle(ctx, func() {
-		stopTimeout()
-		timeout := max(invocation.Timeout, minHookTimeout)
-		message := fmt.Sprintf("After-restore hooks timed out after %.2f seconds", timeout.Seconds())
-		stopTimeout = startTimeout(timeout, invocation.StallTime, func() {
-			s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
-		})
-	})
-	if err != nil {
+	if err := s.waitIdle(ctx, invocation.Timeout, invocation.StallTime); err != nil {
 		return nil, nil, err
 	}
 

@@ -90,6 +90,11 @@ type Poll struct {
 	Conn     net.Conn
 }
 
+// FormatFunctionARN returns the value of Invocation.FunctionARN for a function.
+func FormatFunctionARN(function string) string {
+	return "arn:aws:lambda:us-east-1:000000000000:function:" + function
+}
+
 // Environment returns the Lambda variables that do not depend on the runtime.
 func Environment(function string, memoryMB int) []string {
 	return []string{

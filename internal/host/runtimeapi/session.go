@@ -47,25 +47,6 @@ func (s *Session) Serve(conn net.Conn) {
 	s.addConnectionLocked(conn)
 }
 
-// Resume attaches a restored copy. conn replaces the connection on which the
-// checkpointed process had sent a request for endpoint. The copy need not be
-// running yet: replies wait in the socket buffer.
-func (s *Session) Resume(conn net.Conn, endpoint Endpoint) {
-	s.mu.Lock()
-	if !s.addConnectionLocked(conn) {
-		s.mu.Unlock()
-		return
-	}
-	s.poller = conn
-	if endpoint == RestoreNext {
-		s.setStateLocked(stateSnapshotPoint)
-	} else {
-		s.setStateLocked(stateIdle)
-	}
-	s.mu.Unlock()
-	s.startRestoreHooks()
-}
-
 // WaitInitialized waits until a fresh process is at its snapshot point. The
 // poll stays unanswered until WaitIdle or Invoke is called. A failure of the
 // function is an *InitError.
@@ -84,16 +65,20 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 	return poll, nil
 }
 
-// WaitIdle lets the after-restore hooks run and waits until the process asks
-// for an event. If a hook fails or the process exits, the error is an *InitError.
-func (s *Session) WaitIdle(ctx context.Context) error {
-	return s.convertToInitError(s.waitIdle(ctx, nil))
-}
-
 // ReportExit ends the session because the process has exited, with cause nil
-// for status 0. An invocation that the process had received gets a function
-// error. It has no effect on a session that has ended.
-func (s *Session) ReportExit(cause error) { s.end(&exitError{cause}) }
+// for status 0. An invocation gets a function error if the process had received
+// it or was in its hooks. It has no effect on a session that has ended.
+func (s *Session) ReportExit(cause error) {
+	exit := &exitError{cause}
+	s.mu.Lock()
+	isInHooks := s.isInHooksLocked()
+	s.mu.Unlock()
+	if isInHooks {
+		s.end(&startError{errorObject{Type: ErrorTypeExit, Message: "After-restore hooks did not finish: " + exit.Error()}})
+	} else {
+		s.end(exit)
+	}
+}
 
 // Fail ends the session because of the platform. An invocation whose result
 // has not arrived returns cause, and no later result is accepted. It has no
@@ -116,51 +101,6 @@ func (s *Session) end(cause error) {
 		conn.Close()
 	}
 	s.log.close()
-}
-
-// waitIdle calls onHooks, if it is set, when the function's own after-restore hooks are running.
-func (s *Session) waitIdle(ctx context.Context, onHooks func()) error {
-	if err := s.waitUntil(ctx, func() bool { return s.state != stateInitializing }); err != nil {
-		return err
-	}
-	s.startRestoreHooks()
-	isIdle := func() bool { return s.state == stateIdle && s.poller != nil }
-	if onHooks != nil {
-		isInHooks := false
-		err := s.waitUntil(ctx, func() bool {
-			isInHooks = s.state == stateRestoring && s.hasHooks
-			return isInHooks || isIdle()
-		})
-		if err != nil || !isInHooks {
-			return err
-		}
-		onHooks()
-	}
-	return s.waitUntil(ctx, isIdle)
-}
-
-// acceptHookStart handles the notice, which only our own bootstraps send, that the platform's part of a
-// restore is over and the function's hooks begin.
-func (s *Session) acceptHookStart() []byte {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hasHooks = true
-	s.notifyLocked()
-	return replyAccepted
-}
-
-// startRestoreHooks answers a pending /restore/next.
-func (s *Session) startRestoreHooks() {
-	s.mu.Lock()
-	conn := s.poller
-	if s.state != stateSnapshotPoint || conn == nil {
-		s.mu.Unlock()
-		return
-	}
-	s.poller = nil
-	s.setStateLocked(stateRestoring)
-	s.mu.Unlock()
-	_, _ = conn.Write(replyRestored) // the connection's reader sees any failure
 }
 
 func (s *Session) convertToInitError(err error) error {

@@ -253,6 +253,29 @@ func TestHookThatHangsIsAFunctionTimeout(t *testing.T) {
 	})
 }
 
+func TestHookTimeoutExcludesStallTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := newSession(t)
+		connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) }).receive(http.StatusOK)
+		session.ReportHooksStarted()
+		const stall = 3 * restoreTimeout
+		startedAt := time.Now()
+		err := session.WaitIdle(t.Context(), testTimeout, func() time.Duration { return min(time.Since(startedAt), stall) })
+		var initError *InitError
+		require.ErrorAs(t, err, &initError)
+		assert.Equal(t, ErrorTypeTimeout, initError.Type)
+		assert.Equal(t, stall+testTimeout, time.Since(startedAt))
+	})
+}
+
+func TestExitBeforeHooksIsAPlatformError(t *testing.T) {
+	session := newSession(t)
+	connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) }).receive(http.StatusOK)
+	session.ReportExit(errors.New("exit status 127"))
+	_, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: testTimeout})
+	assert.ErrorContains(t, err, "exit status 127")
+}
+
 func TestCancelEndsInvocation(t *testing.T) {
 	session := newSession(t)
 	client := connectClient(t, func(conn net.Conn) { session.Resume(conn, InvocationNext) })

@@ -91,6 +91,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
 		return s.capture(ctx, tracer, directory, logInfo.Sys().(*syscall.Stat_t).Ino, poll, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
+			ResumesInHooks: spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 		})
 	})
 	if unsupported, ok := errors.AsType[*checkpoint.UnsupportedError](err); ok {
@@ -199,14 +200,11 @@ func (s *Sandbox) waitInitialized(ctx context.Context, spec Spec) (runtimeapi.Po
 	defer cancel()
 	suspensionCount := s.manager.suspensionCount.Load()
 	poll, err := s.session.WaitInitialized(ctx)
-	if errors.Is(err, timeoutErr) && s.manager.suspensionCount.Load() != suspensionCount {
-		err = fmt.Errorf("initialization did not finish within %s, during which the host was suspended", timeout)
-	}
 	if errors.Is(err, timeoutErr) {
 		timeoutErr.LogTail = s.session.TakeLogTail()
 	}
 	if err != nil {
 		s.Kill()
 	}
-	return poll, err
+	return poll, s.manager.reclassifyTimeout(err, suspensionCount)
 }

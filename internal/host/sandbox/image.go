@@ -22,6 +22,9 @@ type metadata struct {
 	MemoryMB    int
 	AllowEgress []string
 	CPUFeatures cpufeature.Set
+	// ResumesInHooks is set if a copy runs the function's code from its first instruction, as a
+	// provided runtime does.
+	ResumesInHooks bool `json:",omitempty"`
 }
 
 // Image is a snapshot from which copies can be restored. It is safe for

@@ -61,7 +61,7 @@ func TestFailedImageEndsItsInvocations(t *testing.T) {
 	t.Parallel()
 	image, cause := python.withInit(pythonPrelude).openImage(t), errors.New("chunk is unavailable")
 	s := restore(t, image)
-	require.NoError(t, s.WaitIdle(t.Context()))
+	require.NoError(t, s.WaitIdle(t.Context(), testTimeout, nil))
 	time.AfterFunc(20*time.Millisecond, func() { image.Fail(cause) })
 	_, err := tryInvoke(t.Context(), s, "time.sleep(600)")
 	require.ErrorIs(t, err, cause)

@@ -26,6 +26,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/network"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
@@ -118,6 +119,16 @@ func (m *Manager) Resume() {
 		m.resumed = nil
 		m.shared.SetSuspended(false)
 	}
+}
+
+// reclassifyTimeout turns a function's timeout into a platform error if m.suspensionCount has grown
+// beyond initialCount. It returns any other err unchanged.
+func (m *Manager) reclassifyTimeout(err error, initialCount int64) error {
+	initError, isInitError := errors.AsType[*InitError](err)
+	if isInitError && initError.Type == runtimeapi.ErrorTypeTimeout && m.suspensionCount.Load() != initialCount {
+		return fmt.Errorf("%s, during which the host was suspended", initError.Message)
+	}
+	return err
 }
 
 func (m *Manager) waitUntilResumed(ctx context.Context) error {

@@ -83,6 +83,9 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 		s.fail(fmt.Errorf("start: %w", err))
 	} else if s.image != nil {
 		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+		if s.image.metadata.ResumesInHooks {
+			s.session.ReportHooksStarted()
+		}
 	}
 	s.waitAndRelease()
 }
@@ -111,8 +114,12 @@ func (s *Sandbox) describeExit(status unix.WaitStatus) error {
 }
 
 // WaitIdle waits until the function asks for an event, after any after-restore
-// hooks. A failure of the function is an *InitError.
-func (s *Sandbox) WaitIdle(ctx context.Context) error { return s.session.WaitIdle(ctx) }
+// hooks. timeout and stallTime are as in a runtimeapi.Invocation. A failure of the
+// function is an *InitError.
+func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime func() time.Duration) error {
+	suspensionCount := s.manager.suspensionCount.Load()
+	return s.manager.reclassifyTimeout(s.session.WaitIdle(ctx, timeout, stallTime), suspensionCount)
+}
 
 // Invoke runs one invocation. Calls must not overlap. An error is a failure of
 // the platform, and the invocation should run elsewhere. After an error, or a

@@ -1,0 +1,100 @@
+package runtimeapi
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+)
+
+// A restore has two phases. A delay or an exit in the first is the platform's fault, and the
+// invocation runs elsewhere. The second begins with ReportHooksStarted and runs the function's
+// after-restore hooks, so a delay or an exit in it is the function's result.
+const (
+	// restoreTimeout bounds the first phase, stall time excluded. An overloaded machine can delay a
+	// healthy restore for long, and rerunning it then only adds load.
+	restoreTimeout = time.Minute
+	// After-restore hooks get the function's timeout, but at least Lambda's limit.
+	minHookTimeout = 10 * time.Second
+)
+
+var errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
+
+// Resume attaches a restored copy. conn replaces the connection on which the
+// checkpointed process had sent a request for endpoint. The copy need not be
+// running yet: replies wait in the socket buffer.
+func (s *Session) Resume(conn net.Conn, endpoint Endpoint) {
+	s.mu.Lock()
+	if !s.addConnectionLocked(conn) {
+		s.mu.Unlock()
+		return
+	}
+	s.poller = conn
+	if endpoint == RestoreNext {
+		s.setStateLocked(stateSnapshotPoint)
+	} else {
+		s.setStateLocked(stateIdle)
+	}
+	s.mu.Unlock()
+	s.answerRestorePoll()
+}
+
+// ReportHooksStarted records that only the function's code remains before the process asks for an
+// event. Our own bootstraps report this themselves, with POST /restore/hooks.
+func (s *Session) ReportHooksStarted() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasHooks = true
+	s.notifyLocked()
+}
+
+// WaitIdle lets the after-restore hooks run and waits until the process asks for an event. timeout
+// and stallTime are as in an Invocation. If a hook fails or times out, or the process exits, the
+// error is an *InitError.
+func (s *Session) WaitIdle(ctx context.Context, timeout time.Duration, stallTime func() time.Duration) error {
+	return s.convertToInitError(s.waitIdle(ctx, timeout, stallTime))
+}
+
+func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime func() time.Duration) error {
+	isInHooks, err := s.waitRestored(ctx, stallTime)
+	if err != nil || !isInHooks {
+		return err
+	}
+	timeout = max(timeout, minHookTimeout)
+	defer startTimeout(timeout, stallTime, func() {
+		message := fmt.Sprintf("After-restore hooks timed out after %.2f seconds", timeout.Seconds())
+		s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
+	})()
+	return s.waitUntil(ctx, s.isIdleLocked)
+}
+
+// waitRestored waits until the process is idle or runs the function's hooks.
+func (s *Session) waitRestored(ctx context.Context, stallTime func() time.Duration) (isInHooks bool, err error) {
+	defer startTimeout(restoreTimeout, stallTime, func() { s.end(errRestoreTimeout) })()
+	if err := s.waitUntil(ctx, func() bool { return s.state != stateInitializing }); err != nil {
+		return false, err
+	}
+	s.answerRestorePoll()
+	err = s.waitUntil(ctx, func() bool {
+		isInHooks = s.isInHooksLocked()
+		return isInHooks || s.isIdleLocked()
+	})
+	return isInHooks, err
+}
+
+func (s *Session) isIdleLocked() bool    { return s.state == stateIdle && s.poller != nil }
+func (s *Session) isInHooksLocked() bool { return s.state == stateRestoring && s.hasHooks }
+
+// answerRestorePoll answers a pending /restore/next.
+func (s *Session) answerRestorePoll() {
+	s.mu.Lock()
+	conn := s.poller
+	if s.state != stateSnapshotPoint || conn == nil {
+		s.mu.Unlock()
+		return
+	}
+	s.poller = nil
+	s.setStateLocked(stateRestoring)
+	s.mu.Unlock()
+	_, _ = conn.Write(replyRestored) // the connection's reader sees any failure
+}
