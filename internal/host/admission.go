@@ -51,7 +51,7 @@ func (h *Host) canRestore() bool {
 
 // canRun reports whether version is well formed and needs no CPU feature that the host lacks.
 func (h *Host) canRun(version *wire.Version) bool {
-	return len(version.GetManifest()) == chunk.HashSize && cpufeature.Set(version.RequiredCpuFeatures)&^h.config.CPUFeatures == 0
+	return len(version.GetManifest()) == chunk.HashSize && h.config.CPUFeatures.Missing(cpufeature.Set(version.RequiredCpuFeatures)) == 0
 }
 
 // schedulerInterface implements session.Host.

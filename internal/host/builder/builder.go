@@ -171,7 +171,7 @@ func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error
 	if err := os.Mkdir(b.directory, 0o755); err != nil {
 		return err
 	}
-	return bundle.Extract(ctx, bundleReader, filepath.Join(b.directory, "root"))
+	return bundle.Extract(ctx, bundleReader, filepath.Join(b.directory, sandbox.RootDirectory))
 }
 
 func (b *build) takeSnapshot(ctx context.Context) error {

@@ -26,7 +26,7 @@ const (
 	// settleInterval without a fault shows that a copy has finished resuming.
 	settleInterval = 50 * time.Millisecond
 
-	bootstrapPath     = "root/var/task/bootstrap"
+	bootstrapPath     = sandbox.RootDirectory + bundle.TaskRoot + "/bootstrap"
 	maxBootstrapBytes = 256 << 20
 	goClientModule    = "github.com/aws/aws-lambda-go"
 	// The Go client answers malformedClientContext with goClientRejection, without calling the handler.

@@ -56,7 +56,7 @@ type Filler struct {
 
 type demand struct {
 	missCount int
-	// requiredCount is the cell's miss count that pays for a fill, or zero until the size is known.
+	// requiredCount is the cell's miss count that justifies a fill, or zero until the size is known.
 	requiredCount      int
 	missedAt, filledAt time.Time
 }

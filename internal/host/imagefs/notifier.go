@@ -5,16 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/osthread"
 )
 
 const (
-	// notifierThreadCount is two so that one locked page does not hold up every notification.
+	// notifierThreadCount is two so that one locked page does not delay every notification.
 	notifierThreadCount = 2
 	// ioctlCloneDevice is FUSE_DEV_IOC_CLONE.
 	ioctlCloneDevice = 0x8004e500
@@ -41,7 +42,9 @@ func startNotifier(serverDevice int) (*notifier, error) {
 	n := &notifier{jobs: make(chan func(notifyDevice)), stopped: make(chan struct{})}
 	for range notifierThreadCount {
 		started := make(chan error)
-		n.threads.Go(func() { n.runThread(serverDevice, started) })
+		n.threads.Go(func() {
+			_ = osthread.RunDisposable(func() error { n.serveJobs(serverDevice, started); return nil })
+		})
 		if err := <-started; err != nil {
 			n.stop()
 			return nil, fmt.Errorf("start FUSE notifier: %w", err)
@@ -50,17 +53,8 @@ func startNotifier(serverDevice int) (*notifier, error) {
 	return n, nil
 }
 
-// runThread returns with its thread locked, so that the runtime destroys the thread and its table.
-func (n *notifier) runThread(serverDevice int, started chan<- error) {
-	runtime.LockOSThread()
-	if unix.Gettid() == os.Getpid() {
-		// The main thread cannot exit, and /proc/self shows its table. Occupy it while another starts.
-		defer runtime.UnlockOSThread()
-		forwarded := make(chan error)
-		n.threads.Go(func() { n.runThread(serverDevice, forwarded) })
-		started <- <-forwarded
-		return
-	}
+// serveJobs replaces its thread's descriptor table, so the thread must exit afterwards.
+func (n *notifier) serveJobs(serverDevice int, started chan<- error) {
 	device, err := isolateThread(serverDevice)
 	started <- err
 	for err == nil {

@@ -1,7 +1,7 @@
 // Package runs fences the invocations that shard leaders release to a host, runs them, and delivers
 // their outcomes.
 //
-// The first release of an assignment decides its fate: it runs once, or it is rejected. Repeats get
+// The first release of an assignment decides whether it runs, once, or is rejected. Repeats get
 // the same answer, also from a tombstone after the run has ended.
 package runs
 

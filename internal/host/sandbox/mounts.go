@@ -8,7 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
-// createMounts spends a spare on running entry, from launcher.NewMountsEntry,
+// createMounts uses a spare to run entry, from launcher.NewMountsEntry,
 // because this process must not touch the function's directory. image may be nil.
 func (m *Manager) createMounts(ctx context.Context, image *Image, entry *launcher.Entry) (*launcher.Mounts, error) {
 	s, err := m.newSandbox(ctx, image, 0, network.Allowlist{})

@@ -33,7 +33,7 @@ type spare struct {
 type sparePool struct {
 	manager  *Manager
 	ready    chan spare
-	orders   chan struct{} // one for each spare that is neither ready nor being prepared
+	requests chan struct{} // one for each spare that is neither ready nor being prepared
 	failures chan error
 	closed   chan struct{}
 	workers  sync.WaitGroup
@@ -47,12 +47,12 @@ type sparePool struct {
 
 func newSparePool(manager *Manager) *sparePool {
 	p := &sparePool{
-		manager: manager, ready: make(chan spare, maxSpares), orders: make(chan struct{}, maxSpares),
+		manager: manager, ready: make(chan spare, maxSpares), requests: make(chan struct{}, maxSpares),
 		failures: make(chan error), closed: make(chan struct{}), spareCount: minSpares, launcherCount: 1,
 		launcherLimit: min(max(runtime.GOMAXPROCS(0)/coresPerLauncher, minLauncherLimit), maxLauncherLimit),
 	}
 	for range minSpares {
-		p.orders <- struct{}{}
+		p.requests <- struct{}{}
 	}
 	p.workers.Go(p.runLauncher)
 	return p
@@ -61,7 +61,7 @@ func newSparePool(manager *Manager) *sparePool {
 func (p *sparePool) take(ctx context.Context) (spare, error) {
 	select {
 	case prepared := <-p.ready:
-		p.orders <- struct{}{}
+		p.requests <- struct{}{}
 		return prepared, nil
 	default:
 	}
@@ -70,7 +70,7 @@ func (p *sparePool) take(ctx context.Context) (spare, error) {
 	defer p.addWaiters(-1)
 	select {
 	case prepared := <-p.ready:
-		p.orders <- struct{}{}
+		p.requests <- struct{}{}
 		return prepared, nil
 	case err := <-p.failures:
 		return spare{}, err
@@ -87,7 +87,7 @@ func (p *sparePool) addWaiters(count int) {
 	p.waiterCount += count
 	if count > 0 && p.spareCount < maxSpares {
 		p.spareCount++
-		p.orders <- struct{}{}
+		p.requests <- struct{}{}
 	}
 	if p.waiterCount > p.launcherCount && p.launcherCount < p.launcherLimit {
 		p.launcherCount++
@@ -137,13 +137,13 @@ func (p *sparePool) fillUntilFailure() error {
 	go seccomp.Serve(listener, p.manager.handleNotification)
 	for {
 		select {
-		case <-p.orders:
+		case <-p.requests:
 		case <-p.closed:
 			return nil
 		}
 		prepared, err := p.prepare(l)
 		if err != nil {
-			p.orders <- struct{}{}
+			p.requests <- struct{}{}
 			return err
 		}
 		p.ready <- prepared

@@ -1,5 +1,5 @@
-// Package slots decides which sandboxes a host runs. It has the last word on capacity, whatever a
-// scheduler believes.
+// Package slots decides which sandboxes a host runs. It enforces the capacity, even if a scheduler's
+// view of it is stale.
 //
 // A slot holds one sandbox from the start of its restore. It is busy (reserved or running) or idle:
 //
@@ -174,7 +174,7 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 	return prewarmed
 }
 
-// Expire abandons the reservations and kills the idle sandboxes whose time is up.
+// Expire abandons the reservations and kills the idle sandboxes that have expired at now.
 func (p *Pool[S]) Expire(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -80,7 +80,7 @@ func (l *learner) observeInvocation(isFirstOfSandbox bool) (end func()) {
 	return func() {}
 }
 
-// learnPages returns the pages to publish in access order, or nil. It gives up once isSuperseded.
+// learnPages returns the pages to publish in access order, or nil. It returns nil once isSuperseded.
 func (l *learner) learnPages(ctx context.Context, isSuperseded func() bool) []manifest.Page {
 	if l.workingSetCount >= maxWorkingSetCount {
 		return nil

@@ -56,7 +56,7 @@ func (q *startQueue) addCount(change int) {
 	q.count += change
 }
 
-// recordStart takes in a start that is still counted. Its duration must exclude the time spent waiting
+// recordStart records a start that is still counted. Its duration must exclude the time spent waiting
 // for pages, because a cold version is no reason to refuse.
 func (q *startQueue) recordStart(duration time.Duration, now time.Time) {
 	q.mutex.Lock()
@@ -68,8 +68,8 @@ func (q *startQueue) recordStart(duration time.Duration, now time.Time) {
 	}
 	isStanding := !q.slowSince.IsZero() && now.Sub(q.slowSince) >= checkInterval
 	// The limit makes starts fast again, so a queue that still fills half of it is evidence too.
-	isHeldBack := now.Before(q.congestedUntil) && 2*q.count > q.congestedLimit
-	if (isStanding || isHeldBack) && now.Sub(q.checkedAt) >= checkInterval {
+	isThrottled := now.Before(q.congestedUntil) && 2*q.count > q.congestedLimit
+	if (isStanding || isThrottled) && now.Sub(q.checkedAt) >= checkInterval {
 		q.checkedAt = now
 		if q.isCPUSaturated() {
 			q.congestedUntil = now.Add(congestionPeriod)

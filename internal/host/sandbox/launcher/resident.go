@@ -6,11 +6,11 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
-// residentProgram stays in memory while other programs come and go.
+// residentProgram is the part of the stub that no later program overwrites.
 type residentProgram struct {
 	program []byte
 	receive uint64 // reads a program from fdControl and runs it
-	init    uint64 // the life of a sandbox's init process
+	init    uint64 // the loop of a sandbox's init process
 }
 
 var resident = buildResidentProgram()

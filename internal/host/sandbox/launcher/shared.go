@@ -12,8 +12,8 @@ import (
 
 // Shared holds what all the launchers and sandboxes of a host have in common.
 type Shared struct {
-	// Every sandbox's init process watches these three. It exits, and takes the
-	// sandbox with it, when hostAlive's write end closes.
+	// Every sandbox's init process watches these three. It exits, which kills
+	// the sandbox, when hostAlive's write end closes.
 	hostAlive, suspended, resumed *os.File
 	hostAliveWriter               *os.File
 

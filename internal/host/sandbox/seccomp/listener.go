@@ -53,7 +53,7 @@ type (
 // Serve passes each notification of the filter's listener to handle, until no
 // process uses the filter. It owns listener, which must be in blocking mode.
 //
-// It never gives up earlier: without a listener the kernel fails the notified
+// It never returns earlier: without a listener the kernel fails the notified
 // calls, and a function would report that as its own result.
 func Serve(listener *os.File, handle func(*Notification)) {
 	defer listener.Close()
