@@ -70,17 +70,15 @@ func (h schedulerInterface) Prefetch(ctx context.Context, version *wire.Version)
 	return h.versions.Prefetch(ctx, version)
 }
 
-func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) error {
-	prewarmed := h.slots.Prewarm(version, sandboxCount, hold)
-	for _, slot := range prewarmed {
-		if _, err := slot.WaitRestored(ctx); err != nil {
-			return err
+func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {
+	for _, slot := range h.slots.Prewarm(version, sandboxCount, hold) {
+		if _, restoreErr := slot.WaitRestored(ctx); restoreErr != nil {
+			err = restoreErr
+		} else {
+			readyCount++
 		}
 	}
-	if len(prewarmed) < sandboxCount {
-		return fmt.Errorf("host has room for %d of %d sandboxes", len(prewarmed), sandboxCount)
-	}
-	return nil
+	return readyCount, err
 }
 
 func (h schedulerInterface) GetLoad() session.Load {

@@ -91,9 +91,9 @@ func (h *fakeHost) Prefetch(context.Context, *wire.Version) error {
 	return nil
 }
 
-func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) error {
+func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) (int, error) {
 	h.update(func() { h.state.IdleCount = sandboxCount })
-	return nil
+	return sandboxCount, nil
 }
 
 func (h *fakeHost) update(change func()) {

@@ -117,7 +117,8 @@ func TestStaleViews(t *testing.T) {
 		placers = append(placers, c.startPlacer(members))
 	}
 	for _, name := range []string{"host-0", "host-5"} {
-		require.NoError(t, c.hosts[name].Prewarm(t.Context(), testVersion, 3, time.Hour))
+		_, err := c.hosts[name].Prewarm(t.Context(), testVersion, 3, time.Hour)
+		require.NoError(t, err)
 	}
 
 	var mu sync.Mutex

@@ -877,9 +877,11 @@ func (x *ReservationAck) GetGranted() bool {
 }
 
 type PrefetchResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Succeeded     bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Succeeded bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	// The prewarmed sandboxes that are ready, which may be fewer than requested.
+	SandboxCount  uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +928,13 @@ func (x *PrefetchResult) GetSucceeded() bool {
 		return x.Succeeded
 	}
 	return false
+}
+
+func (x *PrefetchResult) GetSandboxCount() uint32 {
+	if x != nil {
+		return x.SandboxCount
+	}
+	return 0
 }
 
 // HostReport describes a state that includes the effect of its acknowledgements.
@@ -1635,10 +1644,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aloading\x18\x05 \x01(\bR\aloading\"Q\n" +
 	"\x0eReservationAck\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x06R\rreservationId\x12\x18\n" +
-	"\agranted\x18\x02 \x01(\bR\agranted\">\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\"c\n" +
 	"\x0ePrefetchResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\"\x86\x02\n" +
+	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12#\n" +
+	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\"\x86\x02\n" +
 	"\n" +
 	"HostReport\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12&\n" +

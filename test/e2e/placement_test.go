@@ -178,5 +178,5 @@ func TestPrewarm(t *testing.T) {
 
 	failure, err := c.newCommand(t, "prewarm", "now", "--concurrency", "1000").CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(failure), "of 1000 sandboxes are ready")
+	require.Contains(t, string(failure), "9 of 1000 sandboxes are ready", "a host that has room for only some must count them")
 }

@@ -188,7 +188,7 @@ func (c *Cell) RemoveHost(h *Host, now time.Time) {
 		}
 	}
 	for _, task := range h.prefetches {
-		task.done(false)
+		task.done(nil)
 	}
 	for key := range h.holdings {
 		c.updateHolding(h, key, now, func(held *holding) { *held = holding{} })

@@ -56,7 +56,8 @@ func (v *version) isSparse(now time.Time) bool {
 
 type prefetchTask struct {
 	key  VersionKey
-	done func(succeeded bool)
+	// done receives nil if the host's session has ended.
+	done func(*wire.PrefetchResult)
 }
 
 // RecordDemand counts one restore of a version, placed here or hinted by a placer, and starts
@@ -94,7 +95,7 @@ func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
 		coldHosts = slices.DeleteFunc(coldHosts, func(other *Host) bool { return other == h })
 		countAsWarm(h)
 		c.Counters.DeliveredAhead++
-		c.startPrefetch(h, &wire.Prefetch{Version: descriptor}, func(bool) {}, now)
+		c.startPrefetch(h, &wire.Prefetch{Version: descriptor}, func(*wire.PrefetchResult) {}, now)
 	}
 }
 
@@ -136,7 +137,7 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, done func(succeeded bool), 
 	}
 	chosen = append(chosen, others[:min(len(others), max(0, preseedHostCount-len(chosen)))]...)
 	for _, h := range chosen {
-		c.startPrefetch(h, &wire.Prefetch{Version: request.Version}, done, now)
+		c.startPrefetch(h, &wire.Prefetch{Version: request.Version}, func(result *wire.PrefetchResult) { done(result.GetSucceeded()) }, now)
 	}
 	return len(chosen)
 }
@@ -156,12 +157,12 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 		remaining -= sandboxCount
 		hostCount++
 		prefetch := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
-		c.startPrefetch(h, prefetch, func(succeeded bool) { done(sandboxCount * countIf(succeeded)) }, now)
+		c.startPrefetch(h, prefetch, func(result *wire.PrefetchResult) { done(int(result.GetSandboxCount())) }, now)
 	}
 	return hostCount
 }
 
-func (c *Cell) startPrefetch(h *Host, prefetch *wire.Prefetch, done func(succeeded bool), now time.Time) {
+func (c *Cell) startPrefetch(h *Host, prefetch *wire.Prefetch, done func(*wire.PrefetchResult), now time.Time) {
 	c.lastPrefetchID++
 	prefetch.Id = c.lastPrefetchID
 	key := c.resolveVersion(prefetch.Version).key
@@ -180,5 +181,5 @@ func (c *Cell) finishPrefetch(h *Host, result *wire.PrefetchResult, now time.Tim
 	if !result.Succeeded {
 		h.prefetchBlockedUntil = now.Add(prefetchBackoff)
 	}
-	task.done(result.Succeeded)
+	task.done(result)
 }

@@ -52,8 +52,9 @@ type Host interface {
 	CancelReservation(reservationID uint64)
 	// Prefetch returns when version's working set is cached.
 	Prefetch(ctx context.Context, version *wire.Version) error
-	// Prewarm returns when version has sandboxCount unused idle sandboxes, which are kept for hold.
-	Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) error
+	// Prewarm restores unused idle sandboxes of version, up to sandboxCount, and keeps them for hold.
+	// readyCount is valid with an error too.
+	Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error)
 	// GetLoad returns a load that includes every Reserve that has returned.
 	GetLoad() Load
 	GetVersionState(manifest chunk.Hash) VersionState

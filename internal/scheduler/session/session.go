@@ -184,14 +184,15 @@ func (s *session) prefetch(ctx context.Context, prefetch *wire.Prefetch) {
 	if err == nil {
 		err = host.Prefetch(ctx, prefetch.Version)
 	}
+	var readyCount int
 	if err == nil && prefetch.SandboxCount > 0 {
-		err = host.Prewarm(ctx, prefetch.Version, int(prefetch.SandboxCount), time.Duration(prefetch.HoldMs)*time.Millisecond)
+		readyCount, err = host.Prewarm(ctx, prefetch.Version, int(prefetch.SandboxCount), time.Duration(prefetch.HoldMs)*time.Millisecond)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.client.config.Logger.Warn("prefetch failed", "function", prefetch.Version.GetFunction(), "error", err)
 	}
 	s.outbox.Add(func(pending *pendingReport) {
-		pending.results = append(pending.results, &wire.PrefetchResult{Id: prefetch.Id, Succeeded: err == nil})
+		pending.results = append(pending.results, &wire.PrefetchResult{Id: prefetch.Id, Succeeded: err == nil, SandboxCount: uint32(readyCount)})
 		pending.addVersion(manifest)
 	})
 	s.client.markChangedExcept(s, manifest)
