@@ -980,12 +980,12 @@ const file_delivery_proto_rawDesc = "" +
 	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x05\x12\x16\n" +
 	"\x12CHUNK_STATUS_ALIVE\x10\x062F\n" +
 	"\x05Swarm\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xa3\x04\n" +
+	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xa5\x04\n" +
 	"\x06Origin\x12=\n" +
 	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x12;\n" +
 	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
-	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x12/\n" +
-	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x12?\n" +
+	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x121\n" +
+	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty(\x01\x12?\n" +
 	"\vFindMissing\x12\x1c.burst.v1.FindMissingRequest\x1a\x12.burst.v1.HashList\x125\n" +
 	"\fWriteReplica\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x127\n" +
 	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +

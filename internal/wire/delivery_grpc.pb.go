@@ -146,7 +146,8 @@ type OriginClient interface {
 	// collection grace period of the others. Any store coordinates it.
 	Retain(ctx context.Context, in *HashList, opts ...grpc.CallOption) (*HashList, error)
 	// Upload returns when the chunks are durable on a majority of their replicas. Any store coordinates it.
-	Upload(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error)
+	// The caller sends its one batch after the response header, which the store sends when it has room.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ChunkBatch, Empty], error)
 	// FindMissing lists the chunks that this store has no copy of.
 	FindMissing(ctx context.Context, in *FindMissingRequest, opts ...grpc.CallOption) (*HashList, error)
 	// WriteReplica returns when the chunks are durable on this store.
@@ -199,15 +200,18 @@ func (c *originClient) Retain(ctx context.Context, in *HashList, opts ...grpc.Ca
 	return out, nil
 }
 
-func (c *originClient) Upload(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*Empty, error) {
+func (c *originClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ChunkBatch, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Origin_Upload_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Origin_ServiceDesc.Streams[1], Origin_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[ChunkBatch, Empty]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Origin_UploadClient = grpc.ClientStreamingClient[ChunkBatch, Empty]
 
 func (c *originClient) FindMissing(ctx context.Context, in *FindMissingRequest, opts ...grpc.CallOption) (*HashList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -273,7 +277,8 @@ type OriginServer interface {
 	// collection grace period of the others. Any store coordinates it.
 	Retain(context.Context, *HashList) (*HashList, error)
 	// Upload returns when the chunks are durable on a majority of their replicas. Any store coordinates it.
-	Upload(context.Context, *ChunkBatch) (*Empty, error)
+	// The caller sends its one batch after the response header, which the store sends when it has room.
+	Upload(grpc.ClientStreamingServer[ChunkBatch, Empty]) error
 	// FindMissing lists the chunks that this store has no copy of.
 	FindMissing(context.Context, *FindMissingRequest) (*HashList, error)
 	// WriteReplica returns when the chunks are durable on this store.
@@ -302,8 +307,8 @@ func (UnimplementedOriginServer) DecideClaim(context.Context, *ChunkClaim) (*Cla
 func (UnimplementedOriginServer) Retain(context.Context, *HashList) (*HashList, error) {
 	return nil, status.Error(codes.Unimplemented, "method Retain not implemented")
 }
-func (UnimplementedOriginServer) Upload(context.Context, *ChunkBatch) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Upload not implemented")
+func (UnimplementedOriginServer) Upload(grpc.ClientStreamingServer[ChunkBatch, Empty]) error {
+	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedOriginServer) FindMissing(context.Context, *FindMissingRequest) (*HashList, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindMissing not implemented")
@@ -384,23 +389,12 @@ func _Origin_Retain_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Origin_Upload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ChunkBatch)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(OriginServer).Upload(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Origin_Upload_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OriginServer).Upload(ctx, req.(*ChunkBatch))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Origin_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(OriginServer).Upload(&grpc.GenericServerStream[ChunkBatch, Empty]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Origin_UploadServer = grpc.ClientStreamingServer[ChunkBatch, Empty]
 
 func _Origin_FindMissing_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FindMissingRequest)
@@ -508,10 +502,6 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Origin_Retain_Handler,
 		},
 		{
-			MethodName: "Upload",
-			Handler:    _Origin_Upload_Handler,
-		},
-		{
 			MethodName: "FindMissing",
 			Handler:    _Origin_FindMissing_Handler,
 		},
@@ -537,6 +527,11 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Exchange",
 			Handler:       _Origin_Exchange_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Upload",
+			Handler:       _Origin_Upload_Handler,
 			ClientStreams: true,
 		},
 	},

@@ -20,8 +20,7 @@ const (
 	RecordOverhead = 4 + 4 + chunk.HashSize
 )
 
-// segment is one file of records. Log.indexMu guards size, liveBytes and hashes; Log.syncMu guards
-// syncedSize.
+// segment is one file of records. Log.indexMu guards size, liveBytes, syncedSize and hashes.
 type segment struct {
 	id         uint64
 	file       *os.File

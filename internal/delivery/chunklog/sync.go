@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
 
 // Sync makes every chunk in the index durable, including those that an earlier process appended.
@@ -39,10 +41,20 @@ func (l *Log) Sync() error {
 		}
 		l.syncedSegmentID = newestID
 	}
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
 	for dirty, size := range sizes {
 		dirty.syncedSize = size
 	}
 	return nil
+}
+
+// IsDurable reports whether the index lists a chunk, and a Sync has covered that copy.
+func (l *Log) IsDurable(hash chunk.Hash) bool {
+	l.indexMu.Lock()
+	defer l.indexMu.Unlock()
+	position, found := l.index[hash]
+	return found && position.offset < l.getSegmentLocked(position.segmentID).syncedSize
 }
 
 // syncDirectories syncs the log's directory and, the first time, the parent in which Open created it.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -24,15 +26,18 @@ const (
 	stragglerTimeout = 250 * time.Millisecond
 	// replicaTimeout bounds one call to another store.
 	replicaTimeout = 20 * time.Second
+	// maxReplicaWrites bounds the batches that a slow disk holds after their coordinators have stopped waiting.
+	maxReplicaWrites = 64
 
 	replicaDirectoryName = "origin"
 )
 
 // disk is the backend that replicates chunks on the stores' own disks.
 type disk struct {
-	config   Config
-	replica  *replica
-	repairer *repairer
+	config     Config
+	replica    *replica
+	repairer   *repairer
+	writeSlots *semaphore.Weighted
 }
 
 func openDisk(config Config, metrics *metrics) (*disk, error) {
@@ -43,13 +48,16 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
-	d := &disk{config: config, replica: local}
+	d := &disk{config: config, replica: local, writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
 	d.repairer = newRepairer(d)
 	return d, nil
 }
 
 func (d *disk) run(ctx context.Context) error {
-	d.repairer.run(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { d.replica.scrubPeriodically(ctx) })
+	running.Go(func() { d.repairer.run(ctx) })
+	running.Wait()
 	return d.replica.log.Close()
 }
 
@@ -77,7 +85,11 @@ func (d *disk) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	return ReplicaSource{Endpoint: d.config.Endpoint, Router: d.config.Router}.Get(ctx, hash)
 }
 
-func (d *disk) writeReplica(chunks []storedChunk) error {
+func (d *disk) writeReplica(ctx context.Context, chunks []storedChunk) error {
+	if err := d.writeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.writeSlots.Release(1)
 	// Even a failed write may leave chunks that the other replicas lack.
 	defer d.repairer.addUnchecked(listHashes(chunks))
 	return d.replica.write(chunks)
@@ -85,7 +97,7 @@ func (d *disk) writeReplica(chunks []storedChunk) error {
 
 func (d *disk) writeTo(ctx context.Context, store *wire.Store, chunks []storedChunk) error {
 	if store.Name == d.config.Endpoint.Name() {
-		return d.writeReplica(chunks)
+		return d.writeReplica(ctx, chunks)
 	}
 	batch, byteCount := encodeBatch(chunks)
 	if err := d.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount); err != nil {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -15,7 +14,6 @@ import (
 
 const (
 	repairInterval = 500 * time.Millisecond
-	scrubInterval  = 24 * time.Hour
 	// checkBatchCount chunks are checked in one call, and copyBatchCount are copied in one call.
 	checkBatchCount = 256
 	copyBatchCount  = 32
@@ -26,8 +24,7 @@ const (
 // It checks every chunk against a store when that store's generation or the list of stores has changed,
 // and otherwise only the chunks written since the last check.
 type repairer struct {
-	disk       *disk
-	isScrubbed atomic.Bool
+	disk *disk
 
 	peersMu sync.Mutex
 	peers   map[string]*peerState // by name
@@ -64,7 +61,7 @@ func (r *repairer) addUnchecked(hashes []chunk.Hash) {
 
 func (r *repairer) getStatus() *wire.OriginReplicationStatus {
 	// The scrub changes the generation, so it must be seen to have ended before the generation is read.
-	status := &wire.OriginReplicationStatus{Scrubbed: r.isScrubbed.Load(), SynchronizedGenerations: map[string]uint64{}}
+	status := &wire.OriginReplicationStatus{Scrubbed: r.disk.replica.isScrubbed.Load(), SynchronizedGenerations: map[string]uint64{}}
 	status.Generation = r.disk.replica.generation.Load()
 	stores := listNames(r.disk.config.Router.Stores())
 	r.peersMu.Lock()
@@ -77,27 +74,16 @@ func (r *repairer) getStatus() *wire.OriginReplicationStatus {
 	return status
 }
 
+// run repairs each other store, for as long as it is listed, until ctx ends.
 func (r *repairer) run(ctx context.Context) {
-	var scrubbing sync.WaitGroup
-	defer scrubbing.Wait()
-	scrubbing.Go(func() {
-		for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, scrubInterval) {
-			r.disk.replica.scrub(ctx)
-			r.isScrubbed.Store(true)
-		}
-	})
-	followOtherStores(ctx, r.disk.config, r.repairStore)
-}
-
-// followOtherStores runs follow for each other store, for as long as it is listed, until ctx ends.
-func followOtherStores(ctx context.Context, config Config, follow func(context.Context, *wire.Store)) {
-	var workers membership.Workers[[2]string]
+	type storeKey struct{ name, address string }
+	var workers membership.Workers[storeKey]
 	defer workers.Stop()
 	for isRunning := true; isRunning; isRunning = membership.SleepWithJitter(ctx, repairInterval) {
-		expected := map[[2]string]func(context.Context){}
-		for _, store := range config.Router.Stores() {
-			if store.Name != config.Endpoint.Name() {
-				expected[[2]string{store.Name, store.Address}] = func(ctx context.Context) { follow(ctx, store) }
+		expected := map[storeKey]func(context.Context){}
+		for _, store := range r.disk.config.Router.Stores() {
+			if store.Name != r.disk.config.Endpoint.Name() {
+				expected[storeKey{store.Name, store.Address}] = func(ctx context.Context) { r.repairStore(ctx, store) }
 			}
 		}
 		workers.Reconcile(ctx, expected)

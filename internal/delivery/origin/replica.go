@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
@@ -21,12 +21,12 @@ const (
 	replicaSegmentBytes = 64 << 20
 	// maxLivePercent is the share of live bytes below which a segment is rewritten.
 	maxLivePercent = 75
-	// A scrub is paced after scrubBurstBytes, so that it takes little from Raft's disk and processor.
-	scrubBytesPerSecond = 32 << 20
-	scrubBurstBytes     = 512 << 20
-	scrubBatchBytes     = 1 << 20
 	// maxConcurrentRetains leaves processors for Raft.
 	maxConcurrentRetains = 4
+	// verificationLifetime is how long uploads rely on a chunk without reading it again. Versions share
+	// their interpreter, and a repeated read would only verify the page cache.
+	verificationLifetime = time.Minute
+	maxVerifiedCount     = 1 << 15
 )
 
 // replica holds the chunks on this store's disk. A chunk's tag is the time of its last upload, in
@@ -37,12 +37,16 @@ type replica struct {
 	openTime time.Time
 	// generation changes whenever the replica may have lost chunks.
 	generation atomic.Uint64
+	// isScrubbed is set once every chunk has been verified since the replica was opened.
+	isScrubbed atomic.Bool
 	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it, and from moving one
 	// during a listing.
 	sweepMu sync.RWMutex
 	// retains bounds the batches that are being verified for uploads. A caller stops waiting for the
 	// slowest replica, so without a queue that drops cancelled batches, its backlog would only grow.
 	retains *semaphore.Weighted
+	// verifiedTimes holds when uploads last verified the chunks that they share most.
+	verifiedTimes *lru.Cache[chunk.Hash, time.Time]
 }
 
 func openReplica(directory string, metrics *metrics) (*replica, error) {
@@ -51,6 +55,7 @@ func openReplica(directory string, metrics *metrics) (*replica, error) {
 		return nil, err
 	}
 	r := &replica{log: log, metrics: metrics, openTime: time.Now(), retains: semaphore.NewWeighted(maxConcurrentRetains)}
+	r.verifiedTimes, _ = lru.New[chunk.Hash, time.Time](maxVerifiedCount) // fails only for a size below one
 	r.generation.Store(rand.Uint64())
 	return r, nil
 }
@@ -77,8 +82,14 @@ func (r *replica) retainChunk(hash chunk.Hash) bool {
 	if !r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() }) {
 		return false
 	}
-	_, err := r.read(hash)
-	return err == nil
+	if verifiedTime, found := r.verifiedTimes.Get(hash); found && time.Since(verifiedTime) < verificationLifetime {
+		return true
+	}
+	if _, err := r.read(hash); err != nil {
+		return false
+	}
+	r.verifiedTimes.Add(hash, time.Now())
+	return true
 }
 
 // findMissing implements Origin.FindMissing.
@@ -92,18 +103,18 @@ func (r *replica) findMissing(ctx context.Context, hashes []chunk.Hash, retain b
 	defer r.retains.Release(1)
 	r.sweepMu.RLock()
 	defer r.sweepMu.RUnlock()
-	var present, missing []chunk.Hash
+	var unsynced, missing []chunk.Hash
 	for _, hash := range hashes {
-		if r.retainChunk(hash) {
-			present = append(present, hash)
-		} else {
+		if !r.retainChunk(hash) {
 			missing = append(missing, hash)
+		} else if !r.log.IsDurable(hash) {
+			unsynced = append(unsynced, hash)
 		}
 	}
-	if len(present) == 0 {
+	if len(unsynced) == 0 {
 		return missing, nil
 	}
-	return missing, r.sync(present)
+	return missing, r.sync(unsynced)
 }
 
 // write returns when chunks are durable.
@@ -128,7 +139,7 @@ func (r *replica) sync(hashes []chunk.Hash) error {
 		return err
 	}
 	for _, hash := range hashes {
-		if !r.log.Has(hash) {
+		if !r.log.IsDurable(hash) {
 			return fmt.Errorf("chunk %s was lost before it was synced", hash)
 		}
 	}
@@ -146,22 +157,6 @@ func (r *replica) listHashes() []chunk.Hash {
 		}
 	}
 	return hashes
-}
-
-// scrub verifies every chunk.
-func (r *replica) scrub(ctx context.Context) {
-	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes)
-	byteCount := 0
-	for _, hash := range r.listHashes() {
-		stored, _ := r.read(hash) // read handles a corrupt chunk.
-		if byteCount += len(stored); byteCount >= scrubBatchBytes {
-			_ = limiter.WaitN(ctx, byteCount) // fails only when ctx ends
-			byteCount = 0
-		}
-		if ctx.Err() != nil {
-			return
-		}
-	}
 }
 
 // sweep removes the chunks last uploaded before cutoff for which isGarbage is true, and rewrites the

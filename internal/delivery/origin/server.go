@@ -3,13 +3,25 @@ package origin
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// These bound the Retain and Upload calls that one store coordinates at once. The others wait in order
+	// of arrival, so that an overload lengthens the queue and not the calls between stores.
+	maxCoordinatedRetains = 32
+	maxCoordinatedUploads = 16
+	// uploadSlotLease is how long a caller that sends nothing, such as a paused host, keeps its slot.
+	uploadSlotLease = 3 * time.Second
 )
 
 var errNoReplica = status.Error(codes.FailedPrecondition, "this store keeps no replica because its origin is a bucket; give every store the same --origin")
@@ -20,59 +32,17 @@ type server struct {
 	service  *Service
 	exchange exchange.Server
 	disk     *disk // nil when the origin is a bucket
+
+	retainSlots, uploadSlots *semaphore.Weighted
 }
 
-type storedChunk struct {
-	hash   chunk.Hash
-	stored []byte
-}
-
-func encodeBatch(chunks []storedChunk) (batch *wire.ChunkBatch, byteCount int) {
-	batch = &wire.ChunkBatch{}
-	for _, added := range chunks {
-		batch.Hashes = append(batch.Hashes, added.hash[:]...)
-		batch.Stored = append(batch.Stored, added.stored)
-		byteCount += len(added.stored)
+func newServer(service *Service) *server {
+	return &server{
+		service:     service,
+		exchange:    exchange.Server{Endpoint: service.config.Endpoint, Handle: service.handleRequest},
+		retainSlots: semaphore.NewWeighted(maxCoordinatedRetains),
+		uploadSlots: semaphore.NewWeighted(maxCoordinatedUploads),
 	}
-	return batch, byteCount
-}
-
-func listHashes(chunks []storedChunk) []chunk.Hash {
-	hashes := make([]chunk.Hash, len(chunks))
-	for index := range chunks {
-		hashes[index] = chunks[index].hash
-	}
-	return hashes
-}
-
-func parseHashes(joined []byte) ([]chunk.Hash, error) {
-	hashes, err := chunk.SplitHashes(joined)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
-	return hashes, nil
-}
-
-func verifyBatch(batch *wire.ChunkBatch, metrics *metrics) ([]storedChunk, error) {
-	hashes, err := parseHashes(batch.Hashes)
-	if err != nil {
-		return nil, err
-	}
-	if len(hashes) != len(batch.Stored) {
-		return nil, status.Errorf(codes.InvalidArgument, "batch has %d hashes and %d chunks", len(hashes), len(batch.Stored))
-	}
-	chunks := make([]storedChunk, len(hashes))
-	for index, stored := range batch.Stored {
-		if len(stored) > chunk.MaxStoredSize {
-			return nil, status.Errorf(codes.InvalidArgument, "chunk %s has %d bytes, the limit is %d", hashes[index], len(stored), chunk.MaxStoredSize)
-		}
-		if err := chunk.Verify(hashes[index], stored); err != nil {
-			metrics.hashFailures.Inc()
-			return nil, status.Error(codes.InvalidArgument, err.Error())
-		}
-		chunks[index] = storedChunk{hash: hashes[index], stored: stored}
-	}
-	return chunks, nil
 }
 
 func (s *server) Exchange(stream exchange.ServerStream) error {
@@ -99,16 +69,38 @@ func (s *server) Retain(ctx context.Context, request *wire.HashList) (*wire.Hash
 	if err != nil {
 		return nil, err
 	}
+	if err := s.retainSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.retainSlots.Release(1)
 	missing, err := s.service.backend.retain(ctx, hashes)
 	return &wire.HashList{Hashes: chunk.JoinHashes(missing)}, err
 }
 
-func (s *server) Upload(ctx context.Context, batch *wire.ChunkBatch) (*wire.Empty, error) {
+// Upload queues its caller before the batch is sent, so that waiting uploads take no memory or bandwidth.
+func (s *server) Upload(stream wire.Origin_UploadServer) error {
+	if err := s.uploadSlots.Acquire(stream.Context(), 1); err != nil {
+		return err
+	}
+	releaseSlot := sync.OnceFunc(func() { s.uploadSlots.Release(1) })
+	defer releaseSlot()
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	lease := time.AfterFunc(uploadSlotLease, releaseSlot)
+	batch, err := stream.Recv()
+	lease.Stop()
+	if err != nil {
+		return err
+	}
 	chunks, err := verifyBatch(batch, s.service.metrics)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &wire.Empty{}, s.service.backend.upload(ctx, chunks)
+	if err := s.service.backend.upload(stream.Context(), chunks); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&wire.Empty{})
 }
 
 func (s *server) FindMissing(ctx context.Context, request *wire.FindMissingRequest) (*wire.HashList, error) {
@@ -123,7 +115,7 @@ func (s *server) FindMissing(ctx context.Context, request *wire.FindMissingReque
 	return &wire.HashList{Hashes: chunk.JoinHashes(missing)}, err
 }
 
-func (s *server) WriteReplica(_ context.Context, batch *wire.ChunkBatch) (*wire.Empty, error) {
+func (s *server) WriteReplica(ctx context.Context, batch *wire.ChunkBatch) (*wire.Empty, error) {
 	if s.disk == nil {
 		return nil, errNoReplica
 	}
@@ -131,7 +123,7 @@ func (s *server) WriteReplica(_ context.Context, batch *wire.ChunkBatch) (*wire.
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.disk.writeReplica(chunks)
+	return &wire.Empty{}, s.disk.writeReplica(ctx, chunks)
 }
 
 func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire.ChunkBatch, error) {

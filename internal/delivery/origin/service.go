@@ -88,7 +88,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config)}
 	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
-	handler := &server{service: s, exchange: exchange.Server{Endpoint: config.Endpoint, Handle: s.handleRequest}}
+	handler := newServer(s)
 	var err error
 	if config.URL == "" {
 		handler.disk, err = openDisk(config, s.metrics)

@@ -24,8 +24,8 @@ const (
 	uploadBatchBytes  = 1 << 20
 	uploadBatchCount  = 512
 	uploadConcurrency = 24
-	// uploadTimeout bounds all attempts for one batch.
-	uploadTimeout = time.Minute
+	// uploadTimeout bounds all attempts for one batch, including its wait behind other hosts' batches.
+	uploadTimeout = 3 * time.Minute
 	// uploadHedgeDelay is how long a call may take before it is repeated on another store. The first
 	// attempt continues, so that a slow bucket or link cannot make every attempt fail.
 	uploadHedgeDelay = 2 * time.Second
@@ -116,7 +116,7 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	hashes := &wire.HashList{Hashes: chunk.JoinHashes(listHashes(batch))}
-	missing, err := callAnyStore(ctx, u, 0, func(ctx context.Context, client wire.OriginClient) (*wire.HashList, error) {
+	missing, err := callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient) (*wire.HashList, error) {
 		return client.Retain(ctx, hashes)
 	})
 	if err != nil {
@@ -128,15 +128,31 @@ func (u *Uploader) uploadBatch(ctx context.Context, batch []storedChunk) error {
 	}
 	message, byteCount := encodeBatch(slices.DeleteFunc(batch, func(queued storedChunk) bool { return !slices.Contains(missingHashes, queued.hash) }))
 	u.newBytes.Add(int64(byteCount))
-	_, err = callAnyStore(ctx, u, byteCount, func(ctx context.Context, client wire.OriginClient) (*wire.Empty, error) {
-		return client.Upload(ctx, message)
+	_, err = callAnyStore(ctx, u, func(ctx context.Context, client wire.OriginClient) (*wire.Empty, error) {
+		return u.sendBatch(ctx, client, message, byteCount)
 	})
 	return err
 }
 
-// callAnyStore makes an idempotent call that sends byteCount bytes, on one store after another, until an
-// attempt succeeds or ctx ends. Each store has at most one attempt open.
-func callAnyStore[Reply any](ctx context.Context, u *Uploader, byteCount int, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
+// sendBatch sends no chunk until the store has admitted the call.
+func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batch *wire.ChunkBatch, byteCount int) (*wire.Empty, error) {
+	stream, err := client.Upload(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// CloseAndRecv returns the reason for a missing header or a failed Send.
+	if header, _ := stream.Header(); header != nil {
+		if err := u.endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount); err != nil {
+			return nil, err
+		}
+		_ = stream.Send(batch)
+	}
+	return stream.CloseAndRecv()
+}
+
+// callAnyStore makes an idempotent call on one store after another, until an attempt succeeds or ctx
+// ends. Each store has at most one attempt open.
+func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
 	type outcome struct {
 		store string
 		reply *Reply
@@ -149,7 +165,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, byteCount int, ca
 	retryDelay := minUploadRetryDelay
 	for ctx.Err() == nil {
 		store := u.selectStore(isOpen)
-		if store != nil && (byteCount == 0 || u.endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount) == nil) {
+		if store != nil {
 			isOpen[store.Name] = true
 			go func() {
 				reply, err := call(ctx, newBulkClient(u.endpoint, store))

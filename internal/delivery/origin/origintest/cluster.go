@@ -140,13 +140,21 @@ func (c *Cluster) Wipe(index int) {
 
 // Upload stores chunks and returns the new bytes.
 func (c *Cluster) Upload(chunks chunktest.Set) int64 {
-	uploader := origin.NewUploader(c.Client, c)
-	for index, hash := range chunks.Hashes {
-		require.NoError(c.t, uploader.Put(c.t.Context(), hash, chunks.Stored[index]))
-	}
-	newBytes, err := uploader.Flush(c.t.Context())
+	newBytes, err := UploadSets(c.t.Context(), origin.NewUploader(c.Client, c), chunks)
 	require.NoError(c.t, err)
 	return newBytes
+}
+
+// UploadSets puts every chunk of sets into uploader and flushes it.
+func UploadSets(ctx context.Context, uploader *origin.Uploader, sets ...chunktest.Set) (newBytes int64, err error) {
+	for _, set := range sets {
+		for index, hash := range set.Hashes {
+			if err := uploader.Put(ctx, hash, set.Stored[index]); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return uploader.Flush(ctx)
 }
 
 // IsFullyReplicated calls origin.IsFullyReplicated.
