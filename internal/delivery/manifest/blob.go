@@ -98,14 +98,18 @@ func (w *chunkWriter) writeChunk(ctx context.Context, raw []byte) (chunk.Hash, e
 		return chunk.Hash{}, fmt.Errorf("chunk has %d bytes, limit is %d", len(raw), chunk.MaxSize)
 	}
 	hash, stored := chunk.Encode(raw)
+	return hash, w.writeStored(ctx, hash, stored)
+}
+
+func (w *chunkWriter) writeStored(ctx context.Context, hash chunk.Hash, stored []byte) error {
 	if _, isDuplicate := w.written.LoadOrStore(hash, nil); isDuplicate {
-		return hash, nil
+		return nil
 	}
 	w.storedBytes.Add(int64(len(stored)))
 	if err := w.sink.Put(ctx, hash, stored); err != nil {
-		return hash, fmt.Errorf("put chunk %s: %w", hash, err)
+		return fmt.Errorf("put chunk %s: %w", hash, err)
 	}
-	return hash, nil
+	return nil
 }
 
 // writeBlob splits data into chunks and returns their joined hashes.

@@ -39,46 +39,51 @@ type dataChunk struct {
 	hash, digest chunk.Hash
 }
 
-type builder struct {
-	chunkWriter
+// Builder turns directory trees into manifests. Concurrent use is safe.
+type Builder struct {
 	chunkSize, chunkHeight int
-	snapshotBytes          atomic.Int64
+	encodings              *encodingCache
 }
 
-// CheckChunkSize returns an error unless Build accepts chunkSize.
-func CheckChunkSize(chunkSize int) error {
+// build is the state of one Build call.
+type build struct {
+	*Builder
+	chunkWriter
+	snapshotBytes atomic.Int64
+}
+
+// NewBuilder returns a builder whose data chunks each cover chunkSize bytes.
+func NewBuilder(chunkSize int) (*Builder, error) {
 	if chunkSize < PageSize || chunkSize > PageSize<<maxChunkHeight || bits.OnesCount(uint(chunkSize)) != 1 {
-		return fmt.Errorf("chunk size is %d bytes, expected a power of two from %d to %d", chunkSize, PageSize, PageSize<<maxChunkHeight)
+		return nil, fmt.Errorf("chunk size is %d bytes, expected a power of two from %d to %d", chunkSize, PageSize, PageSize<<maxChunkHeight)
 	}
-	return nil
+	return &Builder{chunkSize: chunkSize, chunkHeight: getTreeHeight(chunkSize / PageSize), encodings: newEncodingCache(chunkSize)}, nil
 }
 
 // Build writes the tree at directory to sink, using all cores. The tree must not change meanwhile.
-// Each data chunk covers chunkSize bytes. Hard links become separate files.
-func Build(ctx context.Context, directory string, chunkSize int, sink chunk.Sink) (Summary, error) {
-	if err := CheckChunkSize(chunkSize); err != nil {
-		return Summary{}, err
-	}
+// Hard links become separate files.
+func (b *Builder) Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, error) {
+	defer b.encodings.restartExpiry()
 	tree, err := scanTree(directory)
 	if err != nil {
 		return Summary{}, fmt.Errorf("scan snapshot: %w", err)
 	}
-	tasks, err := planTasks(tree, chunkSize)
+	tasks, err := planTasks(tree, b.chunkSize)
 	if err != nil {
 		return Summary{}, fmt.Errorf("find holes: %w", err)
 	}
-	b := &builder{chunkWriter: chunkWriter{sink: sink}, chunkSize: chunkSize, chunkHeight: getTreeHeight(chunkSize / PageSize)}
+	current := &build{Builder: b, chunkWriter: chunkWriter{sink: sink}}
 	err = forEachParallel(ctx, len(tasks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
-		return b.encodeRanges(ctx, &tasks[index])
+		return current.encodeRanges(ctx, &tasks[index])
 	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("encode snapshot: %w", err)
 	}
-	hash, err := b.writeManifest(ctx, tree, tasks)
+	hash, err := current.writeManifest(ctx, tree, tasks)
 	if err != nil {
 		return Summary{}, fmt.Errorf("write manifest: %w", err)
 	}
-	return Summary{Hash: hash, SnapshotBytes: b.snapshotBytes.Load(), StoredBytes: b.storedBytes.Load()}, nil
+	return Summary{Hash: hash, SnapshotBytes: current.snapshotBytes.Load(), StoredBytes: current.storedBytes.Load()}, nil
 }
 
 func planTasks(tree *scannedTree, chunkSize int) ([]encodeTask, error) {
@@ -98,7 +103,7 @@ func planTasks(tree *scannedTree, chunkSize int) ([]encodeTask, error) {
 	return tasks, nil
 }
 
-func (b *builder) encodeRanges(ctx context.Context, task *encodeTask) error {
+func (b *build) encodeRanges(ctx context.Context, task *encodeTask) error {
 	file, err := os.Open(task.path)
 	if err != nil {
 		return err
@@ -122,12 +127,13 @@ func (b *builder) encodeRanges(ctx context.Context, task *encodeTask) error {
 		if nonzeroBytes == 0 {
 			continue
 		}
-		hash, err := b.writeChunk(ctx, buffer[:length])
-		if err != nil {
+		digest := hashSubtree(leaves, b.chunkHeight, 0)
+		hash, stored := b.encodings.encodeChunk(digest, buffer[:length])
+		if err := b.writeStored(ctx, hash, stored); err != nil {
 			return err
 		}
 		b.snapshotBytes.Add(int64(nonzeroBytes))
-		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, hashSubtree(leaves, b.chunkHeight, 0)})
+		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, digest})
 	}
 	return nil
 }
@@ -151,7 +157,7 @@ func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash) {
 	return hashes, digests
 }
 
-func (b *builder) writeManifest(ctx context.Context, tree *scannedTree, tasks []encodeTask) (hash chunk.Hash, err error) {
+func (b *build) writeManifest(ctx context.Context, tree *scannedTree, tasks []encodeTask) (hash chunk.Hash, err error) {
 	hashes, digests := numberChunks(tasks)
 	if len(hashes) > maxDataChunkCount {
 		return hash, fmt.Errorf("snapshot has %d data chunks, limit is %d", len(hashes), maxDataChunkCount)

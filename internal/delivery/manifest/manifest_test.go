@@ -113,7 +113,7 @@ func TestBuildKeepsMetadataAndSkipsHoles(t *testing.T) {
 func TestBuildRejectsSpecialFile(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, "queue"), 0o600))
-	_, err := manifest.Build(t.Context(), directory, chunk.Size, &chunktest.Store{})
+	_, err := manifesttest.NewBuilder(t, chunk.Size).Build(t.Context(), directory, &chunktest.Store{})
 	require.ErrorContains(t, err, "queue")
 }
 
@@ -134,7 +134,7 @@ func TestWalkChunksVisitsEverythingStored(t *testing.T) {
 	// The repeated pattern gives several table segments from little stored data.
 	data := bytes.Repeat(manifesttest.GenerateBytes(1, 3*manifest.PageSize), 12_000)
 	sink := &recordingSink{}
-	summary, err := manifest.Build(t.Context(), manifesttest.WriteFiles(t, map[string][]byte{"memory": data}), chunk.Size, sink)
+	summary, err := manifesttest.NewBuilder(t, chunk.Size).Build(t.Context(), manifesttest.WriteFiles(t, map[string][]byte{"memory": data}), sink)
 	require.NoError(t, err)
 	m, err := manifesttest.Load(t.Context(), sink, summary.Hash)
 	require.NoError(t, err)
@@ -150,4 +150,24 @@ func TestWalkChunksVisitsEverythingStored(t *testing.T) {
 		}
 	}))
 	require.Equal(t, summary.StoredBytes+setBytes, visitedBytes)
+}
+
+func TestCachedEncodingsGiveTheSameManifest(t *testing.T) {
+	// These files have the same Merkle digest.
+	directory := manifesttest.WriteFiles(t, map[string][]byte{"short": {1}, "padded": {1, 0}})
+	builder := manifesttest.NewBuilder(t, chunk.Size)
+	var summaries []manifest.Summary
+	for range 3 {
+		store := &chunktest.Store{}
+		summary, err := builder.Build(t.Context(), directory, store)
+		require.NoError(t, err)
+		loaded, err := manifesttest.Load(t.Context(), store, summary.Hash)
+		require.NoError(t, err)
+		hashes, err := loaded.ListDataChunks(t.Context(), store)
+		require.NoError(t, err)
+		require.Equal(t, []byte{1, 0}, getChunk(t, store, hashes[0]))
+		require.Equal(t, []byte{1}, getChunk(t, store, hashes[1]))
+		summaries = append(summaries, summary)
+	}
+	require.Equal(t, summaries[0], summaries[2])
 }

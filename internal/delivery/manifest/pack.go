@@ -18,6 +18,9 @@ const (
 	// sortWindowPages is the granularity of access order. Within a window, pages are in file order,
 	// so that neighbours are installed with one system call.
 	sortWindowPages = 256
+	// firstWindowPages all arrive before a process starts, so their order is free. File order makes the
+	// interpreter's packs the same in every version.
+	firstWindowPages = 896
 )
 
 // ComparePages orders pages by file, then by offset.
@@ -32,7 +35,9 @@ func (m *Manifest) BuildWorkingSet(ctx context.Context, pages []Page, sink chunk
 	if err := m.validatePages(pages); err != nil {
 		return hash, 0, err
 	}
-	for window := range slices.Chunk(pages, sortWindowPages) {
+	firstWindow := pages[:min(len(pages), firstWindowPages)]
+	slices.SortFunc(firstWindow, ComparePages)
+	for window := range slices.Chunk(pages[len(firstWindow):], sortWindowPages) {
 		slices.SortFunc(window, ComparePages)
 	}
 	data, chunkLeaves, err := m.gatherPages(ctx, pages)
@@ -44,7 +49,7 @@ func (m *Manifest) BuildWorkingSet(ctx context.Context, pages []Page, sink chunk
 		return hash, 0, fmt.Errorf("prove working set: %w", err)
 	}
 	writer := &chunkWriter{sink: sink}
-	if hash, err = m.writeWorkingSet(ctx, writer, index, data); err != nil {
+	if hash, err = m.writeWorkingSet(ctx, writer, index, data, findPackBounds(pages)); err != nil {
 		return hash, 0, fmt.Errorf("write working set: %w", err)
 	}
 	return hash, writer.storedBytes.Load(), nil
@@ -110,11 +115,10 @@ func (m *Manifest) buildIndex(ctx context.Context, pages []Page, chunkLeaves map
 	return index, nil
 }
 
-func (m *Manifest) writeWorkingSet(ctx context.Context, writer *chunkWriter, index *manifestpb.WorkingSetIndex, data []byte) (chunk.Hash, error) {
-	packs := slices.Collect(slices.Chunk(data, PagesPerPack*PageSize))
-	packHashes := make([]chunk.Hash, len(packs))
-	err := forEachParallel(ctx, len(packs), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) (err error) {
-		packHashes[index], err = writer.writeChunk(ctx, packs[index])
+func (m *Manifest) writeWorkingSet(ctx context.Context, writer *chunkWriter, index *manifestpb.WorkingSetIndex, data []byte, packBounds []int) (chunk.Hash, error) {
+	packHashes := make([]chunk.Hash, len(packBounds)-1)
+	err := forEachParallel(ctx, len(packHashes), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) (err error) {
+		packHashes[index], err = writer.writeChunk(ctx, data[packBounds[index]*PageSize:packBounds[index+1]*PageSize])
 		return err
 	})
 	if err != nil {

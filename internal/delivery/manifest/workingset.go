@@ -9,8 +9,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
 )
 
-// PagesPerPack is the number of pages in every pack of a working set but the last.
-const PagesPerPack = chunk.Size / PageSize
+const maxPackPages = chunk.Size / PageSize
 
 // WorkingSetRoot is the first chunk of a working set. It names the chunks that hold the rest.
 type WorkingSetRoot struct {
@@ -28,6 +27,7 @@ type WorkingSet struct {
 
 	source     chunk.Source
 	pageHashes []chunk.Hash
+	packBounds []int
 }
 
 // LoadWorkingSetRoot reads the root chunk of the working set with the given hash.
@@ -58,9 +58,8 @@ func (m *Manifest) LoadWorkingSet(ctx context.Context, root *WorkingSetRoot) (*W
 		return nil, fmt.Errorf("read working set index: %w", err)
 	}
 	pageCount := len(index.Nodes)
-	if len(index.PageIndexes) != pageCount || len(root.PackChunks) != divideUp(pageCount, PagesPerPack) {
-		return nil, newInvalidError("working set has %d nodes, %d page indexes and %d packs",
-			pageCount, len(index.PageIndexes), len(root.PackChunks))
+	if len(index.PageIndexes) != pageCount {
+		return nil, newInvalidError("working set has %d nodes and %d page indexes", pageCount, len(index.PageIndexes))
 	}
 	set := &WorkingSet{WorkingSetRoot: *root, source: m.source, Pages: make([]Page, pageCount)}
 	for position := range set.Pages {
@@ -69,11 +68,37 @@ func (m *Manifest) LoadWorkingSet(ctx context.Context, root *WorkingSetRoot) (*W
 	if err := m.validatePages(set.Pages); err != nil {
 		return nil, err
 	}
+	if set.packBounds = findPackBounds(set.Pages); len(root.PackChunks) != len(set.packBounds)-1 {
+		return nil, newInvalidError("working set has %d packs, expected %d", len(root.PackChunks), len(set.packBounds)-1)
+	}
 	var err error
 	if set.pageHashes, err = m.verifyProof(set.Pages, &index); err != nil {
 		return nil, err
 	}
 	return set, nil
+}
+
+// findPackBounds returns the position in pages at which each pack starts, and then len(pages). A run of one
+// file's pages that fills a pack gets packs of its own, which are then the same chunks in every version
+// that uses those pages of that file.
+func findPackBounds(pages []Page) []int {
+	bounds := []int{0}
+	endPacksAt := func(end int) {
+		for start := bounds[len(bounds)-1]; start < end; start += maxPackPages {
+			bounds = append(bounds, min(start+maxPackPages, end))
+		}
+	}
+	for runStart, runEnd := 0, 0; runStart < len(pages); runStart = runEnd {
+		for runEnd < len(pages) && pages[runEnd].Node == pages[runStart].Node {
+			runEnd++
+		}
+		if runEnd-runStart >= maxPackPages {
+			endPacksAt(runStart)
+			endPacksAt(runEnd)
+		}
+	}
+	endPacksAt(len(pages))
+	return bounds
 }
 
 func (m *Manifest) validatePages(pages []Page) error {
@@ -116,7 +141,7 @@ func (r *hashReader) readHash() (hash chunk.Hash) {
 
 // GetPackPages returns the pages that pack packIndex holds.
 func (s *WorkingSet) GetPackPages(packIndex int) []Page {
-	return s.Pages[packIndex*PagesPerPack : min((packIndex+1)*PagesPerPack, len(s.Pages))]
+	return s.Pages[s.packBounds[packIndex]:s.packBounds[packIndex+1]]
 }
 
 // ReadPack returns the verified contents of GetPackPages(packIndex), in buffer if it is large enough.
@@ -131,7 +156,7 @@ func (s *WorkingSet) ReadPack(ctx context.Context, buffer []byte, packIndex int)
 		return nil, newInvalidError("pack %d has %d bytes, expected %d pages", packIndex, len(data), len(pages))
 	}
 	for index, actual := range hashPages(data) {
-		if expected := s.pageHashes[packIndex*PagesPerPack+index]; actual != expected {
+		if expected := s.pageHashes[s.packBounds[packIndex]+index]; actual != expected {
 			return nil, newInvalidError("page %d of node %d has hash %s, expected %s", pages[index].Index, pages[index].Node, actual, expected)
 		}
 	}

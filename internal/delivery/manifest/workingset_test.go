@@ -142,3 +142,20 @@ func FuzzLoadWorkingSet(f *testing.F) {
 		}
 	})
 }
+
+func TestVersionsShareThePacksOfACommonFile(t *testing.T) {
+	library := manifesttest.GenerateBytes(9, 40*manifest.PageSize)
+	var packLists [][]chunk.Hash
+	for seed := range byte(2) {
+		memory := manifesttest.GenerateBytes(seed, int(3+seed)*manifest.PageSize)
+		snapshot := manifesttest.Build(t, manifesttest.WriteFiles(t, map[string][]byte{"memory": memory, "root/library": library}))
+		pages := append(snapshot.ListPages(t, "root/library"), snapshot.ListPages(t, "memory")...)
+		hash, _, err := snapshot.BuildWorkingSet(t.Context(), pages, snapshot.Store)
+		require.NoError(t, err)
+		set, err := loadWorkingSet(snapshot, hash)
+		require.NoError(t, err)
+		require.Len(t, set.PackChunks, 4)
+		packLists = append(packLists, set.PackChunks)
+	}
+	require.Equal(t, packLists[0][1:], packLists[1][1:])
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -141,7 +142,7 @@ func buildVersion(t *testing.T, cluster *origintest.Cluster, seed uint64) (*wire
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "state"), slices.Concat(chunktest.GenerateSet(seed, 16, chunk.Size).Stored...), 0o644))
 	var local chunktest.Store
-	summary, err := manifest.Build(t.Context(), directory, chunk.Size, &local)
+	summary, err := manifesttest.NewBuilder(t, chunk.Size).Build(t.Context(), directory, &local)
 	require.NoError(t, err)
 	version := &wire.Version{Manifest: summary.Hash[:]}
 	var chunks chunktest.Set
@@ -264,4 +265,21 @@ func TestStoresShareOneReadBudget(t *testing.T) {
 		}
 	}
 	require.Less(t, cluster.GetReadBytes(chunks.Hashes[0]), 2*chunks.StoredBytes)
+}
+
+func TestSilentUploadersDoNotBlockAStore(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	const slotCount = 16
+	for _, node := range cluster.Nodes {
+		client := wire.NewOriginClient(cluster.Client.Conn(node.Endpoint.Address(), transport.ClassBulk))
+		for range slotCount {
+			stream, err := client.Upload(t.Context())
+			require.NoError(t, err)
+			_, err = stream.Header()
+			require.NoError(t, err)
+		}
+	}
+	chunks := chunktest.GenerateSet(1, 4, 100)
+	require.Equal(t, chunks.StoredBytes, cluster.Upload(chunks))
 }

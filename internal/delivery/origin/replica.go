@@ -42,6 +42,8 @@ type replica struct {
 	// sweepMu keeps a sweep from deleting a chunk while an upload counts on it, and from moving one
 	// during a listing.
 	sweepMu sync.RWMutex
+	// appendMu, taken after sweepMu, keeps parallel uploads of one chunk from each adding a copy.
+	appendMu sync.Mutex
 	// retains bounds the batches that are being verified for uploads. A caller stops waiting for the
 	// slowest replica, so without a queue that drops cancelled batches, its backlog would only grow.
 	retains *semaphore.Weighted
@@ -123,12 +125,21 @@ func (r *replica) write(chunks []storedChunk) error {
 	defer r.sweepMu.RUnlock()
 	for _, written := range chunks {
 		if !r.retainChunk(written.hash) {
-			if err := r.log.Append(written.hash, written.stored, r.getCurrentTag()); err != nil {
+			if err := r.appendIfAbsent(written); err != nil {
 				return err
 			}
 		}
 	}
 	return r.sync(listHashes(chunks))
+}
+
+func (r *replica) appendIfAbsent(written storedChunk) error {
+	r.appendMu.Lock()
+	defer r.appendMu.Unlock()
+	if r.log.Has(written.hash) {
+		return nil
+	}
+	return r.log.Append(written.hash, written.stored, r.getCurrentTag())
 }
 
 // sync makes the log durable, and fails unless hashes are still in it: a failed sync, including that of

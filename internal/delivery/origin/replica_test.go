@@ -3,10 +3,13 @@ package origin
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
 
 func TestBusyReplicaDropsACancelledRetain(t *testing.T) {
@@ -25,4 +28,55 @@ func TestBusyReplicaDropsACancelledRetain(t *testing.T) {
 	missing, err := r.findMissing(t.Context(), hashes, true)
 	require.NoError(t, err)
 	require.Equal(t, hashes, missing)
+}
+
+func TestRetainVerifiesAChunkAgainAfterItsLifetime(t *testing.T) {
+	hash, stored := chunk.Encode([]byte("shared"))
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		r, err := openReplica(directory, newMetrics(nil))
+		require.NoError(t, err)
+		defer r.log.Close()
+		hashes := []chunk.Hash{hash}
+		require.NoError(t, r.log.Append(hash, stored, 0))
+		require.False(t, r.log.IsDurable(hash))
+		missing, err := r.findMissing(t.Context(), hashes, true)
+		require.NoError(t, err)
+		require.Empty(t, missing)
+		require.True(t, r.log.IsDurable(hash))
+
+		require.NoError(t, chunklog.Corrupt(directory))
+		time.Sleep(verificationLifetime)
+		missing, err = r.findMissing(t.Context(), hashes, true)
+		require.NoError(t, err)
+		require.Equal(t, hashes, missing)
+	})
+}
+
+func TestRetainOfAVerifiedChunkPostponesItsCollection(t *testing.T) {
+	hash, stored := chunk.Encode([]byte("shared"))
+	synctest.Test(t, func(t *testing.T) {
+		r, err := openReplica(t.TempDir(), newMetrics(nil))
+		require.NoError(t, err)
+		defer r.log.Close()
+		hashes := []chunk.Hash{hash}
+		require.NoError(t, r.write([]storedChunk{{hash: hash, stored: stored}}))
+		retain := func() []chunk.Hash {
+			missing, err := r.findMissing(t.Context(), hashes, true)
+			require.NoError(t, err)
+			return missing
+		}
+		sweep := func() {
+			require.NoError(t, r.sweep(t.Context(), time.Now().Add(-time.Second), func(chunk.Hash) bool { return true }))
+		}
+		retain()
+		time.Sleep(5 * time.Second)
+		retain()
+		sweep()
+		require.Empty(t, retain())
+
+		time.Sleep(5 * time.Second)
+		sweep()
+		require.Equal(t, hashes, retain())
+	})
 }

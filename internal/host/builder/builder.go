@@ -60,6 +60,7 @@ type Config struct {
 // Builder is safe for concurrent use.
 type Builder struct {
 	config            Config
+	manifests         *manifest.Builder
 	admitted, running *semaphore.Weighted
 	// cleanups removes the files of finished builds without delaying their responses.
 	cleanups errgroup.Group
@@ -68,6 +69,7 @@ type Builder struct {
 // build is the state of one Build call.
 type build struct {
 	*Config
+	manifests *manifest.Builder
 	spec      *wire.BuildSpec
 	directory string
 	spool     *spool
@@ -78,16 +80,18 @@ type build struct {
 
 // New returns a builder.
 func New(config Config) (*Builder, error) {
-	if err := manifest.CheckChunkSize(config.ChunkSize); err != nil {
+	manifests, err := manifest.NewBuilder(config.ChunkSize)
+	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o755)); err != nil {
 		return nil, fmt.Errorf("reset build directory: %w", err)
 	}
 	return &Builder{
-		config:   config,
-		admitted: semaphore.NewWeighted(maxRunningBuilds + maxWaitingBuilds),
-		running:  semaphore.NewWeighted(maxRunningBuilds),
+		config:    config,
+		manifests: manifests,
+		admitted:  semaphore.NewWeighted(maxRunningBuilds + maxWaitingBuilds),
+		running:   semaphore.NewWeighted(maxRunningBuilds),
 	}, nil
 }
 
@@ -128,7 +132,7 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 	}
 	defer spool.file.Close()
 	current := &build{
-		Config: &b.config, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
+		Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
 		version: &wire.Version{Function: spec.Function, Config: spec.Config},
 	}
 	return current.run(ctx, bundleReader)
@@ -185,7 +189,7 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 }
 
 func (b *build) chunkSnapshot(ctx context.Context) error {
-	summary, err := manifest.Build(ctx, b.directory, b.ChunkSize, b.spool)
+	summary, err := b.manifests.Build(ctx, b.directory, b.spool)
 	b.version.Manifest = summary.Hash[:]
 	b.version.SnapshotBytes, b.version.StoredBytes = uint64(summary.SnapshotBytes), uint64(summary.StoredBytes)
 	return err

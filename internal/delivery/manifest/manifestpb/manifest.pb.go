@@ -281,7 +281,7 @@ type WorkingSetRoot struct {
 	Manifest      []byte                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// An encoded WorkingSetIndex, split into chunks.
 	IndexChunks []byte `protobuf:"bytes,3,opt,name=index_chunks,json=indexChunks,proto3" json:"index_chunks,omitempty"`
-	// The pages, in index order, 16 to a chunk.
+	// The pages, in index order, up to 16 to a chunk.
 	PackChunks    []byte `protobuf:"bytes,4,opt,name=pack_chunks,json=packChunks,proto3" json:"pack_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

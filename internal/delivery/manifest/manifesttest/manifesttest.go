@@ -40,6 +40,13 @@ func WriteFiles(t testing.TB, files map[string][]byte) string {
 	return directory
 }
 
+// NewBuilder is manifest.NewBuilder for a valid chunkSize.
+func NewBuilder(t require.TestingT, chunkSize int) *manifest.Builder {
+	builder, err := manifest.NewBuilder(chunkSize)
+	require.NoError(t, err)
+	return builder
+}
+
 // Build chunks directory into a new store and loads the result.
 func Build(t require.TestingT, directory string) *Snapshot {
 	return BuildWithChunkSize(t, directory, chunk.Size)
@@ -49,7 +56,7 @@ func Build(t require.TestingT, directory string) *Snapshot {
 func BuildWithChunkSize(t require.TestingT, directory string, chunkSize int) *Snapshot {
 	snapshot := &Snapshot{Store: &chunktest.Store{}}
 	var err error
-	snapshot.Summary, err = manifest.Build(context.Background(), directory, chunkSize, snapshot.Store)
+	snapshot.Summary, err = NewBuilder(t, chunkSize).Build(context.Background(), directory, snapshot.Store)
 	require.NoError(t, err)
 	snapshot.Manifest, err = Load(context.Background(), snapshot.Store, snapshot.Summary.Hash)
 	require.NoError(t, err)
