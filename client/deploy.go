@@ -5,15 +5,21 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"mime/multipart"
 	"net/http"
+	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
 )
 
-// deployAttemptCount bounds how often a deploy starts over because a node failed under it.
-const deployAttemptCount = 3
+const (
+	// deployAttemptCount bounds how often a deploy starts over because a node failed under it.
+	deployAttemptCount = 3
+	// fullQueueDelay is the mean wait after a gateway has refused a deploy because its queue is full.
+	fullQueueDelay = 5 * time.Second
+)
 
 // Deployment is a function to deploy.
 type Deployment struct {
@@ -28,21 +34,40 @@ type Deployment struct {
 }
 
 // Deploy uploads a package, with this machine's interpreter if the runtime has one, and returns when
-// new invocations start only on the new version.
+// new invocations start only on the new version. It waits while the gateways' deploy queues are full.
 func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api.Version, err error) {
 	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
 		return version, err
 	}
 	nextEndpoint := c.newRotation()
-	for range max(deployAttemptCount, len(c.endpoints)) {
+	for remainingCount := max(deployAttemptCount, len(c.endpoints)); ; {
 		version, err = c.deployOnce(ctx, nextEndpoint(), deployment)
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		isTemporary := isNetworkError(err) || isProblem && problem.Status == http.StatusServiceUnavailable
-		if !isTemporary || ctx.Err() != nil {
-			break
+		if isProblem && problem.Status == http.StatusTooManyRequests {
+			select {
+			case <-time.After(fullQueueDelay/2 + rand.N(fullQueueDelay)):
+			case <-ctx.Done():
+			}
+		} else if remainingCount--; remainingCount == 0 || !isTemporary {
+			return version, err
+		}
+		if ctx.Err() != nil {
+			return version, err
 		}
 	}
-	return version, err
+}
+
+// withOwnConnection returns a client for one request. On a shared HTTP/2 connection, the unread bundles of
+// waiting deploys would fill the flow control window and stop every other request.
+func (c *Client) withOwnConnection() *Client {
+	httpClient := *c.httpClient
+	if shared, ok := httpClient.Transport.(*http.Transport); ok {
+		transport := shared.Clone()
+		transport.DisableKeepAlives = true
+		httpClient.Transport = transport
+	}
+	return &Client{authorization: c.authorization, httpClient: &httpClient}
 }
 
 func (c *Client) deployOnce(ctx context.Context, endpoint string, deployment Deployment) (version api.Version, err error) {
@@ -56,7 +81,7 @@ func (c *Client) deployOnce(ctx context.Context, endpoint string, deployment Dep
 	}()
 
 	header := http.Header{"Content-Type": {parts.FormDataContentType()}}
-	response, err := c.send(ctx, http.MethodPost, endpoint+formatFunctionPath(deployment.Function)+"/versions", header, body)
+	response, err := c.withOwnConnection().send(ctx, http.MethodPost, endpoint+formatFunctionPath(deployment.Function)+"/versions", header, body)
 	if err == nil {
 		err = decodeResponse(response, &version)
 	}

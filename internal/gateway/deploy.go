@@ -36,6 +36,11 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
 	ctx := r.Context()
+	release, err := g.deploys.acquire(ctx, w.Header())
+	if err != nil {
+		return err
+	}
+	defer release()
 	intent, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: spec.Function})
 	if err != nil {
 		return err

@@ -44,11 +44,12 @@ type Config struct {
 type Gateway struct {
 	Config
 	invoker *invoker.Invoker
+	deploys deployQueue
 }
 
 // Mount adds the API's routes to mux.
 func Mount(mux *http.ServeMux, config Config) {
-	g := &Gateway{Config: config, invoker: invoker.New(config.Router, config.Clock, config.Metrics)}
+	g := &Gateway{Config: config, deploys: newDeployQueue(), invoker: invoker.New(config.Router, config.Clock, config.Metrics)}
 	routes := []struct {
 		pattern    string
 		permission auth.Permission
