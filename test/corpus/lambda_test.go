@@ -44,6 +44,7 @@ def handler(event, c):
 			`["é", "a/\"b", "corpus", "1024", "arn", {"k": 1}, true]`},
 		"python decimal":         {".py", "import decimal\ndef handler(e, c): return decimal.Decimal('1.5')", `1.5`},
 		"python none":            {".py", "\uFEFFdef handler(e, c):\r\n    pass\r\n", `null`},
+		"python closes stdout":   {".py", "import sys\ndef handler(e, c): sys.stdout.close(); return 1", `1`},
 		"python default timeout": {".py", "import socket\nsocket.setdefaulttimeout(0)\ndef handler(e, c): return 1", `1`},
 		"python hooks": {".py", `
 from snapshot_restore_py import register_after_restore, register_before_snapshot

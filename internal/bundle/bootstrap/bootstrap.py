@@ -77,9 +77,17 @@ def report_error(error: BaseException, default_type: str = "") -> bytes:
     return encode_json(fields)
 
 
+def flush_output() -> None:
+    """Flush sys.stdout, unless the function has closed or removed it."""
+    try:  # noqa: SIM105 (contextlib.suppress would add page faults to every start)
+        sys.stdout.flush()
+    except (AttributeError, OSError, ValueError):
+        pass
+
+
 def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoReturn:
     """Report a failure to start. The server answers by closing the connection."""
-    sys.stdout.flush()
+    flush_output()
     client.send(format_post(path, error_object))
     try:
         client.receive_reply()
@@ -152,7 +160,7 @@ def run_invocation(client: Client, handler: Handler) -> None:
         request = format_post(b"/invocation/%b/response" % raw_id, call_handler(handler, head, body))
     except Exception as error:
         request = format_post(b"/invocation/%b/error" % raw_id, report_error(error))
-    sys.stdout.flush()
+    flush_output()
     client.send(request + INVOCATION_NEXT)
     client.receive_reply()
 
@@ -183,7 +191,7 @@ def wait_for_restore(client: Client) -> None:
     reseeders = find_reseeders()
     for reseed in reseeders:
         reseed()  # does the libraries' one-time setup
-    sys.stdout.flush()
+    flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
     gc.collect()
