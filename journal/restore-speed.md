@@ -17,8 +17,7 @@ in order, and each run takes new snapshots.
 | Restore, invoke and kill, one host (per s) | 2,954, 2,880, 2,734 | 2,650, 2,777, 2,465 | 1,671, 1,217, 1,224 |
 | Cold start in the same sandbox (ms) | 1,196, 1,160, 1,182 | 40, 36, 36 | 831, 744, 705 |
 
-The third Node snapshot wrote to three times as much memory in every copy. I did not find out why; leftover garbage
-collection work, as below, is the likely cause.
+The third Node snapshot wrote to three times as much memory in every copy. See [V8's sweeping](#v8s-sweeping).
 
 ## CRIU
 
@@ -78,3 +77,31 @@ are preempted, and I was wrong to take it for the limit of an idle machine.
 The two slow Node runs are the snapshots that write three times as much memory, not an effect of mounts. One host stays
 under the goal of 4,000 a second while four together pass it, so the remaining limit is probably inside one host: its
 eight launchers, or its one image's inodes. I have not found which.
+
+## V8's sweeping
+
+About one Node snapshot in three restored in 10 ms with 5 MiB of private memory on the quiet machine. The figures here are
+from four cores of the shared development machine, beside other load, with Node.js 20.20 and the heap of 1 million objects.
+
+With an empty handler, only 2 of 172 snapshots were unusual (856 and 1,036 KiB against about 620), and the extra pages were
+in the `malloc` heap. My first guesses, transparent huge pages and glibc sorting its free lists, were wrong: huge pages
+are off unless requested, and freeing 50,000 buffers before the snapshot changed nothing. A handler that compiles 300 small
+functions, and so allocates in the old generation, made it reproducible, and only with the large heap. Comparing a copy
+with its snapshot showed pairs of list pointers changing from zero across the `malloc` heap.
+
+My reading: `gc()` returns while pages are still being swept, and a second call only finishes the first one's sweeping and
+starts its own. V8 links the swept pages into its free lists when an allocation first finds them empty, which writes to
+the header and the free-list nodes of every page. Whether a copy's first invocation gets there depends on how much
+free memory happened to be linked at the snapshot. `v8.getHeapCodeStatistics()` iterates the heap, which completes
+sweeping first.
+
+| Before the snapshot, compiling handler | Snapshots with about 1,300 faults and 2.9 MB, not 640 and 1.4 MB | Median of 7 restores, range over snapshots (ms) |
+| --- | --- | --- |
+| `gc(); gc()` | 11 of 12 | 13.3 to 19.2 |
+| `gc(); gc(); getHeapCodeStatistics()` | 0 of 12 | 10.9 to 13.9 |
+| `gc(); getHeapCodeStatistics()` (adopted) | 0 of 12 | 10.3 to 13.7 |
+| `gc(); gc()` and a scavenge, on one core | 3 of 5 | not compared |
+
+The first three rows alternated in groups of six. The empty handler's usual cost is unchanged, at about 370 faults. I never
+saw the full 5 MiB here, so the quiet machine's case is explained by inference. `BenchmarkFirstInvocation` in `test/corpus`
+has the compiling handler with both heaps.
