@@ -56,7 +56,7 @@ func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no gateway endpoint is configured")
 	}
-	c := &Client{authorization: "Bearer " + config.Token, httpClient: config.HTTPClient}
+	c := &Client{authorization: "Bearer " + strings.TrimSpace(config.Token), httpClient: config.HTTPClient}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(strings.TrimSpace(endpoint))
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
@@ -111,8 +111,8 @@ func (c *Client) send(ctx context.Context, method, requestURL string, header htt
 	return c.httpClient.Do(request)
 }
 
-// sendIdempotent tries each endpoint at most once, until one responds with anything but a 503,
-// which a gateway that is cut off from the cluster gives.
+// sendIdempotent tries each endpoint at most once, until one responds with anything but a temporary
+// failure.
 func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
 	nextEndpoint := c.newRotation()
 	for range c.endpoints {
@@ -120,7 +120,7 @@ func (c *Client) sendIdempotent(ctx context.Context, method, path string, body [
 			response.Body.Close()
 		}
 		response, err = c.send(ctx, method, nextEndpoint()+path, nil, bytes.NewReader(body))
-		isTemporary := isNetworkError(err) || err == nil && response.StatusCode == http.StatusServiceUnavailable
+		isTemporary := isNetworkError(err) || err == nil && isTemporaryStatus(response.StatusCode)
 		if !isTemporary || ctx.Err() != nil {
 			break
 		}
@@ -131,6 +131,18 @@ func (c *Client) sendIdempotent(ctx context.Context, method, path string, body [
 func isNetworkError(err error) bool {
 	_, ok := errors.AsType[*url.Error](err)
 	return ok
+}
+
+// isTemporaryStatus reports whether another try may succeed. A gateway that is cut off from the
+// cluster answers 503, and a load balancer whose gateway has failed 502 or 504.
+func isTemporaryStatus(status int) bool {
+	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
+}
+
+// isTemporaryError reports whether err is a network error or has a temporary status.
+func isTemporaryError(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isNetworkError(err) || isProblem && isTemporaryStatus(problem.Status)
 }
 
 // callJSON makes an idempotent request. input and output may be nil.

@@ -40,7 +40,7 @@ func TestConcurrentCallsEachReachTheLiveGateway(t *testing.T) {
 }
 
 func TestInvokeRetriesUnderOneID(t *testing.T) {
-	statuses := []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusAccepted, http.StatusOK}
+	statuses := []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusAccepted, http.StatusOK}
 	ids := make(chan string, len(statuses))
 	c := newClient(t, func(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(statuses[len(ids)])

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,12 +86,12 @@ func (c *Client) submitOnce(ctx context.Context, endpoint string, request Reques
 
 // Get reads an invocation's state, and waits up to wait for its result.
 func (c *Client) Get(ctx context.Context, function, id string, wait time.Duration) (*Invocation, error) {
-	return readInvocation(c.sendIdempotent(ctx, http.MethodGet, formatInvocationPath(function, id)+formatWait(wait), nil))
+	return readInvocation(c.getInvocation(ctx, function, id, formatWait(wait)))
 }
 
 // GetLogs returns the end of what a completed invocation wrote to standard output and error.
 func (c *Client) GetLogs(ctx context.Context, function, id string) ([]byte, error) {
-	response, err := c.sendIdempotent(ctx, http.MethodGet, formatInvocationPath(function, id)+"/logs", nil)
+	response, err := c.getInvocation(ctx, function, id, "/logs")
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +133,7 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 			continue
 		case isRefused:
 			unreachableSince, delay = time.Time{}, refused.RetryAfter
-		case !isNetworkError(err):
+		case !isTemporaryError(err):
 			return nil, err
 		case unreachableSince.IsZero():
 			unreachableSince = time.Now()
@@ -149,8 +150,13 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 	}
 }
 
-func formatInvocationPath(function, id string) string {
-	return formatFunctionPath(function) + "/invocations/" + url.PathEscape(id)
+// getInvocation requests an invocation's URL followed by suffix.
+func (c *Client) getInvocation(ctx context.Context, function, id, suffix string) (*http.Response, error) {
+	// An ID such as "." would be redirected to another resource.
+	if err := api.ValidateInvocationID(id); err != nil {
+		return nil, err
+	}
+	return c.sendIdempotent(ctx, http.MethodGet, formatFunctionPath(function)+"/invocations/"+url.PathEscape(id)+suffix, nil)
 }
 
 func formatWait(wait time.Duration) string {
@@ -174,7 +180,8 @@ func readInvocation(response *http.Response, err error) (*Invocation, error) {
 	switch response.StatusCode {
 	case http.StatusOK, http.StatusAccepted:
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		retryAfter := max(parseMilliseconds(header.Get(api.HeaderRetryAfterMs)), time.Millisecond)
+		// A load balancer's own refusal names no delay in milliseconds.
+		retryAfter := cmp.Or(parseMilliseconds(header.Get(api.HeaderRetryAfterMs)), networkRetryDelay)
 		return nil, &RefusedError{Problem: readProblem(response), ID: invocation.ID, RetryAfter: retryAfter}
 	default:
 		return nil, readProblem(response)
