@@ -48,6 +48,9 @@ type Node struct {
 	// Command starts the node, with Env added to the environment.
 	Command []string `json:"command"`
 	Env     []string `json:"env,omitempty"`
+
+	// logOffset is where the output of the process begins in its log, if this process started it.
+	logOffset int64
 }
 
 // HasRole reports whether the node has a role.

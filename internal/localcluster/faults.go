@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -149,21 +147,6 @@ func (c *Cluster) postFault(ctx context.Context, node Node, fault string) error 
 		return fmt.Errorf("%s on %s: %w", fault, node.Name, err)
 	}
 	return nil
-}
-
-func (c *Cluster) callNode(ctx context.Context, node Node, method, path string) (status int, body string, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.HTTPAddress+path, nil)
-	if err != nil {
-		return 0, "", err
-	}
-	request.Header.Set("Authorization", "Bearer "+c.initial.Token)
-	response, err := probeClient.Do(request)
-	if err != nil {
-		return 0, "", err
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return response.StatusCode, strings.TrimSpace(string(content)), err
 }
 
 func (c *Cluster) getRunningNode(name string) (Node, error) {

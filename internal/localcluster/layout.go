@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/netip"
@@ -63,12 +64,15 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 		{api.RoleGateway, cmp.Or(options.Gateways, DefaultGateways)},
 		{api.RoleHost, cmp.Or(options.Hosts, DefaultHosts)},
 	}
+	if options.Stores == 2 {
+		return Description{}, errors.New("store count 2 must be 1, or at least 3: a quorum of two stores cannot lose either")
+	}
 	description := Description{FormatVersion: descriptionVersion, Token: rand.Text(), InvokeToken: rand.Text()}
 	// A loopback address of its own keeps a stopped node's ports free from other clusters.
 	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
 	var stores []string
 	for _, group := range counts {
-		if group.count < 1 || len(description.Nodes)+group.count > maxNodeCount {
+		if group.count < 1 || group.count > maxNodeCount-len(description.Nodes) {
 			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.role, group.count, maxNodeCount)
 		}
 		for index := range group.count {

@@ -5,31 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
 
-const (
-	startTimeout = 3 * time.Minute
-	pollInterval = 20 * time.Millisecond
-	probeTimeout = 2 * time.Second
-	logTailBytes = 2000
-	// cgroupRemovalTimeout allows for sandboxes that are still exiting.
-	cgroupRemovalTimeout = 20 * time.Second
-)
-
-// probeClient ignores proxy settings, since nodes listen on loopback.
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+// cgroupRemovalTimeout allows for sandboxes that are still exiting.
+const cgroupRemovalTimeout = 20 * time.Second
 
 // Up starts a cluster and returns once it serves and can lose a node. If the directory holds a
-// stopped cluster, that one starts again with its data and its original layout.
+// stopped cluster, that one starts again with its data and its original layout. A new cluster that
+// fails to start leaves only its logs and certificates.
 func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	c := &Cluster{detach: options.Detach}
 	if c.directory, err = filepath.Abs(options.Directory); err != nil {
@@ -43,116 +33,88 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := c.startNodes(options); err != nil {
-		return nil, err
+	isNew, err := c.startNodes(options)
+	if err == nil {
+		if err = c.waitServing(ctx); err != nil {
+			err = errors.Join(err, c.Down())
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	if err := c.waitServing(ctx); err != nil {
-		return nil, errors.Join(err, c.Down())
+	if err == nil {
+		return c, nil
 	}
-	return c, nil
+	if isNew {
+		err = errors.Join(err, c.discard())
+	}
+	return nil, err
 }
 
-func (c *Cluster) startNodes(options Options) error {
+// startNodes leaves no node running if it fails. isNew reports that it has planned a new cluster.
+func (c *Cluster) startNodes(options Options) (isNew bool, err error) {
 	unlock, err := c.lock()
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer unlock()
 
 	description, err := c.Describe()
-	if errors.Is(err, os.ErrNotExist) {
-		description, err = c.planNodes(options)
+	if isNew = errors.Is(err, os.ErrNotExist); isNew {
+		if description, err = c.planNodes(options); err == nil {
+			err = c.checkNoData(description.Nodes)
+		}
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	if slices.ContainsFunc(description.Nodes, Node.IsRunning) {
-		return fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
+		return false, fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
 	}
+	c.initial = description
+	if err = c.startProcesses(options.Binary); err == nil {
+		err = c.writeDescription(c.initial)
+	}
+	if err != nil {
+		err = errors.Join(err, killNodes(c.initial.Nodes))
+	}
+	return isNew, err
+}
+
+// checkNoData keeps a new cluster from adopting, or discarding, files that it did not write.
+func (c *Cluster) checkNoData(nodes []Node) error {
+	for _, node := range nodes {
+		if _, err := os.Lstat(c.DataDirectory(node.Name)); err == nil {
+			return fmt.Errorf("%s exists but %s does not; choose another --dir, or empty this one", c.DataDirectory(node.Name), descriptionFile)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startProcesses(binary string) error {
 	authority, err := pki.OpenAuthority(filepath.Join(c.directory, "authority"))
 	if err != nil {
 		return err
 	}
-	c.initial = description
-	for index := range description.Nodes {
-		node := &description.Nodes[index]
-		node.Command[0] = options.Binary
-		if err = authority.Issue(c.certificateDirectory(node.Name), node.Name, pki.DefaultValidity); err == nil {
-			err = c.startProcess(node)
-		}
-		if err != nil {
-			return errors.Join(err, killNodes(description.Nodes))
-		}
-	}
-	return c.writeDescription(description)
-}
-
-func (c *Cluster) waitServing(ctx context.Context) error {
-	for _, node := range c.initial.Nodes {
-		if err := c.waitForNode(ctx, node, func(status int) bool { return status == http.StatusOK }); err != nil {
+	for index := range c.initial.Nodes {
+		node := &c.initial.Nodes[index]
+		node.Command[0] = binary
+		if err := authority.Issue(c.certificateDirectory(node.Name), node.Name, pki.DefaultValidity); err != nil {
 			return err
 		}
-	}
-	// Every gateway must have every node in its view, and every host a session with its scheduler.
-	gateways, err := c.NewClient()
-	if err != nil {
-		return err
-	}
-	defer gateways.Close()
-	for range c.initial.Gateways {
-		err := pollUntil(ctx, func() (bool, error) {
-			status, err := gateways.GetStatus(ctx)
-			if err == nil && (len(status.Problems) > 0 || len(status.Nodes) < len(c.initial.Nodes)) {
-				err = fmt.Errorf("%d of %d nodes have joined: %s", len(status.Nodes), len(c.initial.Nodes), strings.Join(status.Problems, "; "))
-			}
-			return err == nil, err
-		})
-		if err != nil {
+		if err := c.startProcess(node); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// waitForNode polls a node's health until isExpected accepts the status. It fails if the node exits.
-func (c *Cluster) waitForNode(ctx context.Context, node Node, isExpected func(status int) bool) error {
-	return pollUntil(ctx, func() (bool, error) {
-		if !node.IsRunning() {
-			return true, fmt.Errorf("%s exited: %s", node.Name, c.readLogTail(node.Name))
-		}
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		status, body, err := c.callNode(probeCtx, node, http.MethodGet, "/healthz")
-		if err == nil && !isExpected(status) {
-			err = fmt.Errorf("%s is not ready: %s", node.Name, body)
-		}
-		return err == nil, err
-	})
-}
-
-// pollUntil calls check until it is done, and returns its last error.
-func pollUntil(ctx context.Context, check func() (done bool, err error)) error {
-	for {
-		done, err := check()
-		if done {
+// discard removes a cluster that never served, except for its logs. Otherwise the next Up would
+// repeat the flags that made this one fail.
+func (c *Cluster) discard() error {
+	for _, node := range c.initial.Nodes {
+		if err := os.RemoveAll(c.DataDirectory(node.Name)); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
 	}
-}
-
-func (c *Cluster) readLogTail(name string) string {
-	content, err := os.ReadFile(c.LogPath(name))
-	if err != nil {
-		return err.Error()
-	}
-	return strings.TrimSpace(string(content[max(0, len(content)-logTailBytes):]))
+	return os.RemoveAll(filepath.Join(c.directory, descriptionFile))
 }
 
 // Down stops every node and keeps the data. Everything acknowledged is on disk already, so a node

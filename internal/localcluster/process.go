@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"os/exec"
@@ -46,6 +47,9 @@ func (c *Cluster) startProcess(node *Node) error {
 		return err
 	}
 	defer logFile.Close()
+	if node.logOffset, err = logFile.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
 
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Dir = c.directory

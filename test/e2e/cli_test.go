@@ -30,6 +30,8 @@ func TestDailyCommands(t *testing.T) {
 	}
 
 	requireFailure("burst cluster up", "status")
+	// A cluster that never served does not pass its flags on to the next one.
+	requireFailure("unknown flag: --misspelled", "cluster", "up", "--dir", directory, "--detach", "--", "--misspelled")
 	run("cluster", "up", "--dir", directory, "--hosts", "2", "--detach")
 	cluster, err := localcluster.Open(directory)
 	require.NoError(t, err)
