@@ -11,7 +11,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -78,8 +77,8 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	if err := checkPermission(findPermission(request.payloadHash), request); err != nil {
 		return err
 	}
-	if len(event.Bytes()) > 0 && !json.Valid(event.Bytes()) {
-		return newError(kindInvalidContent, "Could not parse request body into json: the payload of %d bytes is not valid JSON", len(event.Bytes()))
+	if err := validatePayload(event.Bytes()); err != nil {
+		return err
 	}
 	if request.invocationType == typeDryRun {
 		if err := h.CheckFunction(r.Context(), request.function); err != nil {

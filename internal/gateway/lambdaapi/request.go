@@ -126,3 +126,17 @@ func decodeClientContext(encoded string) (string, error) {
 	}
 	return compact.String(), nil
 }
+
+// validatePayload accepts JSON, or nothing.
+func validatePayload(payload []byte) error {
+	if len(payload) == 0 || json.Valid(payload) {
+		return nil
+	}
+	const prefix = "Could not parse request body into json"
+	for _, mark := range []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"} {
+		if bytes.HasPrefix(payload, []byte(mark)) {
+			return newError(kindInvalidContent, "%s: the payload starts with a byte order mark; save it as UTF-8 without one", prefix)
+		}
+	}
+	return newError(kindInvalidContent, "%s: %v", prefix, json.Unmarshal(payload, new(json.RawMessage)))
+}
