@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // Runtimes.
@@ -77,6 +78,11 @@ func (s *DeploySpec) Normalize() error {
 	case len(s.WarmupEvents) > MaxWarmupEvents:
 		return fmt.Errorf("%d warm-up events exceed the limit of %d", len(s.WarmupEvents), MaxWarmupEvents)
 	}
+	for index, event := range s.WarmupEvents {
+		if len(event) > MaxEventBytes {
+			return fmt.Errorf("warm-up event %d has %d bytes, above the limit of %d", index+1, len(event), MaxEventBytes)
+		}
+	}
 	if err := validateEgress(s.AllowEgress); err != nil {
 		return err
 	}
@@ -102,6 +108,10 @@ func validateEnv(env map[string]string) error {
 	for key, value := range env {
 		if key == "" || strings.ContainsAny(key, "=\x00") || strings.Contains(value, "\x00") {
 			return fmt.Errorf("environment variable %q needs a non-empty name without = and no NUL byte", key)
+		}
+		// JSON would replace the invalid bytes.
+		if !utf8.ValidString(key) || !utf8.ValidString(value) {
+			return fmt.Errorf("environment variable %q is not valid UTF-8", key)
 		}
 		byteCount += len(key) + len(value)
 	}

@@ -22,12 +22,16 @@ func newBackupCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			path := arguments[0]
+			// The rename would fail on a directory only after the transfer, and would replace a device.
+			if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+				return fmt.Errorf("%s is not a regular file; name the backup's file", path)
+			}
 			file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
 			if err != nil {
-				return err
+				return fmt.Errorf("create %s: %w", path, err)
 			}
 			defer func() { _ = file.Cleanup() }() // does nothing after the rename
-			progress := newByteProgressBar("backing up")
+			progress := newByteProgressBar("Backing up")
 			byteCount, err := c.Backup(ctx, io.MultiWriter(file, progress))
 			_ = progress.Finish()
 			if err != nil {
@@ -37,7 +41,7 @@ func newBackupCommand() *cobra.Command {
 				return err
 			}
 			return printOutput(map[string]any{"path": path, "bytes": byteCount}, func(w io.Writer) {
-				fmt.Fprintf(w, "wrote %s to %s\n", humanize.Bytes(uint64(byteCount)), path)
+				fmt.Fprintf(w, "Wrote %s to %s\n", humanize.Bytes(uint64(byteCount)), path)
 			})
 		}),
 	}
@@ -63,11 +67,11 @@ file and the flags that the store will run with, and then start all nodes.`,
 				return err
 			}
 			defer file.Close()
-			progress := newByteProgressBar("restoring")
+			progress := newByteProgressBar("Restoring")
 			target := backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin}
 			err = backup.Restore(command.Context(), target, io.TeeReader(file, progress))
 			if _ = progress.Finish(); err == nil {
-				printNotice("restored %s into %s", config.Name, config.DataDirectory)
+				printNotice("Restored %s into %s", config.Name, config.DataDirectory)
 			}
 			return err
 		},

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,18 +23,7 @@ The first use creates the cluster's certificate authority in DIR/authority; keep
 Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SIGHUP.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, names []string) error {
-			authority, err := pki.OpenAuthority(filepath.Join(directory, "authority"))
-			if err != nil {
-				return err
-			}
-			for _, name := range names {
-				nodeDirectory := filepath.Join(directory, "nodes", filepath.Base(name))
-				if err := authority.Issue(nodeDirectory, name, validity); err != nil {
-					return err
-				}
-				printNotice("Wrote %s", nodeDirectory)
-			}
-			return nil
+			return issueCertificates(directory, names, validity)
 		},
 	}
 	issue.Flags().StringVar(&directory, "dir", "burst-certificates", "directory of the authority and the issued certificates")
@@ -40,4 +31,27 @@ Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SI
 	command := &cobra.Command{Use: "cert", Short: "Manage the certificates of a cluster"}
 	command.AddCommand(issue)
 	return command
+}
+
+func issueCertificates(directory string, names []string, validity time.Duration) error {
+	if validity <= 0 {
+		return fmt.Errorf("--validity %s must be positive", validity)
+	}
+	for _, name := range names {
+		if strings.Trim(name, ".") == "" || strings.ContainsAny(name, "/, ") {
+			return fmt.Errorf("%q is not a node name; pass each name as its own argument", name)
+		}
+	}
+	authority, err := pki.OpenAuthority(filepath.Join(directory, "authority"))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		nodeDirectory := filepath.Join(directory, "nodes", name)
+		if err := authority.Issue(nodeDirectory, name, validity); err != nil {
+			return err
+		}
+		printNotice("Wrote %s", nodeDirectory)
+	}
+	return nil
 }

@@ -81,6 +81,9 @@ Flags after -- go to every "burst node".`,
 }
 
 func runLocalCluster(ctx context.Context, options localcluster.Options) error {
+	if _, err := localcluster.Open(options.Directory); err == nil {
+		printNotice("%s holds a cluster, which keeps its original nodes and flags. Use another --dir for different ones.", options.Directory)
+	}
 	cluster, err := localcluster.Up(ctx, options)
 	if err != nil {
 		return err

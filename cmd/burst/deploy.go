@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
@@ -91,18 +88,4 @@ func (f deployFlags) applyTo(spec *api.DeploySpec) error {
 		spec.WarmupEvents = append(spec.WarmupEvents, event)
 	}
 	return nil
-}
-
-// newByteProgressBar returns a bar of unknown length that shows only on a terminal.
-func newByteProgressBar(description string) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(-1,
-		progressbar.OptionSetDescription(description),
-		progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionShowBytes(true),
-		progressbar.OptionShowCount(),
-		progressbar.OptionSpinnerType(14),
-		progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionClearOnFinish(),
-	)
 }

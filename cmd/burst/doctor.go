@@ -14,6 +14,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bench"
 	"github.com/burst-runtime/burst/internal/host"
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
 
@@ -25,6 +26,8 @@ type diagnosis struct {
 	Optional bool `json:"optional"`
 }
 
+func (d diagnosis) isFailure() bool { return d.Problem != "" && !d.Optional }
+
 func newDoctorCommand() *cobra.Command {
 	var slots int
 	command := &cobra.Command{
@@ -32,11 +35,14 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check this machine and the cluster, and name the fix for each problem",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if slots < 1 {
+				return fmt.Errorf("--slots %d must be at least 1", slots)
+			}
 			diagnoses := diagnose(command.Context(), slots)
 			if err := printOutput(diagnoses, func(w io.Writer) { writeDiagnoses(w, diagnoses) }); err != nil {
 				return err
 			}
-			if slices.ContainsFunc(diagnoses, func(d diagnosis) bool { return d.Problem != "" && !d.Optional }) {
+			if slices.ContainsFunc(diagnoses, diagnosis.isFailure) {
 				return errors.New("a check failed")
 			}
 			return nil
@@ -54,7 +60,8 @@ func diagnose(ctx context.Context, slots int) (diagnoses []diagnosis) {
 		}
 		diagnoses = append(diagnoses, result)
 	}
-	add("this machine can run sandboxes", false, sandbox.CheckPrerequisites())
+	add("this machine can run sandboxes", false, errors.Join(sandbox.CheckPrerequisites(), checkFUSE()))
+	add("it can limit their memory", false, cgroup.Check())
 	add(fmt.Sprintf("its limits allow %d sandboxes", slots), false, bench.CheckLimits(1, slots))
 	for _, program := range []string{"python3", "node"} {
 		_, err := exec.LookPath(program)
@@ -65,6 +72,14 @@ func diagnose(ctx context.Context, slots int) (diagnoses []diagnosis) {
 	}
 	add("the cluster serves and can lose a node", os.Getenv("BURST_ENDPOINT") == "", checkCluster(ctx))
 	return diagnoses
+}
+
+func checkFUSE() error {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("%w: run modprobe fuse, or pass the device to the container", err)
+	}
+	return device.Close()
 }
 
 func checkCluster(ctx context.Context) error {
@@ -87,8 +102,10 @@ func checkCluster(ctx context.Context) error {
 func writeDiagnoses(w io.Writer, diagnoses []diagnosis) {
 	for _, result := range diagnoses {
 		verdict := "ok"
-		if result.Problem != "" {
-			verdict = map[bool]string{true: "warning", false: "FAILED"}[result.Optional]
+		if result.isFailure() {
+			verdict = "FAILED"
+		} else if result.Problem != "" {
+			verdict = "warning"
 		}
 		fmt.Fprintf(w, "%s\t%s\n", verdict, result.Check)
 		for line := range strings.Lines(result.Problem) {

@@ -79,10 +79,16 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
 	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch the chunks of a hot version only on faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
-	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory and process limits with cgroups")
+	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory limits with cgroups")
 	return flags
 }
 
-func readTokens(variable string) []string {
-	return strings.FieldsFunc(os.Getenv(variable), func(r rune) bool { return r == ',' })
+// readTokens drops the white space around each token, which no HTTP header could carry.
+func readTokens(variable string) (tokens []string) {
+	for token := range strings.SplitSeq(os.Getenv(variable), ",") {
+		if token = strings.TrimSpace(token); token != "" {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
 }

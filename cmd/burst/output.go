@@ -6,6 +6,10 @@ import (
 	"io"
 	"os"
 	"text/tabwriter"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
 )
 
 // isJSONOutput is the --json flag.
@@ -31,4 +35,18 @@ func printOutput(document any, writeText func(io.Writer)) error {
 // printNotice tells a person what happened, without touching the command's data.
 func printNotice(format string, arguments ...any) {
 	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+}
+
+// newByteProgressBar returns a bar of unknown length that shows only on a terminal.
+func newByteProgressBar(description string) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(-1,
+		progressbar.OptionSetDescription(description),
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionShowBytes(true),
+		progressbar.OptionShowCount(),
+		progressbar.OptionSpinnerType(14),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish(),
+	)
 }

@@ -73,6 +73,7 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 	hasWork := func(node api.Node) bool {
 		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
 	}
+	var reportedProblems []string
 	for {
 		select {
 		case <-time.After(drainPollInterval):
@@ -87,5 +88,9 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 			printNotice("%s can be stopped.", name)
 			return nil
 		}
+		if len(status.Problems) > 0 && !slices.Equal(status.Problems, reportedProblems) {
+			printNotice("Waiting until this is resolved: %s", strings.Join(status.Problems, "; "))
+		}
+		reportedProblems = status.Problems
 	}
 }

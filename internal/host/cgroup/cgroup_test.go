@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -13,6 +14,7 @@ import (
 )
 
 func openPool(t *testing.T) *Pool {
+	require.NoError(t, Check())
 	pool, err := NewPool()
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -74,25 +76,35 @@ func TestFindOwnCgroup(t *testing.T) {
 	assert.Empty(t, findOwnCgroup(mounts, memberships, "pids"))
 }
 
-func TestFindUnifiedParent(t *testing.T) {
-	root := t.TempDir()
-	for name, content := range map[string]string{
-		"slice/cgroup.subtree_control":                "cpu memory pids\n",
-		"slice/session/cgroup.subtree_control":        "",
-		"slice/session/cgroup.procs":                  "1\n" + strconv.Itoa(os.Getpid()) + "\n",
-		"slice/service/cgroup.subtree_control":        "",
-		"slice/service/cgroup.procs":                  strconv.Itoa(os.Getpid()) + "\n",
-		"slice/service/" + hostLeaf + "/cgroup.procs": "",
-		"plain/cgroup.subtree_control":                "cpu\n",
+func TestPrepareUnifiedParent(t *testing.T) {
+	root, self := t.TempDir(), strconv.Itoa(os.Getpid())+"\n"
+	for directory, files := range map[string]struct{ controllers, subtreeControl, processes string }{
+		"slice":                     {"cpu memory", "cpu memory", ""},
+		"slice/session":             {"cpu memory", "", "1\n" + self},
+		"slice/service":             {"cpu memory", "", self},
+		"slice/started":             {"cpu memory", "memory", ""},
+		"slice/started/" + hostLeaf: {"memory", "", self},
+		"container":                 {"cpu memory", "", "1\n" + self},
+		"racing":                    {"cpu memory", "", "1\n"},
+		"racing/" + hostLeaf:        {"", "", self},
+		"plain":                     {"cpu", "cpu", self},
 	} {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o755))
-		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o644))
+		require.NoError(t, os.MkdirAll(filepath.Join(root, directory), 0o755))
+		for name, content := range map[string]string{
+			"cgroup.controllers": files.controllers, "cgroup.subtree_control": files.subtreeControl, "cgroup.procs": files.processes,
+		} {
+			require.NoError(t, os.WriteFile(filepath.Join(root, directory, name), []byte(content), 0o644))
+		}
 	}
-	for own, expected := range map[string]string{"slice/session": "slice", "slice/service": "slice/service"} {
-		parent, err := findUnifiedParent(filepath.Join(root, own))
-		require.NoError(t, err)
+	for own, expected := range map[string]string{
+		"slice/session": "slice", "slice/service": "slice/service", "slice/started/" + hostLeaf: "slice/started",
+		"container": "container", "racing/" + hostLeaf: "racing",
+	} {
+		parent, err := prepareUnifiedParent(filepath.Join(root, own))
+		require.NoError(t, err, own)
 		assert.Equal(t, filepath.Join(root, expected), parent)
+		assert.Contains(t, strings.Join(readFields(parent, "cgroup.subtree_control"), " "), "memory", own)
 	}
-	_, err := findUnifiedParent(filepath.Join(root, "plain"))
+	_, err := prepareUnifiedParent(filepath.Join(root, "plain"))
 	assert.ErrorContains(t, err, "Delegate=yes")
 }

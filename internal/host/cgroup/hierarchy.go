@@ -3,18 +3,12 @@ package cgroup
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
-
-// hostLeaf holds the host process on v2, where a cgroup whose children have
-// controllers cannot have processes.
-const hostLeaf = "burst.host"
 
 // version holds what differs between cgroup v1 and v2.
 type version struct {
@@ -27,14 +21,33 @@ var (
 	version2 = version{"memory.max", "max", "memory.swap.max", "memory.events", "cgroup.procs"}
 )
 
-// enableMemoryController gives the children of a v2 cgroup the controller.
-func enableMemoryController(directory string) error {
-	return writeValue(directory, "cgroup.subtree_control", "+memory")
+// Check returns an error, with its fix, if NewPool cannot succeed on this machine. It changes nothing.
+func Check() error {
+	version, own, err := findMemoryCgroup()
+	if err != nil {
+		return err
+	}
+	if err := unix.Access(own, unix.W_OK); err != nil {
+		return fmt.Errorf("cannot write to %s (%w): run as root, in a container with --privileged", own, err)
+	}
+	if version == version2 && !listsMemory(own, "cgroup.controllers") && findMemoryAncestor(own) == "" {
+		return newNoControllerError(own)
+	}
+	return nil
 }
 
 // findParent returns the directory under which a pool creates its own: this
 // process's cgroup, so that its limit also bounds the sandboxes.
 func findParent() (version, string, error) {
+	version, parent, err := findMemoryCgroup()
+	if err == nil && version == version2 {
+		parent, err = prepareUnifiedParent(parent)
+	}
+	return version, parent, err
+}
+
+// findMemoryCgroup returns this process's directory in the hierarchy that limits memory.
+func findMemoryCgroup() (version, string, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return version{}, "", err
@@ -51,12 +64,10 @@ func findParent() (version, string, error) {
 	if own := findOwnCgroup(mounts, memberships, "memory"); own != "" {
 		return version1, own, nil
 	}
-	own := findOwnCgroup(mounts, memberships, "")
-	if own == "" {
-		return version{}, "", errors.New("no cgroup file system is mounted; mount one with: mount -t cgroup2 none /sys/fs/cgroup")
+	if own := findOwnCgroup(mounts, memberships, ""); own != "" {
+		return version2, own, nil
 	}
-	parent, err := findUnifiedParent(own)
-	return version2, parent, err
+	return version{}, "", errors.New("no cgroup file system is mounted; mount one with: mount -t cgroup2 none /sys/fs/cgroup")
 }
 
 // findOwnCgroup returns this process's directory in the v1 hierarchy of
@@ -76,28 +87,4 @@ func findOwnCgroup(mounts []*procfs.MountInfo, memberships []procfs.Cgroup, cont
 		}
 	}
 	return ""
-}
-
-// findUnifiedParent returns own if this process is alone in it, as in a systemd
-// service. Otherwise, as in a login session, own cannot have children with
-// controllers, and the result is the nearest ancestor that already does.
-func findUnifiedParent(own string) (string, error) {
-	processes, _ := os.ReadFile(filepath.Join(own, "cgroup.procs"))
-	if filepath.Base(own) != hostLeaf && strings.TrimSpace(string(processes)) == strconv.Itoa(os.Getpid()) {
-		leaf := filepath.Join(own, hostLeaf)
-		err := errors.Join(os.MkdirAll(leaf, 0o755), writeValue(leaf, "cgroup.procs", "0"), enableMemoryController(own))
-		if err != nil {
-			return "", fmt.Errorf("enable the memory controller in %s (under systemd, set Delegate=yes): %w", own, err)
-		}
-		return own, nil
-	}
-	for directory := own; ; directory = filepath.Dir(directory) {
-		enabled, err := os.ReadFile(filepath.Join(directory, "cgroup.subtree_control"))
-		if err != nil {
-			return "", fmt.Errorf("neither %s nor an ancestor has memory in cgroup.subtree_control; run the host as a systemd service with Delegate=yes", own)
-		}
-		if slices.Contains(strings.Fields(string(enabled)), "memory") {
-			return directory, nil
-		}
-	}
 }
