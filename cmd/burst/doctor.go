@@ -88,13 +88,11 @@ func checkCluster(ctx context.Context) error {
 		return err
 	}
 	status, err := c.GetStatus(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(status.Problems) > 0:
-		return errors.New(strings.Join(status.Problems, "\n"))
-	case !status.FullyReplicated:
-		return errors.New("run at least three stores, and two each of gateways, schedulers and hosts")
+	}
+	if problems := listProblems(status); len(problems) > 0 {
+		return errors.New(strings.Join(problems, "\n"))
 	}
 	return nil
 }

@@ -45,9 +45,17 @@ func writeStatus(w io.Writer, status api.Status) {
 	}
 	fmt.Fprintf(w, "\nFully replicated: %t\n", status.FullyReplicated)
 	fmt.Fprintf(w, "Unfinished invocations: %d, the oldest for %s\n", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
-	for _, description := range status.Problems {
+	for _, description := range listProblems(status) {
 		fmt.Fprintf(w, "Problem: %s\n", description)
 	}
+}
+
+// listProblems also explains a healthy cluster that has too few nodes to lose one.
+func listProblems(status api.Status) []string {
+	if len(status.Problems) == 0 && !status.FullyReplicated {
+		return []string{"surviving the loss of a node needs three stores, and two each of gateways, schedulers and hosts"}
+	}
+	return status.Problems
 }
 
 func newDrainCommand() *cobra.Command {
@@ -55,7 +63,10 @@ func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NODE",
 		Short: "Move work away from a node, and return when it can be stopped",
-		Args:  cobra.ExactArgs(1),
+		Long: `Move work away from a node, and return when it can be stopped.
+
+A node with the store role is removed from the cluster for good. To upgrade one, just restart it.`,
+		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			if err := c.SetDraining(ctx, arguments[0], !undo); err != nil || undo {
 				return err
