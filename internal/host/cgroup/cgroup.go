@@ -95,8 +95,8 @@ type Group struct {
 	pool      *Pool
 	directory string
 	limits    Limits
-	// earlierOOMKills is the count of kills among the group's previous users.
-	earlierOOMKills int
+	// The counters' values when the group's previous user released it.
+	earlierOOMKills, earlierLimitHits int
 }
 
 // SetLimits makes no system call if the limits are the current ones.
@@ -121,22 +121,31 @@ func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.v
 
 // WasOOMKilled reports whether the kernel has killed a process for lack of
 // memory since the group was acquired.
-func (g *Group) WasOOMKilled() bool { return g.readOOMKillCount() > g.earlierOOMKills }
+func (g *Group) WasOOMKilled() bool {
+	return g.readCounter(g.pool.version.oomKills) > g.earlierOOMKills
+}
+
+// HasReachedLimit reports whether the group's own limit has refused memory
+// since the group was acquired. If not, an OOM kill came from the machine or
+// from a parent's limit. On v1 a refusal counts even if reclaim then made room.
+func (g *Group) HasReachedLimit() bool {
+	return g.readCounter(g.pool.version.limitHits) > g.earlierLimitHits
+}
 
 // Release returns the group to its pool. Its processes must have exited.
 func (g *Group) Release() {
-	g.earlierOOMKills = g.readOOMKillCount()
+	g.earlierOOMKills = g.readCounter(g.pool.version.oomKills)
+	g.earlierLimitHits = g.readCounter(g.pool.version.limitHits)
 	g.pool.mu.Lock()
 	defer g.pool.mu.Unlock()
 	g.pool.idle = append(g.pool.idle, g)
 }
 
-// readOOMKillCount returns 0 if the count is unavailable; it only improves an
-// error message.
-func (g *Group) readOOMKillCount() int {
-	events, _ := os.ReadFile(filepath.Join(g.directory, g.pool.version.oomEventsFile))
-	for line := range strings.Lines(string(events)) {
-		if value, ok := strings.CutPrefix(line, "oom_kill "); ok {
+// readCounter returns 0 if the counter is unavailable.
+func (g *Group) readCounter(source counter) int {
+	content, _ := os.ReadFile(filepath.Join(g.directory, source.file))
+	for line := range strings.Lines(string(content)) {
+		if value, ok := strings.CutPrefix(line, source.linePrefix); ok {
 			count, _ := strconv.Atoi(strings.TrimSpace(value))
 			return count
 		}

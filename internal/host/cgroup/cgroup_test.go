@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const allocate100MB = `printf -v text '%*s' 100000000 ''`
+
 func openPool(t *testing.T) *Pool {
 	require.NoError(t, Check())
 	pool, err := NewPool()
@@ -30,13 +32,13 @@ func runInGroup(group *Group, script string) error {
 }
 
 func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
-	const allocate100MB = `printf -v text '%*s' 100000000 ''`
 	pool := openPool(t)
 	group, err := pool.Acquire(Limits{MemoryBytes: 16 << 20})
 	require.NoError(t, err)
 	err = runInGroup(group, allocate100MB)
 	require.ErrorContains(t, err, "killed")
 	assert.True(t, group.WasOOMKilled())
+	assert.True(t, group.HasReachedLimit())
 	group.Release()
 
 	reused, err := pool.Acquire(Limits{})
@@ -45,6 +47,17 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	err = runInGroup(reused, allocate100MB)
 	assert.NoError(t, err)
 	assert.False(t, reused.WasOOMKilled())
+	assert.False(t, reused.HasReachedLimit())
+}
+
+func TestMemoryLimitOfAParentIsNotTheGroups(t *testing.T) {
+	pool := openPool(t)
+	require.NoError(t, writeValue(pool.subtree.directory, pool.version.memoryLimitFile, strconv.Itoa(16<<20)))
+	group, err := pool.Acquire(Limits{MemoryBytes: 1 << 30})
+	require.NoError(t, err)
+	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
+	assert.True(t, group.WasOOMKilled())
+	assert.False(t, group.HasReachedLimit())
 }
 
 func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {

@@ -12,13 +12,23 @@ import (
 
 // version holds what differs between cgroup v1 and v2.
 type version struct {
-	memoryLimitFile, unlimitedMemory    string
-	swapFile, oomEventsFile, attachFile string
+	memoryLimitFile, unlimitedMemory string
+	swapFile, attachFile             string
+	oomKills, limitHits              counter
 }
 
+// counter locates a number in a cgroup's file.
+type counter struct{ file, linePrefix string }
+
 var (
-	version1 = version{"memory.limit_in_bytes", "-1", "memory.swappiness", "memory.oom_control", "tasks"}
-	version2 = version{"memory.max", "max", "memory.swap.max", "memory.events", "cgroup.procs"}
+	version1 = version{
+		memoryLimitFile: "memory.limit_in_bytes", unlimitedMemory: "-1", swapFile: "memory.swappiness", attachFile: "tasks",
+		oomKills: counter{"memory.oom_control", "oom_kill "}, limitHits: counter{"memory.failcnt", ""},
+	}
+	version2 = version{
+		memoryLimitFile: "memory.max", unlimitedMemory: "max", swapFile: "memory.swap.max", attachFile: "cgroup.procs",
+		oomKills: counter{"memory.events", "oom_kill "}, limitHits: counter{"memory.events", "oom "},
+	}
 )
 
 // Check returns an error, with its fix, if NewPool cannot succeed on this machine. It changes nothing.
