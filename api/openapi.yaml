@@ -265,6 +265,7 @@ components:
         Retry-After: {schema: {type: integer}}
         Retry-After-Ms: {schema: {type: integer}}
         Burst-Invocation-Id: {$ref: "#/components/headers/InvocationID"}
+        Burst-Accept-Latency-Ms: {$ref: "#/components/headers/AcceptLatency"}
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Problem:

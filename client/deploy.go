@@ -43,13 +43,12 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	for remainingCount := max(deployAttemptCount, len(c.endpoints)); ; {
 		version, err = c.deployOnce(ctx, nextEndpoint(), deployment)
 		problem, isProblem := errors.AsType[*api.Problem](err)
-		isTemporary := isNetworkError(err) || isProblem && problem.Status == http.StatusServiceUnavailable
 		if isProblem && problem.Status == http.StatusTooManyRequests {
 			select {
 			case <-time.After(fullQueueDelay/2 + rand.N(fullQueueDelay)):
 			case <-ctx.Done():
 			}
-		} else if remainingCount--; remainingCount == 0 || !isTemporary {
+		} else if remainingCount--; remainingCount == 0 || !isTemporaryError(err) {
 			return version, err
 		}
 		if ctx.Err() != nil {
