@@ -14,7 +14,7 @@ Followers are never ticked. The event loop calls `ForgetLeader` and `Campaign` i
   40 ms more, unless it sees that the successor's log is behind.
 - A reset followed by a refused connection skips the timeout.
 - Silence is counted in the loop's own ticks, so a starved follower does not blame its leader.
-- A store that hears nothing from a peer says so in its pulses. Otherwise a leader that can only send
+- A store that hears nothing from a peer says so in its heartbeats. Otherwise a leader that can only send
   would hold its followers until CheckQuorum.
 
 ## The adaptive timeout
@@ -31,7 +31,7 @@ second partition probably hit a store that led no shard yet. `gaps_test.go` chec
 
 A leader applies only what it has synced, so a stalled disk stalls its groups, and it hands them over after
 the failure timeout. At first it chose any follower that was not flagged as stalled. Stores that share a
-disk stall together and their flags race, which moved leaders for nothing. Pulses now carry how long the
+disk stall together and their flags race, which moved leaders for nothing. Heartbeats now carry how long the
 write has been pending, and the target's must be short.
 
 ## Returning stores

@@ -22,7 +22,7 @@ A rolled-back disk cannot be recognized locally, so the remedy has to run at eve
 | Poll, then vote as if the log ended at the best reported position | Chosen. |
 
 An empty disk is a disk rolled back to the beginning, so the last option covers it too, and a store's Raft
-ID is simply a hash of its name. Bootstrap needs no flag: founders write the same first state and then
+ID is simply a hash of its name. Bootstrap needs no flag: the initial stores write the same first state and then
 run the same poll.
 
 Details that the first sketch lacked:
@@ -62,7 +62,7 @@ port. Seed 50 had a history that was not linearizable, and its log showed "a fol
 acknowledged entries" before the first fault. The explanation that fits all three: parallel test clusters
 shared 127.0.0.1, so a new cluster could take the port of another one's killed store, and both had the
 same store names. The overlap itself was not captured. The harness now gives each store its own loopback
-address, and the cluster's identity includes the founders' addresses, so that such stores reject each
+address, and the cluster's identity includes the initial stores' addresses, so that such stores reject each
 other. The same 160 seeds then passed, and did so again at commit 52ad53f.
 
 ## Full disks

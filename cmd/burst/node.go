@@ -48,7 +48,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.Roles, "roles", nil, "any of gateway, scheduler, store and host")
-	flags.StringSliceVar(&config.Stores, "stores", nil, "store nodes as NAME=HOST:PORT; the same list on every founding store")
+	flags.StringSliceVar(&config.Stores, "stores", nil, "store nodes as NAME=HOST:PORT; the same list on every initial store")
 	flags.StringVar(&config.Name, "name", hostname, "unique name of the node")
 	flags.StringVar(&config.ListenAddress, "listen", ":7400", "address for other nodes")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", ":7480", "address for the API, /metrics and /healthz")
@@ -66,7 +66,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: deliver a version only where it is placed (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableReserveAhead, "no-reserve-ahead", false, "store: restore no sandbox before its invocation arrives (for comparisons)")
 
-	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is founded (default 12)")
+	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is bootstrapped (default 12)")
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
 	flags.StringVar(&config.Origin, "origin", "", "store: s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
 	flags.DurationVar(&config.ResultRetention, "result-retention", 0, "store: how long results are kept (default 24h)")

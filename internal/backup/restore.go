@@ -19,7 +19,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Target describes a founding store of the new cluster, with the values that it will be started with.
+// Target describes an initial store of the new cluster, with the values that it will be started with.
 type Target struct {
 	Name          string
 	DataDirectory string

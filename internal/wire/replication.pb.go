@@ -208,7 +208,7 @@ func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
 type StoreDirectory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Founding *Founding              `protobuf:"bytes,2,opt,name=founding,proto3" json:"founding,omitempty"`
+	Identity *ClusterIdentity       `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Sorted by name.
 	Entries       []*StoreEntry              `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	Placements    map[uint32]*GroupPlacement `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -253,9 +253,9 @@ func (x *StoreDirectory) GetVersion() uint64 {
 	return 0
 }
 
-func (x *StoreDirectory) GetFounding() *Founding {
+func (x *StoreDirectory) GetIdentity() *ClusterIdentity {
 	if x != nil {
-		return x.Founding
+		return x.Identity
 	}
 	return nil
 }
@@ -274,34 +274,34 @@ func (x *StoreDirectory) GetPlacements() map[uint32]*GroupPlacement {
 	return nil
 }
 
-// Founding holds the values that never change in a cluster.
-type Founding struct {
+// ClusterIdentity holds the values that never change in a cluster.
+type ClusterIdentity struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// NAME=ADDRESS of the first stores, sorted. The addresses tell apart clusters with the same names.
-	Founders []string `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
+	InitialStores []string `protobuf:"bytes,2,rep,name=initial_stores,json=initialStores,proto3" json:"initial_stores,omitempty"`
 	// Identifies the backup from which the groups start. Zero when they start empty.
 	BackupId uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// Random when one store founded the cluster alone, so that a repeated founding is a new cluster.
+	// Random when one store bootstrapped the cluster alone, so that a repeated bootstrap is a new cluster.
 	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Founding) Reset() {
-	*x = Founding{}
+func (x *ClusterIdentity) Reset() {
+	*x = ClusterIdentity{}
 	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Founding) String() string {
+func (x *ClusterIdentity) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Founding) ProtoMessage() {}
+func (*ClusterIdentity) ProtoMessage() {}
 
-func (x *Founding) ProtoReflect() protoreflect.Message {
+func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -313,33 +313,33 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
-func (*Founding) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
+func (*ClusterIdentity) Descriptor() ([]byte, []int) {
 	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Founding) GetShardCount() uint32 {
+func (x *ClusterIdentity) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
 	}
 	return 0
 }
 
-func (x *Founding) GetFounders() []string {
+func (x *ClusterIdentity) GetInitialStores() []string {
 	if x != nil {
-		return x.Founders
+		return x.InitialStores
 	}
 	return nil
 }
 
-func (x *Founding) GetBackupId() uint64 {
+func (x *ClusterIdentity) GetBackupId() uint64 {
 	if x != nil {
 		return x.BackupId
 	}
 	return 0
 }
 
-func (x *Founding) GetNonce() uint64 {
+func (x *ClusterIdentity) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
@@ -586,9 +586,9 @@ func (x *AppliedState) GetGeneration() uint64 {
 type PeerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first frame of a stream only.
-	Hello *PeerHello `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Pulse *PeerPulse `protobuf:"bytes,2,opt,name=pulse,proto3" json:"pulse,omitempty"`
-	// Sent to a peer whose pulse has an older version.
+	Hello     *PeerHello     `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	Heartbeat *PeerHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// Sent to a peer whose heartbeat has an older version.
 	Directory *StoreDirectory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Messages  []*GroupMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Part of one large encoded GroupMessage.
@@ -635,9 +635,9 @@ func (x *PeerFrame) GetHello() *PeerHello {
 	return nil
 }
 
-func (x *PeerFrame) GetPulse() *PeerPulse {
+func (x *PeerFrame) GetHeartbeat() *PeerHeartbeat {
 	if x != nil {
-		return x.Pulse
+		return x.Heartbeat
 	}
 	return nil
 }
@@ -674,7 +674,7 @@ type PeerHello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        *Store                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	ReceiverName  string                 `protobuf:"bytes,2,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`
-	Founding      *Founding              `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Identity      *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,15 +723,15 @@ func (x *PeerHello) GetReceiverName() string {
 	return ""
 }
 
-func (x *PeerHello) GetFounding() *Founding {
+func (x *PeerHello) GetIdentity() *ClusterIdentity {
 	if x != nil {
-		return x.Founding
+		return x.Identity
 	}
 	return nil
 }
 
-// PeerPulse is sent to every peer on every tick.
-type PeerPulse struct {
+// PeerHeartbeat is sent to every peer on every tick.
+type PeerHeartbeat struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The sender has received nothing from the receiver for the failure timeout.
@@ -740,26 +740,26 @@ type PeerPulse struct {
 	StalledTicks uint32 `protobuf:"varint,3,opt,name=stalled_ticks,json=stalledTicks,proto3" json:"stalled_ticks,omitempty"`
 	// The sender started with an empty disk and has not been an active store since.
 	IsJoining bool `protobuf:"varint,4,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
-	// Set on every few pulses.
+	// Set on every few heartbeats.
 	Report        *StoreReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerPulse) Reset() {
-	*x = PeerPulse{}
+func (x *PeerHeartbeat) Reset() {
+	*x = PeerHeartbeat{}
 	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerPulse) String() string {
+func (x *PeerHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerPulse) ProtoMessage() {}
+func (*PeerHeartbeat) ProtoMessage() {}
 
-func (x *PeerPulse) ProtoReflect() protoreflect.Message {
+func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -771,40 +771,40 @@ func (x *PeerPulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerPulse.ProtoReflect.Descriptor instead.
-func (*PeerPulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
+func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
 	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *PeerPulse) GetDirectoryVersion() uint64 {
+func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
 	if x != nil {
 		return x.DirectoryVersion
 	}
 	return 0
 }
 
-func (x *PeerPulse) GetIsReceiverSilent() bool {
+func (x *PeerHeartbeat) GetIsReceiverSilent() bool {
 	if x != nil {
 		return x.IsReceiverSilent
 	}
 	return false
 }
 
-func (x *PeerPulse) GetStalledTicks() uint32 {
+func (x *PeerHeartbeat) GetStalledTicks() uint32 {
 	if x != nil {
 		return x.StalledTicks
 	}
 	return 0
 }
 
-func (x *PeerPulse) GetIsJoining() bool {
+func (x *PeerHeartbeat) GetIsJoining() bool {
 	if x != nil {
 		return x.IsJoining
 	}
 	return false
 }
 
-func (x *PeerPulse) GetReport() *StoreReport {
+func (x *PeerHeartbeat) GetReport() *StoreReport {
 	if x != nil {
 		return x.Report
 	}
@@ -1603,21 +1603,21 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xad\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb4\x02\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
-	"\bfounding\x18\x02 \x01(\v2\x12.burst.v1.FoundingR\bfounding\x12.\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
+	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
 	"\aentries\x18\x03 \x03(\v2\x14.burst.v1.StoreEntryR\aentries\x12H\n" +
 	"\n" +
 	"placements\x18\x04 \x03(\v2(.burst.v1.StoreDirectory.PlacementsEntryR\n" +
 	"placements\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\"z\n" +
-	"\bFounding\x12\x1f\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
-	"shardCount\x12\x1a\n" +
-	"\bfounders\x18\x02 \x03(\tR\bfounders\x12\x1b\n" +
+	"shardCount\x12%\n" +
+	"\x0einitial_stores\x18\x02 \x03(\tR\rinitialStores\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"f\n" +
 	"\n" +
@@ -1638,19 +1638,19 @@ const file_replication_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x93\x02\n" +
+	"generation\"\x9f\x02\n" +
 	"\tPeerFrame\x12)\n" +
-	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12)\n" +
-	"\x05pulse\x18\x02 \x01(\v2\x13.burst.v1.PeerPulseR\x05pulse\x126\n" +
+	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x125\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x17.burst.v1.PeerHeartbeatR\theartbeat\x126\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x122\n" +
 	"\bmessages\x18\x04 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\x05 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\"\x89\x01\n" +
+	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\"\x90\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
-	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x12.\n" +
-	"\bfounding\x18\x03 \x01(\v2\x12.burst.v1.FoundingR\bfounding\"\xd9\x01\n" +
-	"\tPeerPulse\x12+\n" +
+	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
+	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\"\xdd\x01\n" +
+	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
 	"\rstalled_ticks\x18\x03 \x01(\rR\fstalledTicks\x12\x1d\n" +
@@ -1753,14 +1753,14 @@ var file_replication_proto_goTypes = []any{
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
 	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
-	(*Founding)(nil),            // 4: burst.v1.Founding
+	(*ClusterIdentity)(nil),     // 4: burst.v1.ClusterIdentity
 	(*StoreEntry)(nil),          // 5: burst.v1.StoreEntry
 	(*GroupPlacement)(nil),      // 6: burst.v1.GroupPlacement
 	(*ReplicaSet)(nil),          // 7: burst.v1.ReplicaSet
 	(*AppliedState)(nil),        // 8: burst.v1.AppliedState
 	(*PeerFrame)(nil),           // 9: burst.v1.PeerFrame
 	(*PeerHello)(nil),           // 10: burst.v1.PeerHello
-	(*PeerPulse)(nil),           // 11: burst.v1.PeerPulse
+	(*PeerHeartbeat)(nil),       // 11: burst.v1.PeerHeartbeat
 	(*StoreReport)(nil),         // 12: burst.v1.StoreReport
 	(*ReplicaReport)(nil),       // 13: burst.v1.ReplicaReport
 	(*GroupMessage)(nil),        // 14: burst.v1.GroupMessage
@@ -1783,18 +1783,18 @@ var file_replication_proto_depIdxs = []int32{
 	27, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	24, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
 	25, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	4,  // 3: burst.v1.StoreDirectory.founding:type_name -> burst.v1.Founding
+	4,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	5,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
 	26, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
 	0,  // 6: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	7,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
 	10, // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	11, // 9: burst.v1.PeerFrame.pulse:type_name -> burst.v1.PeerPulse
+	11, // 9: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
 	3,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
 	14, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
 	27, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	4,  // 13: burst.v1.PeerHello.founding:type_name -> burst.v1.Founding
-	12, // 14: burst.v1.PeerPulse.report:type_name -> burst.v1.StoreReport
+	4,  // 13: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
+	12, // 14: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
 	13, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
 	15, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
 	15, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll

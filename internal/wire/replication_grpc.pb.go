@@ -184,7 +184,7 @@ const (
 //
 // StorePeer is the protocol between stores.
 type StorePeerClient interface {
-	// GetDirectory returns the store's directory. Its version is zero before the cluster is founded.
+	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreDirectory, error)
 	// Replicate carries the messages of all groups in one direction.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerFrame, Empty], error)
@@ -242,7 +242,7 @@ type StorePeer_InstallSnapshotClient = grpc.ClientStreamingClient[SnapshotPart, 
 //
 // StorePeer is the protocol between stores.
 type StorePeerServer interface {
-	// GetDirectory returns the store's directory. Its version is zero before the cluster is founded.
+	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(context.Context, *Empty) (*StoreDirectory, error)
 	// Replicate carries the messages of all groups in one direction.
 	Replicate(grpc.ClientStreamingServer[PeerFrame, Empty]) error

@@ -55,7 +55,7 @@ func (v *version) isSparse(now time.Time) bool {
 }
 
 type prefetchTask struct {
-	key  VersionKey
+	key VersionKey
 	// done receives nil if the host's session has ended.
 	done func(*wire.PrefetchResult)
 }

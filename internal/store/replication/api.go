@@ -43,10 +43,10 @@ var (
 type Config struct {
 	Endpoint      *transport.Endpoint
 	DataDirectory string
-	// Stores are the founders of a new cluster, this store among them, and the same on each of them.
+	// Stores are the initial stores of a new cluster, this store among them, and the same on each of them.
 	// A store that joins a running cluster lists any current stores.
 	Stores []*wire.Store
-	// ShardCount is used only when the cluster is founded. The default is 12.
+	// ShardCount is used only when the cluster is bootstrapped. The default is 12.
 	ShardCount int
 	// NewStateMachine is called by Run, once for each group from 0 to the shard count, whether or not
 	// this store holds a replica of it.

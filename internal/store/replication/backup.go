@@ -71,8 +71,8 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 }
 
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
-// DataDirectory, Stores, Logger and FileSystem of config. Run it for each founder in config.Stores, with
-// the same backup, and then start them. A founder that is left empty copies its groups from the others.
+// DataDirectory, Stores, Logger and FileSystem of config. Run it for each initial store in config.Stores, with
+// the same backup, and then start them. An initial store that is left empty copies its groups from the others.
 // amend may change the state of each group, and must be deterministic.
 func Restore(ctx context.Context, config Config, name string, input io.Reader, amend func(groupID uint32, state kv.ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {

@@ -71,7 +71,7 @@ func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
 	}
 }
 
-func TestStoreWithDamagedDatabaseFoundsNoCluster(t *testing.T) {
+func TestStoreWithDamagedDatabaseBootstrapsNoCluster(t *testing.T) {
 	disk, endpoint := vfs.NewMem(), transporttest.NewEndpoint(t, "store-0")
 	require.NoError(t, disk.MkdirAll("/data/"+damagedDatabaseName, 0o700))
 	stores := []*wire.Store{{Name: endpoint.Name(), Address: endpoint.Address()}}

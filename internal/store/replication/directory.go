@@ -52,10 +52,10 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 
 // makeNextDirectory returns the successor of directory in which entries are added or replaced.
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
-	next := &wire.StoreDirectory{Version: directory.Version + 1, Founding: directory.Founding, Entries: slices.Concat(entries, directory.Entries)}
+	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
-	next.Placements = planPlacements(directory.Placements, directory.Founding.ShardCount, listActiveIDs(next))
+	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
 	return next
 }
 
@@ -131,7 +131,7 @@ func (e *engine) reconcileDirectory() {
 			break
 		}
 		if p.isLive() && p.report != nil {
-			changed = e.reviewStore(p.name, p.link.address, p.pulse.GetIsJoining(), p.report)
+			changed = e.reviewStore(p.name, p.link.address, p.heartbeat.GetIsJoining(), p.report)
 		} else {
 			changed = e.reviewSilentStore(p)
 		}

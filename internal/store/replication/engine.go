@@ -64,7 +64,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		announcer:           n.announcer,
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
-		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Founding: directory.Founding},
+		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity},
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              make(chan func(), eventQueueLength),
@@ -80,7 +80,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
 	e.writer.complete = func(writes []*logWrite) { e.postEvent(func() { e.finishWrites(writes) }) }
-	for _, groupID := range listGroupIDs(directory.Founding.ShardCount) {
+	for _, groupID := range listGroupIDs(directory.Identity.ShardCount) {
 		var machine StateMachine = &directoryMachine{engine: e}
 		if groupID != router.DirectoryGroup {
 			machine = n.config.NewStateMachine(groupID)

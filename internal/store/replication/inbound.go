@@ -48,11 +48,11 @@ func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 		return nil, errStopped
 	}
 	name := e.hello.Sender.Name
-	if hello.GetReceiverName() == name && hello.Sender.GetName() != name && proto.Equal(hello.Founding, e.hello.Founding) {
+	if hello.GetReceiverName() == name && hello.Sender.GetName() != name && proto.Equal(hello.Identity, e.hello.Identity) {
 		return e, nil
 	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
-		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetFounding(), name, e.hello.Founding)
+		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetIdentity(), name, e.hello.Identity)
 	s.mismatchLog.Do(func() { e.config.Logger.Error("rejected a store", "error", err) })
 	return nil, err
 }
@@ -66,10 +66,10 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 	if err != nil {
 		return err
 	}
-	inbound, identity := &inboundStream{}, first.Hello.Sender
+	inbound, store := &inboundStream{}, first.Hello.Sender
 	var sender *peer // used on the event loop only
 	e.postEvent(func() {
-		sender = e.connectPeer(identity.GetName(), identity.GetAddress())
+		sender = e.connectPeer(store.GetName(), store.GetAddress())
 		sender.attach(inbound)
 	})
 	defer e.postEvent(func() { sender.detach(inbound) })
@@ -80,9 +80,9 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 		}
 		frame, err := inbound.decode(encoded)
 		if err != nil {
-			return status.Errorf(codes.InvalidArgument, "decode frame from store %q: %v", identity.GetName(), err)
+			return status.Errorf(codes.InvalidArgument, "decode frame from store %q: %v", store.GetName(), err)
 		}
-		if e.config.DropFrame != nil && e.config.DropFrame(identity.GetName()) {
+		if e.config.DropFrame != nil && e.config.DropFrame(store.GetName()) {
 			continue
 		}
 		e.postEvent(func() {

@@ -26,12 +26,12 @@ const (
 	maxConcurrentSnapshots = 2
 )
 
-// outgoing is one of a pulse frame, a complete group message, or a group message with its Raft
+// outgoing is one of a heartbeat frame, a complete group message, or a group message with its Raft
 // message not yet encoded.
 type outgoing struct {
-	pulse   *wire.PeerFrame
-	message *wire.GroupMessage
-	raft    *raftpb.Message
+	heartbeat *wire.PeerFrame
+	message   *wire.GroupMessage
+	raft      *raftpb.Message
 }
 
 func (o outgoing) encode() *wire.GroupMessage {
@@ -85,7 +85,9 @@ func (l *peerLink) getConn(class transport.Class) *grpc.ClientConn {
 // reconnectNow skips the connection's backoff, for a peer that is known to be back.
 func (l *peerLink) reconnectNow() { l.getConn(transport.ClassControl).ResetConnectBackoff() }
 
-func (l *peerLink) sendPulse(frame *wire.PeerFrame) { l.enqueue(l.small, outgoing{pulse: frame}) }
+func (l *peerLink) sendHeartbeat(frame *wire.PeerFrame) {
+	l.enqueue(l.small, outgoing{heartbeat: frame})
+}
 
 func (l *peerLink) send(message *wire.GroupMessage) { l.enqueue(l.small, outgoing{message: message}) }
 
@@ -182,8 +184,8 @@ func (l *peerLink) sendFrame(stream wire.StorePeer_ReplicateClient, fragment []b
 	}
 	frame := &wire.PeerFrame{Messages: make([]*wire.GroupMessage, 0, len(items)), Fragment: fragment, IsLastFragment: isLast}
 	for _, item := range items {
-		if item.pulse != nil {
-			frame.Pulse, frame.Directory = item.pulse.Pulse, item.pulse.Directory
+		if item.heartbeat != nil {
+			frame.Heartbeat, frame.Directory = item.heartbeat.Heartbeat, item.heartbeat.Directory
 		} else {
 			frame.Messages = append(frame.Messages, item.encode())
 		}

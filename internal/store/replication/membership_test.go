@@ -122,7 +122,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 		for _, data := range [][]byte{nil, damaged, backup.Bytes()[:backup.Len()-1]} {
 			require.ErrorContains(t, restore(index, disk, data), "read backup")
 		}
-		if index != 1 { // One founder starts empty.
+		if index != 1 { // One initial store starts empty.
 			require.NoError(t, restore(index, disk, backup.Bytes()))
 		}
 		c.SetDisk(index, disk)

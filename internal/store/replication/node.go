@@ -23,7 +23,7 @@ type Node struct {
 	config    Config
 	metrics   *metrics
 	announcer *announcer
-	// directory is nil until the disk is read, and has version zero until the cluster is founded.
+	// directory is nil until the disk is read, and has version zero until the cluster is bootstrapped.
 	directory atomic.Pointer[wire.StoreDirectory]
 	// engine is set while the groups run.
 	engine atomic.Pointer[engine]
@@ -70,7 +70,7 @@ func completeConfig(config Config) (Config, error) {
 	return config, nil
 }
 
-// Run opens the database, founds or joins the cluster if the disk is empty, and runs the groups until
+// Run opens the database, bootstraps or joins the cluster if the disk is empty, and runs the groups until
 // ctx ends or a state machine fails to load.
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.announcer.close()

@@ -12,7 +12,7 @@ import (
 // forgetPeerTicks is the silence after which a store outside the directory is disconnected.
 const forgetPeerTicks = 500
 
-// peer is the event loop's view of another store, and its failure detector. Every store sends a pulse
+// peer is the event loop's view of another store, and its failure detector. Every store sends a heartbeat
 // on every tick. The timeout grows after repeated gaps, so that starved machines do not keep
 // replacing each other's leaders.
 type peer struct {
@@ -24,8 +24,8 @@ type peer struct {
 	inbound         *inboundStream
 	connectionCount uint32
 
-	// pulse and report are the last ones of the inbound stream, or nil.
-	pulse        *wire.PeerPulse
+	// heartbeat and report are the last ones of the inbound stream, or nil.
+	heartbeat    *wire.PeerHeartbeat
 	report       *wire.StoreReport
 	silentTicks  int
 	healthyTicks int
@@ -72,13 +72,13 @@ func (p *peer) getTimeoutTicks() int {
 	return max(p.engine.failureTimeoutTicks, p.gaps.learnedTicks*3/2)
 }
 
-func (p *peer) isLive() bool { return p.pulse != nil && p.silentTicks < p.getTimeoutTicks() }
+func (p *peer) isLive() bool { return p.heartbeat != nil && p.silentTicks < p.getTimeoutTicks() }
 
-func (p *peer) cannotHearUs() bool { return p.pulse.GetIsReceiverSilent() }
+func (p *peer) cannotHearUs() bool { return p.heartbeat.GetIsReceiverSilent() }
 
 func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.isDiskStalled() }
 
-func (p *peer) isDiskStalled() bool { return p.pulse.GetStalledTicks() >= diskStallTicks }
+func (p *peer) isDiskStalled() bool { return p.heartbeat.GetStalledTicks() >= diskStallTicks }
 
 func (p *peer) hasRecovered(groupID uint32) bool {
 	return findReplicaReport(p.report, groupID).GetIsRecovered()
@@ -93,11 +93,11 @@ func findReplicaReport(report *wire.StoreReport, groupID uint32) *wire.ReplicaRe
 	return nil
 }
 
-// tick advances the failure detector and sends a pulse, with report if that is not nil.
+// tick advances the failure detector and sends a heartbeat, with report if that is not nil.
 func (p *peer) tick(report *wire.StoreReport) {
 	e := p.engine
 	p.silentTicks++
-	if p.healthyTicks++; !p.isHealthy() || int(p.pulse.StalledTicks) >= e.failureTimeoutTicks {
+	if p.healthyTicks++; !p.isHealthy() || int(p.heartbeat.StalledTicks) >= e.failureTimeoutTicks {
 		p.healthyTicks = 0
 	}
 	p.gaps.tick()
@@ -106,17 +106,17 @@ func (p *peer) tick(report *wire.StoreReport) {
 		delete(e.peers, p.id)
 		return
 	}
-	frame := &wire.PeerFrame{Pulse: &wire.PeerPulse{
+	frame := &wire.PeerFrame{Heartbeat: &wire.PeerHeartbeat{
 		DirectoryVersion: e.directory.Version,
 		IsReceiverSilent: p.silentTicks > p.getTimeoutTicks()+1,
 		StalledTicks:     uint32(e.stalledTicks),
 		IsJoining:        e.isJoining,
 		Report:           report,
 	}}
-	if p.isLive() && p.pulse.DirectoryVersion < e.directory.Version {
+	if p.isLive() && p.heartbeat.DirectoryVersion < e.directory.Version {
 		frame.Directory = e.directory
 	}
-	p.link.sendPulse(frame)
+	p.link.sendHeartbeat(frame)
 }
 
 // attach makes stream the peer's inbound stream.
@@ -124,7 +124,7 @@ func (p *peer) attach(stream *inboundStream) {
 	if p.inbound != nil {
 		p.inbound.isSuperseded.Store(true)
 	}
-	p.inbound, p.pulse, p.report, p.healthyTicks = stream, nil, nil, 0
+	p.inbound, p.heartbeat, p.report, p.healthyTicks = stream, nil, nil, 0
 	p.gaps = gapHistory{}
 	p.link.reconnectNow()
 	p.connectionCount++
@@ -156,7 +156,7 @@ func (p *peer) observeExit() {
 	if p.inbound != nil {
 		return
 	}
-	p.pulse, p.report = nil, nil
+	p.heartbeat, p.report = nil, nil
 	for _, r := range p.engine.orderedReplicas {
 		if r.processReady(); r.softState == (raft.SoftState{Lead: p.id}) {
 			r.forgetLeader(0)
@@ -165,17 +165,17 @@ func (p *peer) observeExit() {
 }
 
 func (p *peer) receive(frame *receivedFrame) {
-	if p.pulse != nil && p.silentTicks > p.engine.failureTimeoutTicks/2 {
+	if p.heartbeat != nil && p.silentTicks > p.engine.failureTimeoutTicks/2 {
 		p.gaps.observe(p.silentTicks)
 	}
 	p.silentTicks = 0
 	if frame.Directory != nil {
 		p.engine.adoptDirectory(frame.Directory)
 	}
-	if frame.Pulse != nil {
-		p.pulse = frame.Pulse
-		if frame.Pulse.Report != nil {
-			p.report = frame.Pulse.Report
+	if frame.Heartbeat != nil {
+		p.heartbeat = frame.Heartbeat
+		if frame.Heartbeat.Report != nil {
+			p.report = frame.Heartbeat.Report
 		}
 	}
 	for i, message := range frame.Messages {

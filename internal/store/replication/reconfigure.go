@@ -78,7 +78,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		}
 		target := e.peers[id]
 		// Stores that share a disk stall together, and a transfer would gain nothing.
-		hasBetterDisk := e.isDiskSlow() && int(target.pulse.StalledTicks) <= e.failureTimeoutTicks/4
+		hasBetterDisk := e.isDiskSlow() && int(target.heartbeat.StalledTicks) <= e.failureTimeoutTicks/4
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
 		isPreferred := rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
 		if isDisplaced || hasBetterDisk || isPreferred {

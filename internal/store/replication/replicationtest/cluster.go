@@ -62,13 +62,13 @@ func (s *Store) Go(run func(context.Context) error) { s.functions = append(s.fun
 
 // Cluster is a set of stores. Use its methods from one goroutine.
 type Cluster struct {
-	t        testing.TB
-	config   Config
-	founders []*wire.Store
-	stores   []*Store
-	disks    []*vfs.MemFS
-	endpoint *transport.Endpoint
-	router   *router.Router
+	t             testing.TB
+	config        Config
+	initialStores []*wire.Store
+	stores        []*Store
+	disks         []*vfs.MemFS
+	endpoint      *transport.Endpoint
+	router        *router.Router
 }
 
 // StartCluster starts the stores and waits until every group has a leader. They stop with the test.
@@ -77,7 +77,7 @@ func StartCluster(t testing.TB, config Config) *Cluster {
 	c := &Cluster{t: t, config: config}
 	for range cmp.Or(config.StoreCount, 3) {
 		store := c.allocateStore()
-		c.founders = append(c.founders, &wire.Store{Name: store.Name, Address: store.Endpoint.Address()})
+		c.initialStores = append(c.initialStores, &wire.Store{Name: store.Name, Address: store.Endpoint.Address()})
 	}
 	for _, store := range c.stores {
 		c.start(store)
@@ -109,7 +109,7 @@ func (c *Cluster) start(store *Store) {
 	store.Config = replication.Config{
 		Endpoint:       store.Endpoint,
 		DataDirectory:  DataDirectory,
-		Stores:         c.founders,
+		Stores:         c.initialStores,
 		ShardCount:     cmp.Or(c.config.ShardCount, 2),
 		FailureTimeout: time.Second,
 		FileSystem:     c.disks[store.Index],

@@ -24,7 +24,7 @@ const (
 )
 
 // discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of
-// any listed store that has one. It founds the cluster only if it is listed itself and every other
+// any listed store that has one. It bootstraps the cluster only if it is listed itself and every other
 // listed store answers that it has none, so a wiped store can be started with its original flags.
 func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory, error) {
 	others := slices.DeleteFunc(slices.Clone(config.Stores), func(store *wire.Store) bool { return store.Name == config.Endpoint.Name() })
@@ -39,13 +39,13 @@ func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory
 			damagedPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
 			if _, err := config.FileSystem.Stat(damagedPath); err == nil {
 				return nil, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
-					"restore a backup, or delete that directory to found an empty cluster", damagedPath)
+					"restore a backup, or delete that directory to bootstrap an empty cluster", damagedPath)
 			}
 			return makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), nil
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			config.Logger.Warn("waiting for stores: joining needs one running store, founding needs all", "silent", silentNames)
+			config.Logger.Warn("waiting for stores: joining needs one running store, bootstrapping needs all", "silent", silentNames)
 		}
 		if !clock.Sleep(ctx, discoveryInterval) {
 			return nil, ctx.Err()
@@ -80,27 +80,27 @@ func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores 
 }
 
 func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64) *wire.StoreDirectory {
-	founding := &wire.Founding{ShardCount: shardCount, BackupId: backupID}
+	identity := &wire.ClusterIdentity{ShardCount: shardCount, BackupId: backupID}
 	var entries []*wire.StoreEntry
 	for _, store := range stores {
-		founding.Founders = append(founding.Founders, store.Name+"="+store.Address)
+		identity.InitialStores = append(identity.InitialStores, store.Name+"="+store.Address)
 		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, State: wire.StoreState_STORE_STATE_ACTIVE})
 	}
-	slices.Sort(founding.Founders)
+	slices.Sort(identity.InitialStores)
 	if len(stores) == 1 {
-		founding.Nonce = rand.Uint64()
+		identity.Nonce = rand.Uint64()
 	}
-	return makeNextDirectory(&wire.StoreDirectory{Founding: founding}, entries...)
+	return makeNextDirectory(&wire.StoreDirectory{Identity: identity}, entries...)
 }
 
-// initializeDatabase saves the first directory of an empty store. A founder also gets the first state
-// of its groups: the one in restored, or an empty one. For a wiped founder that is a rollback to the
+// initializeDatabase saves the first directory of an empty store. An initial store also gets the first state
+// of its groups: the one in restored, or an empty one. For a wiped initial store that is a rollback to the
 // beginning, which recovery handles.
 func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID uint64, restored map[uint32]*wire.AppliedState) {
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
 		for groupID, placement := range directory.Placements {
 			state := restored[groupID]
-			if directory.Founding.BackupId == 0 || groupID == router.DirectoryGroup {
+			if directory.Identity.BackupId == 0 || groupID == router.DirectoryGroup {
 				state = &wire.AppliedState{Index: 1, Term: 1}
 			}
 			if directory.Version == 1 && state != nil && slices.Contains(placement.StoreIds, storeID) {
