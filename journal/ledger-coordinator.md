@@ -95,6 +95,35 @@ slowest of the first 300 decisions after a failover took 162, 33 and 11 ms befor
 (alternating runs on a busy machine). A first attempt at this measurement showed no difference; it began only after
 the test harness had confirmed every new leader, which was probably too late.
 
+## A leader that cannot reach a live host
+
+Leases are renewed through schedulers, so a host that only one store cannot reach keeps its epoch and goes on getting
+that store's placements. Their releases and results waited until the partition healed.
+
+| Option | Verdict |
+| --- | --- |
+| End the host's epoch through the catalog | Safe once the lease has run out, but it reruns the healthy work of every other shard. One store with a bad link could end the whole fleet's epochs. |
+| Move the shard's leadership | Costs 503s for one host's sake, fights the leader balancing, and oscillates when each replica misses a different host. |
+| Relay through another store | Stores already have connections to every host, but it fails when the host reaches no store, and such a host still holds its lease. |
+| Relay through the cell's schedulers (chosen) | A scheduler that placed the invocation has just talked to both ends. No rerun, and no new state in the ledger. |
+
+Both calls were already idempotent and fenced by their contents, so the coordinator did not change: the relay is a hedge
+in its driver and in the host. The first version tried the schedulers in turn. In the documented layout a scheduler shares
+a machine with a store, so it can be behind the same partition, and every call would then have waited 3 s for it. They are
+now asked together.
+
+Real processes in network namespaces on one shared 32-core AMD EPYC: three nodes with the store, scheduler and gateway
+roles, `--failure-timeout 500ms`, and one host. The host's packets to one of the three were dropped for 10 s, once for each,
+at 20 invocations a second. One run of each commit:
+
+| | Invocations | Over 1 s | Slowest | Slowest of those sent after 3 s | Reruns |
+| --- | --- | --- | --- | --- | --- |
+| Before | 194, 195, 194 | 61, 63, 65 | 10.2, 10.3, 10.6 s | 7.7, 7.6, 7.6 s | 0 |
+| With the relay | 195, 193, 194 | 16, 16, 13 | 2.4 s each | 0.02, 0.02, 0.01 s | 0 |
+
+The 2.4 s are two hedge delays. The delay cannot be much shorter, because a host may hold back its answer to a release
+for a second.
+
 ## Expiry
 
 Results are keyed by time bucket, so expiry is one range deletion. The price is one lookup for each live bucket, so

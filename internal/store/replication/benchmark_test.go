@@ -18,6 +18,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -157,4 +158,34 @@ func BenchmarkFailover(b *testing.B) {
 			reportLatencies(b, latencies)
 		})
 	}
+}
+
+// BenchmarkCommitBesideWatchers commits 2,000 commands a second while as many hosts watch the leaders.
+// Give at least -benchtime 24000x, which covers two repetitions of each store's announcement.
+func BenchmarkCommitBesideWatchers(b *testing.B) {
+	const watcherCount, rate = 2000, 2000
+	if b.N == 1 {
+		return
+	}
+	c := startBenchmarkCluster(b)
+	for index := range watcherCount {
+		routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(b, fmt.Sprint("host-", index)), Seeds: c.Addresses(), IsDeferrable: true})
+		require.NoError(b, err)
+		transporttest.Start(b, routes.Run)
+		require.NoError(b, routes.WaitReady(b.Context()))
+	}
+	// A restart changes every store's announcement, which aligns the streams.
+	c.Kill(0)
+	c.Restart(0)
+	time.Sleep(12 * time.Second)
+	var groups []*replication.Group
+	for shard := range uint32(benchmarkShardCount) {
+		group, _ := c.waitForGroup(shard + 1)
+		groups = append(groups, group)
+	}
+	b.ResetTimer()
+	latencies := proposeAtRate(b, groups, rate)
+	reportLatencies(b, latencies)
+	lateIndex, _ := slices.BinarySearch(latencies, 40*time.Millisecond)
+	b.ReportMetric(100*float64(len(latencies)-lateIndex)/float64(len(latencies)), "%over-40-ms")
 }
