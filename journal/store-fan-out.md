@@ -2,14 +2,14 @@
 
 ## Problem
 
-At 2,000 hosts on separate machines, 98.7 to 99.8% of invocations were accepted at first try, against a goal of 99.9%.
+At 2,000 hosts on separate machines, 0.13 to 1.9% of invocations were not accepted at first try, against a goal of 0.1%.
 At 512 hosts and below nearly all were. Every miss was a 503.
 
 ## Finding it
 
 The suspects were the machine that lost power in each run (reserved slots on silent hosts, hedge delays) and elections
-under CPU noise. Placement cannot cause a 503: a slow scheduler ends in an acceptance without a slot, or in a 429. The
-reports' 100 ms series showed something else. The 503s came in episodes of 100 to 300 ms throughout the run, took up to a
+under CPU noise. Placement alone cannot cause a 503: a slow scheduler ends in an acceptance without a slot, or in a 429. The
+reports' 100 ms series showed something else. The 503s came in episodes, most of 100 to 300 ms, throughout the run, took up to a
 quarter of the arrivals, left the median alone, and repeated after 5 s:
 
 | Run | Episodes that repeat, by start in seconds |

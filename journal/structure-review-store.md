@@ -28,6 +28,6 @@ It found no way to lose an acceptance or to commit two results.
 | A scheduler answers with an unacknowledged host after 10 ms | If that host has lost power, the invocation waits for the lease to expire. Waiting for the acknowledgement would delay starts on every busy host. |
 | A run is identified by invocation, assignment and host epoch | A report that is delayed for longer than the result retention could complete a later invocation with the same ID on the same host. The default retention is 24 hours. |
 | A router never closes its connection to a removed store | One attempt a second for each such store, until the node restarts. |
-| A leader keeps a token pool for each capped function until its term ends | About 100 bytes for each. |
+| A leader keeps a token pool for each capped function until its term ends | It is one small struct for each. |
 | `membership.SleepWithJitter` is general, and `NewStaticWatcher` serves only tests | Moving them would touch many packages and change no behavior. |
 | `mailbox` and `outbox` are hand-written | Both hand the whole backlog to one consumer without blocking producers, which a channel cannot. |
