@@ -102,7 +102,7 @@ func Write(ctx context.Context, w io.Writer, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := options.Cache.writeLayer(ctx, w, base); err != nil {
+	if err := base.write(ctx, w); err != nil {
 		return err
 	}
 	return overlay.writeFrame(ctx, w, lastFrame)

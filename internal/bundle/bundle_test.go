@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -87,6 +88,22 @@ func TestCachedLayerCarriesNothingOver(t *testing.T) {
 		options.Cache = cache
 		assert.True(t, bytes.Equal(expected, writeBundle(t, options)), script)
 	}
+}
+
+func TestConcurrentWritesBuildOneLayer(t *testing.T) {
+	shim := filepath.Join(t.TempDir(), "python")
+	require.NoError(t, os.WriteFile(shim, []byte("#!/bin/sh\necho probed >> \"$0.log\"\nexec python3 \"$@\"\n"), 0o755))
+	options := Options{
+		Path: writeDirectory(t, member{"app.py", "", 0o644}), Runtime: RuntimePython, Handler: "app.handler", Interpreter: shim, Cache: &Cache{},
+	}
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() { assert.NoError(t, Write(t.Context(), io.Discard, options)) })
+	}
+	writers.Wait()
+	probes, err := os.ReadFile(shim + ".log")
+	require.NoError(t, err)
+	assert.Equal(t, "probed\n", string(probes))
 }
 
 func TestWriteStopsWhenCancelled(t *testing.T) {
