@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
@@ -110,6 +112,46 @@ return count`)
 }
 
 // restoreWithSmallMemory uses a new manager, which has cgroups to spare.
+// A cgroup that is not the sandbox's own stands for the machine.
+func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
+	t.Parallel()
+	const hostBytes, allocate = 64 << 20, `return len(b"x" * (256 << 20))`
+	directory := python.snapshot(t)
+	t.Run("with cgroups", func(t *testing.T) {
+		s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), directory))
+		invoke[any](t, s, "")
+		parent := filepath.Dir(filepath.Dir(s.cgroup.AttachPath()))
+		// Two of these files exist, depending on the cgroup version.
+		for name, value := range map[string]int{"memory.max": hostBytes, "memory.swap.max": 0, "memory.limit_in_bytes": hostBytes, "memory.swappiness": 0} {
+			if _, err := os.Stat(filepath.Join(parent, name)); err == nil {
+				require.NoError(t, os.WriteFile(filepath.Join(parent, name), []byte(strconv.Itoa(value)), 0))
+			}
+		}
+		_, err := tryInvoke(t.Context(), s, allocate)
+		require.ErrorIs(t, err, errHostOutOfMemory)
+	})
+	t.Run("without cgroups", func(t *testing.T) {
+		pool, err := cgroup.NewPool()
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, pool.Close()) })
+		group, err := pool.Acquire(cgroup.Limits{MemoryBytes: hostBytes})
+		require.NoError(t, err)
+		s := restore(t, openImage(t, newManager(t, Config{}), directory))
+		invoke[any](t, s, "")
+		require.NoError(t, os.WriteFile(group.AttachPath(), []byte(strconv.Itoa(s.process.PID)), 0))
+		_, err = tryInvoke(t.Context(), s, allocate)
+		require.ErrorIs(t, err, errHostOutOfMemory)
+	})
+}
+
+func TestFunctionThatKillsItselfHasAResult(t *testing.T) {
+	t.Parallel()
+	s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), python.snapshot(t)))
+	result, err := tryInvoke(t.Context(), s, "os.kill(os.getpid(), 9)")
+	require.NoError(t, err)
+	require.Contains(t, string(result.Body), "signal: killed")
+}
+
 func restoreWithSmallMemory(t *testing.T, config Config) *Sandbox {
 	fixture := python
 	fixture.spec.MemoryMB = 64

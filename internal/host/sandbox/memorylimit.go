@@ -2,10 +2,12 @@ package sandbox
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +33,9 @@ const (
 // otherwise.
 type memoryLimiter struct {
 	pool *cgroup.Pool // nil if cgroups are off
+	// machineOOMKills is the last result of readMachineOOMKills. It is refreshed only after a
+	// SIGKILL, so that a start reads no file.
+	machineOOMKills atomic.Int64
 
 	mu           sync.Mutex
 	createdCount int
@@ -91,6 +96,30 @@ func (l *memoryLimiter) close() error {
 		return nil
 	}
 	return l.pool.Close()
+}
+
+var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel killed the sandbox")
+
+// wasKilledForHostMemory reports whether the kernel killed the function's process because the machine,
+// or a cgroup above the sandbox's own, had no memory left. That is not the function's result.
+//
+// Without a cgroup, the evidence is the machine's count of such kills. It may have grown because of
+// another process, in which case a function that kills itself runs once more.
+func (s *Sandbox) wasKilledForHostMemory(status unix.WaitStatus) bool {
+	switch {
+	case status.Signal() != unix.SIGKILL || s.isKilled.Load():
+		return false
+	case s.cgroup != nil:
+		return s.cgroup.WasOOMKilled() && !s.cgroup.HasReachedLimit()
+	}
+	return s.manager.memory.readMachineOOMKills() > s.earlierOOMKills
+}
+
+// readMachineOOMKills returns how many processes the kernel has killed for lack of memory since boot.
+func (l *memoryLimiter) readMachineOOMKills() (count int64) {
+	scanLine("/proc/vmstat", "oom_kill %d", &count)
+	l.machineOOMKills.Store(count)
+	return count
 }
 
 // countMachineCgroups returns the number of memory cgroups, or 0 if it is unknown.

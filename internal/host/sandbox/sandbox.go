@@ -32,6 +32,8 @@ type Sandbox struct {
 	createdAt time.Time
 	done      chan struct{}
 	isKilled  atomic.Bool
+	// earlierOOMKills is memoryLimiter.machineOOMKills at the sandbox's creation.
+	earlierOOMKills int64
 
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
@@ -42,6 +44,7 @@ type Sandbox struct {
 func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
 	s := &Sandbox{
 		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
+		earlierOOMKills: m.memory.machineOOMKills.Load(),
 	}
 	var err error
 	if s.spare, err = m.spares.take(ctx); err != nil {
@@ -93,7 +96,11 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 func (s *Sandbox) waitAndRelease() {
 	defer s.manager.running.Done()
 	s.process.Wait(func(status unix.WaitStatus) {
-		s.session.ReportExit(s.describeExit(status))
+		if s.wasKilledForHostMemory(status) {
+			s.session.Fail(errHostOutOfMemory)
+		} else {
+			s.session.ReportExit(s.describeExit(status))
+		}
 		s.manager.unregister(s)
 	})
 	s.network.Close()
