@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// startPackCount packs (4 MiB) precede the first start. The rest overlap with it.
+	// startPackCount packs (up to 4 MiB) precede the first start. The rest overlap with it.
 	startPackCount = 64
 	// Up to packWindow packs are awaited at once, because stripes arrive at different rates, and
 	// packConcurrency of those are decompressed and installed at once.
