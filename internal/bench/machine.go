@@ -41,11 +41,11 @@ func CheckLimits(hostCount, slotsPerHost int) error {
 	var descriptorLimit unix.Rlimit
 	descriptorCount := uint64(slotsPerHost*descriptorsPerSandbox + descriptorsPerNode + hostCount)
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) == nil && descriptorLimit.Max < descriptorCount {
-		problems = append(problems, fmt.Errorf("the open-file hard limit is %d and each host needs %d: run ulimit -Hn %[2]d, or use more --hosts", descriptorLimit.Max, descriptorCount))
+		problems = append(problems, fmt.Errorf("the open-file hard limit is %d and each host needs %d: run ulimit -Hn %[2]d", descriptorLimit.Max, descriptorCount))
 	}
 	neededBytes := uint64(sandboxCount*bytesPerSandbox + hostCount*bytesPerNode)
 	if availableBytes := GetAvailableMemory(); availableBytes < neededBytes {
-		problems = append(problems, fmt.Errorf("%s of memory is available and %d sandboxes on %d hosts need %s: lower --starts or --hosts",
+		problems = append(problems, fmt.Errorf("%s of memory is available and %d sandboxes on %d hosts need %s",
 			humanize.IBytes(availableBytes), sandboxCount, hostCount, humanize.IBytes(neededBytes)))
 	}
 	return errors.Join(problems...)
@@ -55,7 +55,7 @@ func CheckLimits(hostCount, slotsPerHost int) error {
 func checkSysctl(name string, neededValue int) error {
 	text, _ := os.ReadFile("/proc/sys/" + strings.ReplaceAll(name, ".", "/"))
 	if value, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && value < neededValue {
-		return fmt.Errorf("%s is %d and this run needs %d: run sysctl -w %[1]s=%[3]d", name, value, neededValue)
+		return fmt.Errorf("%s is %d and must be at least %d: run sysctl -w %[1]s=%[3]d", name, value, neededValue)
 	}
 	return nil
 }

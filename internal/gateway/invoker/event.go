@@ -2,7 +2,9 @@ package invoker
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"net/http"
 	"sync"
@@ -25,7 +27,9 @@ var errBudgetExhausted = errors.New("the gateway holds too many undecided events
 
 // Event is a request body, counted against the gateway's memory budget until Release.
 type Event struct {
-	data          []byte
+	data []byte
+	// hasher has the event's SHA-256. It is nil for an event that was known to be small.
+	hasher        hash.Hash
 	arrivalUnixNs int64
 	receivedAt    time.Time
 
@@ -41,13 +45,16 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function str
 		return nil, &http.MaxBytesError{Limit: api.MaxEventBytes}
 	}
 	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), budget: i.budget, function: function}
+	var body io.Reader = http.MaxBytesReader(w, r.Body, api.MaxEventBytes)
 	if r.ContentLength < 0 || r.ContentLength > smallEventBytes {
+		event.hasher = sha256.New()
+		body = io.TeeReader(body, event.hasher)
 		controller := http.NewResponseController(w)
 		// These fail only for a ResponseWriter that is not a server's.
 		_ = controller.SetReadDeadline(time.Now().Add(eventReadTimeout))
 		defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // as above
 	}
-	if err := event.read(http.MaxBytesReader(w, r.Body, api.MaxEventBytes), r.ContentLength); err != nil {
+	if err := event.read(body, r.ContentLength); err != nil {
 		event.Release()
 		if errors.Is(err, errBudgetExhausted) {
 			i.metrics.recordDecision(decisionUnconfirmed, 0)

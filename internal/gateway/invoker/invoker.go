@@ -127,19 +127,16 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		return outcome, errNoStore
 	}
 	event := request.Event
-	timedFrom := event.receivedAt
-	if len(event.data) > largeEventBytes {
-		timedFrom = timedFrom.Add(time.Duration(len(event.data)) * replicationTimePerByte)
-	}
-	deadline := timedFrom.Add(decisionTimeout)
-	// One timer ends the call: first at the decision's deadline, then at the end of the wait.
+	deadline := event.receivedAt.Add(decisionTimeout + getReplicationTime(len(event.data)))
+	// One timer ends the call. It runs without the replication time until the leader asks for the event,
+	// and after the decision until the end of the wait.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	refuse := func() { cancel(errDecisionLate) }
-	timer := time.AfterFunc(time.Until(deadline), refuse)
+	timer := time.AfterFunc(decisionTimeout-time.Since(event.receivedAt), refuse)
 	defer timer.Stop()
 	shard := i.router.ShardFor(request.Function, request.ID)
-	stopEarlyRefusal := i.refuseEarlyInOutage(shard, time.Until(timedFrom.Add(outageDecisionTimeout)), refuse)
+	stopEarlyRefusal := i.refuseEarlyInOutage(shard, outageDecisionTimeout-time.Since(event.receivedAt), refuse)
 	defer stopEarlyRefusal()
 
 	isEarlierTryOpen := false
@@ -158,6 +155,8 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		}
 		stream, err := send(i.choosePayload(request))
 		if err == nil && outcome.Status == wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED {
+			stopEarlyRefusal()
+			timer.Reset(time.Until(deadline))
 			stream, err = send(event.data, nil)
 		}
 		if err != nil {
@@ -184,6 +183,13 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		i.startProbe(shard, request)
 	}
 	return outcome, err
+}
+
+func getReplicationTime(eventBytes int) time.Duration {
+	if eventBytes <= largeEventBytes {
+		return 0
+	}
+	return time.Duration(eventBytes) * replicationTimePerByte
 }
 
 func isRefusal(status wire.InvocationStatus) bool {

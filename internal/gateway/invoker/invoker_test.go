@@ -3,6 +3,7 @@ package invoker
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -144,6 +145,7 @@ func TestEventOfUnknownLengthIsReadWholeOrRefused(t *testing.T) {
 		} else {
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(body, event.Bytes()))
+			require.Equal(t, sha256.Sum256(body), [sha256.Size]byte(event.hasher.Sum(nil)))
 			event.Release()
 		}
 		require.EqualValues(t, eventBudgetBytes, i.budget.freeBytes)

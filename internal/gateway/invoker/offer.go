@@ -1,28 +1,29 @@
 package invoker
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// For offerInterval after a refusal, a function's large events are offered by hash first. That adds
-// a round trip to those that are accepted, and keeps the refused ones off the links to the stores,
-// where every other function's requests would queue behind them.
+// An offer submits an event's hash, and the event follows once the leader holds a slot for it. That
+// adds a round trip to an acceptance, and keeps refused events off the links to the stores, where
+// every other request would queue behind them. A large event is always offered, and one between small
+// and large for offerInterval after a refusal of its function.
 const offerInterval = 2 * time.Second
 
 // choosePayload returns either the event or its hash.
 func (i *Invoker) choosePayload(request Request) (data, offeredHash []byte) {
-	data = request.Event.data
-	if len(data) <= smallEventBytes {
-		return data, nil
+	event := request.Event
+	if len(event.data) > largeEventBytes || len(event.data) > smallEventBytes && i.wasRefusedRecently(request.Function) {
+		return nil, event.hasher.Sum(nil)
 	}
-	if refusedAt, found := i.refusalTimes.Load(request.Function); !found || time.Since(refusedAt.(time.Time)) > offerInterval {
-		return data, nil
-	}
-	hash := sha256.Sum256(data)
-	return nil, hash[:]
+	return event.data, nil
+}
+
+func (i *Invoker) wasRefusedRecently(function string) bool {
+	refusedAt, found := i.refusalTimes.Load(function)
+	return found && time.Since(refusedAt.(time.Time)) <= offerInterval
 }
 
 // noteDecision keeps at most one entry for each deployed function, since no other can be refused.

@@ -32,9 +32,37 @@ func (s *recordingShard) SendMsg(request any) error {
 	return nil
 }
 
-func TestLargeEventsAreOfferedAfterARefusal(t *testing.T) {
+var needed = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED}
+
+func TestLargeEventGetsReplicationTimeOnlyOnceItIsNeeded(t *testing.T) {
+	const size = 4 * largeEventBytes
+	for name, test := range map[string]struct {
+		replies         []any
+		expectedSizes   []int
+		expectedElapsed time.Duration
+	}{
+		"offer unanswered": {nil, []int{0}, decisionTimeout},
+		"event unanswered": {[]any{needed}, []int{0, size}, decisionTimeout + size*replicationTimePerByte},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(probeTimeout)
+				shard := &recordingShard{scriptedShard: &scriptedShard{replies: test.replies}}
+				i := New(shard, nil, nil)
+				event, err := readEvent(i, "f", bytes.NewReader(make([]byte, size)))
+				require.NoError(t, err)
+				_, err = i.Submit(t.Context(), Request{Function: "f", ID: "id", Event: event})
+				var unconfirmed *UnconfirmedError
+				require.ErrorAs(t, err, &unconfirmed)
+				require.Equal(t, test.expectedElapsed, unconfirmed.DecisionLatency)
+				require.Equal(t, test.expectedSizes, shard.eventSizes)
+			})
+		})
+	}
+}
+
+func TestMediumEventsAreOfferedAfterARefusal(t *testing.T) {
 	const size = 2 * smallEventBytes
-	needed := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED}
 	synctest.Test(t, func(t *testing.T) {
 		shard := &recordingShard{scriptedShard: &scriptedShard{}}
 		i := New(shard, nil, nil)

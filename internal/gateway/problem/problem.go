@@ -44,7 +44,7 @@ func From(err error) *api.Problem {
 	if httpStatus, ok := httpStatusByCode[rpcStatus.Code()]; ok {
 		return New(httpStatus, "%s", rpcStatus.Message())
 	}
-	return New(http.StatusServiceUnavailable, "%v", err)
+	return New(http.StatusServiceUnavailable, "%s", rpcStatus.Message())
 }
 
 // Write sends err as the response.
