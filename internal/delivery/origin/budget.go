@@ -19,8 +19,8 @@ const (
 	likelyLossSilence = 40 * time.Millisecond
 	// provenSilence is the silence after which a holder justifies a second read beyond those shares.
 	provenSilence = 200 * time.Millisecond
-	// A chunk whose holders are all lost this long after its read was most likely evicted everywhere.
-	// Its second read is granted without a search, which costs a rarely used version about 200 ms.
+	// A chunk whose holders are all lost, or likely lost, this long after its read has most likely no other
+	// copy. Its second read needs neither provenSilence nor a search, each of which takes about 200 ms.
 	likelyEvictionAge = 30 * time.Second
 	// maxTransitTime is how long a granted chunk may be on its way.
 	maxTransitTime = 10 * time.Second
@@ -127,16 +127,17 @@ func judgeClaim(now time.Time, state *chunkState, totals *versionState, report *
 	hasLiveHolder := slices.ContainsFunc(state.holders, func(holder string) bool { return !slices.Contains(report.GetSilentHolders(), holder) })
 	isSpent := state.readCount >= budgetedReadCount
 	silence := time.Duration(report.GetSilenceMs()) * time.Millisecond
-	sharePercent := lossSharePercent
-	if hasHolders && silence < likelyLossSilence {
-		sharePercent = hedgeSharePercent
+	isLikelyLost := !hasHolders || silence >= likelyLossSilence
+	sharePercent := hedgeSharePercent
+	if isLikelyLost {
+		sharePercent = lossSharePercent
 	}
 	switch {
 	case hasLiveHolder, hasHolders && isSpent && report.GetSearched():
 		return redirectToHolders
 	case !isSpent && (totals.repeatedReadCount+1)*100 <= totals.firstReadCount*sharePercent:
 		return grantSecondRead
-	case !isSpent && !hasHolders && now.Sub(state.lastReadTime) > likelyEvictionAge:
+	case !isSpent && isLikelyLost && now.Sub(state.lastReadTime) > likelyEvictionAge:
 		return grantSecondRead
 	case hasHolders && silence < provenSilence:
 		return redirectToHolders

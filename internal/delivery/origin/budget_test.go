@@ -153,3 +153,18 @@ func TestEvictedChunkIsReadAgainOnceWithoutASearch(t *testing.T) {
 		now = now.Add(2 * likelyEvictionAge)
 	}
 }
+
+func TestOldChunkOfASilentHolderIsReadAgainOnce(t *testing.T) {
+	b, now := newBudget(), time.Now()
+	b.decide(now, claim{reader: "a"})
+	for _, step := range []struct {
+		reader    string
+		silenceMs uint32
+		expected  verdict
+	}{{"b", 20, redirectToHolders}, {"b", 40, grantSecondRead}, {"c", 40, redirectToHolders}, {"c", 3600e3, searchHolders}} {
+		now = now.Add(2 * likelyEvictionAge)
+		report := &wire.ReaderReport{SilentHolders: []string{"a", "b"}, SilenceMs: step.silenceMs}
+		actual, _ := b.decide(now, claim{reader: step.reader, report: report})
+		require.Equal(t, step.expected, actual, "%+v", step)
+	}
+}

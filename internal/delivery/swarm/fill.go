@@ -28,13 +28,16 @@ const (
 // of the cell takes one round trip. It slows down when its replies are delayed, which also reveals a
 // bottleneck that the link's pacing cannot see, such as a rack's uplink.
 func (n *Node) FillRoots(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
-	plan := n.fetcher.getTopology().plan
-	share := slices.DeleteFunc(slices.Clone(hashes), func(hash chunk.Hash) bool { return plan.GetStripe(hash).Root != n.fetcher.self })
+	share := slices.DeleteFunc(slices.Clone(hashes), func(hash chunk.Hash) bool { return !n.isCellRoot(hash) })
 	group, ctx := errgroup.WithContext(ctx)
 	for part := range slices.Chunk(share, len(share)/fillConcurrency+1) {
 		group.Go(func() error { return n.fillChunks(ctx, version, part) })
 	}
 	return group.Wait()
+}
+
+func (n *Node) isCellRoot(hash chunk.Hash) bool {
+	return n.fetcher.getTopology().plan.GetStripe(hash).Root == n.fetcher.self
 }
 
 func (n *Node) fillChunks(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// searchWidth is the number of hosts that a search asks at once.
-	searchWidth = 16
+	// A search asks firstSearchWidth hosts at once, since each that has the chunk sends it, and twice as
+	// many in each further round.
+	firstSearchWidth = 16
 	// searchLifetime is how long a search counts as evidence that no host has the chunk.
 	searchLifetime = 2 * time.Second
 	// The delay between requests to the origin doubles from minOriginDelay once immediateRoundCount
@@ -167,7 +168,7 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
 	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
 		phase.isSearching = true
-		phase.hostGroups = slices.Collect(slices.Chunk(f.topology.plan.ListPossibleHolders(current.hash), searchWidth))
+		phase.hostGroups = splitSearchRounds(f.topology.plan.ListPossibleHolders(current.hash))
 	case wire.ChunkStatus_CHUNK_STATUS_MISS:
 		phase.missedStores = append(phase.missedStores, address)
 	default:
@@ -183,4 +184,12 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		}
 		return w.level == tree.OriginLevel
 	})
+}
+
+func splitSearchRounds(addresses []string) (rounds [][]string) {
+	for width := firstSearchWidth; len(addresses) > 0; width *= 2 {
+		count := min(width, len(addresses))
+		rounds, addresses = append(rounds, addresses[:count]), addresses[count:]
+	}
+	return rounds
 }

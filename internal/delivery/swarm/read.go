@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// maxDirectCount is the largest subscription, about 2 MB, that goes straight to the roots. Its time is
-	// mostly round trips, and a tree would also draw it through every host between the root and this one.
+	// maxDirectCount is the most uncached chunks, about 2 MB, that a subscription takes straight from the roots.
+	// Its time is mostly round trips, and a tree would draw it through every host on the way from the root.
 	maxDirectCount = 96
 	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered.
 	maxSubscribedCount = 8192
@@ -95,7 +96,7 @@ func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk
 func (n *Node) subscribeBatch(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
 	arrivals := make(chan arrival, len(hashes))
 	fetchMode := treeBulkMode
-	if len(hashes) <= maxDirectCount {
+	if len(slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)) <= maxDirectCount {
 		fetchMode = directBulkMode
 	}
 	var cachedIndexes []int

@@ -124,11 +124,14 @@ func (n *Node) connectNeighbors() {
 	}
 }
 
-func (n *Node) disconnectUnused() {
+// disconnectUnused returns the number of connections that it closed.
+func (n *Node) disconnectUnused() (closedCount int) {
 	for _, address := range slices.Concat(n.fetcher.hosts.RemoveUnusedPeers(), n.fetcher.stores.RemoveUnusedPeers()) {
 		// A node that is both a host and a store has one connection for the two exchanges.
 		if !n.fetcher.hosts.HasPeer(address) && !n.fetcher.stores.HasPeer(address) {
 			n.config.Endpoint.DisconnectClass(address, transport.ClassFault)
+			closedCount++
 		}
 	}
+	return closedCount
 }

@@ -122,23 +122,23 @@ func (p *Plan) ReadsOrigin() bool {
 	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.DirectRoute) <= 1 })
 }
 
-// ListPossibleHolders returns the other hosts of this cell, and the root of the chunk's stripe in every
-// other cell. A chunk that reached any host passed through one of them.
+// ListPossibleHolders returns the root of the chunk's stripe in every other cell, and then the other hosts
+// of this cell. A chunk that reached any host passed through one of them.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
 	stripe := p.getStripeIndex(hash)
-	var addresses []string
+	var roots, cellHosts []string
 	for index, cell := range p.cells {
 		if index != p.ownCell {
-			addresses = append(addresses, newCellLayout(cell.Hosts, stripe+1).getRootAddresses(stripe)[0])
+			roots = append(roots, newCellLayout(cell.Hosts, stripe+1).getRootAddresses(stripe)[0])
 			continue
 		}
 		for _, host := range cell.Hosts {
 			if host != p.self {
-				addresses = append(addresses, host.Address)
+				cellHosts = append(cellHosts, host.Address)
 			}
 		}
 	}
-	return addresses
+	return append(roots, cellHosts...)
 }
 
 func removeDuplicates(addresses []string) []string {
