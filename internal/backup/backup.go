@@ -9,10 +9,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -27,7 +25,6 @@ import (
 const (
 	signature = "burst backup, format 1\n"
 
-	listRootsTimeout = 30 * time.Second
 	// A frame holds frameChunkCount chunks, of which readConcurrency are read at once. More would
 	// queue on the stores' links, ahead of commits.
 	frameChunkCount = 32
@@ -37,33 +34,37 @@ const (
 // writer writes the frames of one backup.
 type writer struct {
 	output io.Writer
-	routes *router.Router
 	source chunk.Source
-	saved  map[chunk.Hash]bool
+	saved  manifest.ChunkSet
 }
 
 // Write saves the cluster while it serves. The backup has everything that was acknowledged before the
 // call. If the cluster cannot be reached, Write fails before it writes a byte.
 func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, output io.Writer) error {
-	w := &writer{output: output, routes: routes, source: origin.ReplicaSource{Endpoint: endpoint, Router: routes}, saved: map[chunk.Hash]bool{}}
-	// The state refers to versions that were roots before it was copied or are roots afterwards.
-	versions, err := w.listRoots(ctx)
+	w := &writer{output: output, source: origin.NewReplicaSource(endpoint, routes)}
+	initial, err := origin.ListRoots(ctx, routes)
 	if err != nil {
 		return err
 	}
 	if _, err := io.WriteString(output, signature); err != nil {
 		return err
 	}
-	if err := w.writeVersions(ctx, versions); err != nil {
+	if err := w.writeVersions(ctx, initial.Versions); err != nil {
+		return err
+	}
+	// The state refers to versions that are roots just before it is copied, or just afterwards.
+	before, err := origin.ListRoots(ctx, routes)
+	if err != nil {
 		return err
 	}
 	if err := replication.Backup(ctx, routes, w); err != nil {
 		return err
 	}
-	if versions, err = w.listRoots(ctx); err != nil {
+	after, err := origin.ListRoots(ctx, routes)
+	if err != nil {
 		return err
 	}
-	if err := w.writeVersions(ctx, versions); err != nil {
+	if err := w.writeVersions(ctx, slices.Concat(before.Versions, after.Versions)); err != nil {
 		return err
 	}
 	return w.writeFrame(&wire.BackupFrame{IsLast: true})
@@ -82,17 +83,6 @@ func (w *writer) writeFrame(frame *wire.BackupFrame) error {
 	return err
 }
 
-func (w *writer) listRoots(ctx context.Context) ([]*wire.Version, error) {
-	ctx, cancel := context.WithTimeout(ctx, listRootsTimeout)
-	defer cancel()
-	var roots *wire.Roots
-	err := w.routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		roots, err = wire.NewCatalogClient(conn).ListRoots(ctx, &wire.Empty{})
-		return err
-	})
-	return roots.GetVersions(), err
-}
-
 func (w *writer) writeVersions(ctx context.Context, versions []*wire.Version) error {
 	for _, version := range versions {
 		if err := w.writeVersion(ctx, version); err != nil {
@@ -104,13 +94,7 @@ func (w *writer) writeVersions(ctx context.Context, versions []*wire.Version) er
 
 // writeVersion writes the chunks of version that are not in the backup yet.
 func (w *writer) writeVersion(ctx context.Context, version *wire.Version) error {
-	var hashes []chunk.Hash
-	err := manifest.WalkChunks(ctx, w.source, version, func(hash chunk.Hash) {
-		if !w.saved[hash] {
-			w.saved[hash] = true
-			hashes = append(hashes, hash)
-		}
-	})
+	hashes, err := w.saved.AddVersion(ctx, w.source, version)
 	if err != nil {
 		return err
 	}
@@ -118,9 +102,9 @@ func (w *writer) writeVersion(ctx context.Context, version *wire.Version) error 
 		batch := &wire.ChunkBatch{Hashes: chunk.JoinHashes(part), Stored: make([][]byte, len(part))}
 		reads, ctx := errgroup.WithContext(ctx)
 		reads.SetLimit(readConcurrency)
-		for i, hash := range part {
+		for index, hash := range part {
 			reads.Go(func() (err error) {
-				batch.Stored[i], err = w.source.Get(ctx, hash)
+				batch.Stored[index], err = w.source.Get(ctx, hash)
 				return err
 			})
 		}

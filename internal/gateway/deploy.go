@@ -3,34 +3,23 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/rand/v2"
 	"mime/multipart"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
-
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	bundlePieceBytes = 256 << 10
-	// preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
-	preseedTimeout = 3 * time.Second
-)
+// preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
+const preseedTimeout = 3 * time.Second
 
-func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 	spec, bundle, err := readDeployRequest(r)
 	if err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
@@ -45,10 +34,14 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			// An open intent delays collection. One that cannot be aborted expires.
+			go callCatalog(context.WithoutCancel(ctx), g.Router, wire.CatalogClient.AbortDeploy, intent) //nolint:errcheck // as above
+		}
+	}()
 	built, err := g.build(ctx, spec, bundle)
 	if err != nil {
-		// An intent that cannot be aborted expires.
-		go callCatalog(context.WithoutCancel(ctx), g.Router, wire.CatalogClient.AbortDeploy, intent) //nolint:errcheck // as above
 		return err
 	}
 	if !spec.Config.NoPreseed {
@@ -99,89 +92,6 @@ func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, erro
 		return nil, fmt.Errorf("expected part %q, got %.80q", expectedName, part.FormName())
 	}
 	return part, nil
-}
-
-// maxBuilderCount bounds the hosts that one deploy request asks.
-const maxBuilderCount = 8
-
-// errBuildDeclined reports a host that ended a build before any of the bundle was read.
-var errBuildDeclined = errors.New("host declined the build")
-
-// chooseBuilders returns hosts in random order, and the CPU features that all hosts share. It prefers
-// hosts that can show a function only those.
-func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatures uint64, err error) {
-	hosts := slices.DeleteFunc(slices.Clone(view.Hosts()), (*wire.Member).GetDraining)
-	if len(hosts) == 0 {
-		return nil, 0, errors.New("no host is available to build the snapshot")
-	}
-	sharedFeatures = math.MaxUint64
-	for _, host := range hosts {
-		sharedFeatures &= host.CpuFeatures
-	}
-	showsMore := func(host *wire.Member) bool { return host.CpuFeatures != sharedFeatures && !host.CanHideCpuFeatures }
-	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), showsMore); len(baselineHosts) > 0 {
-		hosts = baselineHosts
-	}
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
-}
-
-func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle io.Reader) (response *wire.BuildResponse, err error) {
-	builders, features, err := chooseBuilders(g.Members.View())
-	if err != nil {
-		return nil, err
-	}
-	spec.CpuFeatures = features
-	for _, builder := range builders {
-		if response, err = g.buildOnHost(ctx, builder, spec, bundle); !errors.Is(err, errBuildDeclined) {
-			break
-		}
-	}
-	return response, err
-}
-
-func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go g.Members.Follow(ctx, func(view *membership.View) {
-		if view.IsEpochEnded(builder.Epoch) {
-			cancel(fmt.Errorf("host %s failed while it built the snapshot", builder.Name))
-		}
-	})
-
-	host := wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk))
-	response, err := g.streamBundle(ctx, host, spec, bundle)
-	if err != nil && ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	return response, err
-}
-
-func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	stream, err := host.Build(ctx, grpc.WaitForReady(true))
-	if err != nil {
-		return nil, err
-	}
-	// After a failed Send, CloseAndRecv returns the host's reason.
-	sendErr := stream.Send(&wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}})
-	if header, _ := stream.Header(); header == nil {
-		_, err := stream.CloseAndRecv()
-		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())
-	}
-	for sendErr == nil {
-		piece, err := io.ReadAll(io.LimitReader(bundle, bundlePieceBytes))
-		if err != nil {
-			return nil, problem.New(http.StatusBadRequest, "read part %q: %v", api.PartBundle, err)
-		}
-		if len(piece) == 0 {
-			break
-		}
-		if err := g.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(piece)); err != nil {
-			return nil, err
-		}
-		sendErr = stream.Send(&wire.BuildRequest{Part: &wire.BuildRequest_Bundle{Bundle: piece}})
-	}
-	return stream.CloseAndRecv()
 }
 
 func (g *Gateway) preseed(ctx context.Context, version *wire.Version) {

@@ -93,6 +93,17 @@ func (g *Gateway) rollBack(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if key.Manifest == nil {
+		// The router repeats a call after a change of leader, and a repeat that names no version undoes the first.
+		list, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.ListVersions, key)
+		if err != nil {
+			return err
+		}
+		if len(list.Versions) < 2 {
+			return problem.New(http.StatusConflict, "function %q has no previous version", key.Function)
+		}
+		key.Manifest = list.Versions[1].Manifest
+	}
 	version, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.Rollback, key)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/delivery/cache"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
 
 // Kill sends SIGKILL to a node, whose sandboxes die with it, and waits until it has exited.
@@ -97,7 +97,7 @@ func (c *Cluster) Corrupt(_ context.Context, name string) error {
 	if err := c.checkStopped(name); err != nil {
 		return err
 	}
-	return cache.Corrupt(c.DataDirectory(name))
+	return chunklog.Corrupt(c.DataDirectory(name))
 }
 
 // Isolate makes a node silently drop its traffic with all other nodes.

@@ -214,9 +214,3 @@ func (c *Cache) Clear() error {
 	}
 	return nil
 }
-
-// Corrupt changes a byte in every chunk that a stopped node keeps below dataDirectory, in its cache
-// and in its origin replica.
-func Corrupt(dataDirectory string) error {
-	return chunklog.Corrupt(dataDirectory)
-}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Size is the usual number of raw bytes in a chunk.
+	// Size is the number of raw bytes in a full pack or manifest chunk. A builder may use less for data chunks.
 	Size = 64 << 10
 	// MaxSize is the largest number of raw bytes in a chunk.
 	MaxSize = 1 << 20

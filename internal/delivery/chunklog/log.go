@@ -49,17 +49,6 @@ type location struct {
 	tag       uint32
 }
 
-func (s *segment) read(hash chunk.Hash, position location) ([]byte, error) {
-	stored := make([]byte, position.length)
-	if _, err := s.file.ReadAt(stored, position.offset); err != nil {
-		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
-	}
-	if err := chunk.Verify(hash, stored); err != nil {
-		return nil, err
-	}
-	return stored, nil
-}
-
 // Record describes a chunk in the log. Tag is a value that the caller keeps with it.
 type Record struct {
 	Hash chunk.Hash

@@ -40,3 +40,37 @@ func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version,
 	}
 	return nil
 }
+
+// ChunkSet holds the chunks of some versions. The zero value is empty. It is not safe for concurrent use.
+type ChunkSet struct {
+	hashes map[chunk.Hash]struct{}
+	// versions holds the manifest and working sets of each version that has been added.
+	versions map[string]struct{}
+}
+
+// Has reports whether any added version has a chunk.
+func (s *ChunkSet) Has(hash chunk.Hash) bool {
+	_, found := s.hashes[hash]
+	return found
+}
+
+// AddVersion adds a version's chunks and returns the new ones. It reads nothing for a version that it has.
+func (s *ChunkSet) AddVersion(ctx context.Context, source chunk.Source, version *wire.Version) (added []chunk.Hash, err error) {
+	if s.hashes == nil {
+		s.hashes, s.versions = map[chunk.Hash]struct{}{}, map[string]struct{}{}
+	}
+	key := string(version.Manifest) + string(slices.Concat(version.WorkingSets...))
+	if _, found := s.versions[key]; found {
+		return nil, nil
+	}
+	err = WalkChunks(ctx, source, version, func(hash chunk.Hash) {
+		if !s.Has(hash) {
+			s.hashes[hash] = struct{}{}
+			added = append(added, hash)
+		}
+	})
+	if err == nil {
+		s.versions[key] = struct{}{}
+	}
+	return added, err
+}

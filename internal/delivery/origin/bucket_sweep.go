@@ -56,7 +56,7 @@ func (b *bucket) sweep(ctx context.Context, marker *marker) error {
 		if object.Err != nil {
 			return fmt.Errorf("list s3://%s/%s: %w", b.name, b.getChunkPrefix(), object.Err)
 		}
-		if hash, err := chunk.ParseHash(path.Base(object.Key)); err == nil && object.LastModified.Before(marker.cutoff) && !marker.isLive(hash) {
+		if hash, err := chunk.ParseHash(path.Base(object.Key)); err == nil && object.LastModified.Before(marker.cutoff) && !marker.live.Has(hash) {
 			garbage = append(garbage, hash)
 		}
 	}
@@ -78,7 +78,7 @@ func (b *bucket) deleteBatch(ctx context.Context, marker *marker, hashes []chunk
 	}
 	markErr := marker.update(ctx)
 	if markErr == nil && !marker.hasOpenIntent {
-		if err := b.deleteChunks(ctx, slices.DeleteFunc(hashes, marker.isLive)); err != nil {
+		if err := b.deleteChunks(ctx, slices.DeleteFunc(hashes, marker.live.Has)); err != nil {
 			return err // Deletions may still be in flight, so the lock is left to expire.
 		}
 	}

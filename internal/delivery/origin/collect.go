@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -16,61 +15,57 @@ import (
 
 const listRootsTimeout = time.Minute
 
+// ListRoots returns the versions whose chunks must be kept.
+func ListRoots(ctx context.Context, groups membership.GroupCaller) (roots *wire.Roots, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listRootsTimeout)
+	defer cancel()
+	err = groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		roots, err = wire.NewCatalogClient(conn).ListRoots(ctx, &wire.Empty{})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list roots: %w", err)
+	}
+	return roots, nil
+}
+
 // marker is the mark phase of one collection.
 //
 // A deploy commits an intent before it uploads or retains a chunk. When the roots are listed, such a
 // chunk therefore belongs to a listed version, or was retained after the oldest open intent began.
 type marker struct {
 	service *Service
-	// walked holds the manifest and working sets of each version whose chunks are in live.
-	walked map[string]struct{}
-	live   map[chunk.Hash]struct{}
+	live    manifest.ChunkSet
 	// cutoff is the time before which a chunk must have been last uploaded to be garbage.
 	cutoff        time.Time
 	hasOpenIntent bool
 }
 
-func (m *marker) isLive(hash chunk.Hash) bool {
-	_, found := m.live[hash]
-	return found
-}
-
 // update lists the roots and marks those that are new since the previous call.
 func (m *marker) update(ctx context.Context) error {
 	listTime := time.Now()
-	var roots *wire.Roots
-	listCtx, cancel := context.WithTimeout(ctx, listRootsTimeout)
-	defer cancel()
-	err := m.service.config.Router.Call(listCtx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		roots, err = wire.NewCatalogClient(conn).ListRoots(ctx, &wire.Empty{})
-		return err
-	})
+	roots, err := ListRoots(ctx, m.service.config.Router)
 	if err != nil {
-		return fmt.Errorf("list roots: %w", err)
+		return err
 	}
 	m.cutoff = listTime.Add(-m.service.config.CollectionGrace - time.Duration(roots.OldestIntentAgeMs)*time.Millisecond)
 	m.hasOpenIntent = roots.OldestIntentAgeMs != 0
 	for _, version := range roots.Versions {
-		key := fmt.Sprintf("%x %x", version.Manifest, version.WorkingSets)
-		if _, found := m.walked[key]; found {
-			continue
-		}
-		if err := manifest.WalkChunks(ctx, m.service.backend, version, func(hash chunk.Hash) { m.live[hash] = struct{}{} }); err != nil {
+		if _, err := m.live.AddVersion(ctx, m.service.backend, version); err != nil {
 			return fmt.Errorf("mark version %x of function %q: %w", version.Manifest, version.Function, err)
 		}
-		m.walked[key] = struct{}{}
 	}
 	return nil
 }
 
 // collect deletes unreferenced chunks. It deletes nothing unless every root could be marked.
 func (s *Service) collect(ctx context.Context) error {
-	current := &marker{service: s, walked: map[string]struct{}{}, live: map[chunk.Hash]struct{}{}}
+	current := &marker{service: s}
 	if err := current.update(ctx); err != nil {
 		return err
 	}
 	if !current.hasOpenIntent {
-		s.counts.removeUnless(current.isLive)
+		s.counts.removeUnless(current.live.Has)
 	}
 	return s.backend.sweep(ctx, current)
 }

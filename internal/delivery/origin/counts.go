@@ -21,8 +21,9 @@ import (
 const (
 	readCountsFormat = 1
 	// shareDelay is how long counts accumulate before they go to the other stores.
-	shareDelay   = 50 * time.Millisecond
-	saveInterval = 5 * time.Second
+	shareDelay = 50 * time.Millisecond
+	// saveInterval is long because a save syncs megabytes on the disk of the Raft log.
+	saveInterval = time.Minute
 )
 
 // readCounts is a grow-only counter of the bytes sent for each version, with one component for each
@@ -85,7 +86,12 @@ func (c *readCounts) save() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(c.path, encoded, 0o600)
+	if err = renameio.WriteFile(c.path, encoded, 0o600); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.isUnsaved = true
+	}
+	return err
 }
 
 func (c *readCounts) raiseLocked(version chunk.Hash, processID, byteCount uint64) {

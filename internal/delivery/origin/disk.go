@@ -2,8 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -21,9 +19,6 @@ import (
 
 const (
 	replicaCount = 3
-	// stragglerTimeout is how long an operation that has its majority waits for the other replicas.
-	// Repair brings them whatever they miss.
-	stragglerTimeout = 250 * time.Millisecond
 	// replicaTimeout bounds one call to another store.
 	replicaTimeout = 20 * time.Second
 	// maxReplicaWrites bounds the batches that a slow disk holds after their coordinators have stopped waiting.
@@ -36,6 +31,7 @@ const (
 type disk struct {
 	config     Config
 	replica    *replica
+	others     *ReplicaSource
 	repairer   *repairer
 	writeSlots *semaphore.Weighted
 }
@@ -48,7 +44,7 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
-	d := &disk{config: config, replica: local, writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
+	d := &disk{config: config, replica: local, others: NewReplicaSource(config.Endpoint, config.Router), writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
 	d.repairer = newRepairer(d)
 	return d, nil
 }
@@ -82,7 +78,7 @@ func (d *disk) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	if stored, err := d.replica.read(hash); err == nil {
 		return stored, nil
 	}
-	return ReplicaSource{Endpoint: d.config.Endpoint, Router: d.config.Router}.Get(ctx, hash)
+	return d.others.Get(ctx, hash)
 }
 
 func (d *disk) writeReplica(ctx context.Context, chunks []storedChunk) error {
@@ -135,100 +131,11 @@ func (d *disk) upload(ctx context.Context, chunks []storedChunk) error {
 	return err
 }
 
-// replicaCall operates on one store's share of some chunks, and returns those that the store lacks.
-type replicaCall func(ctx context.Context, store *wire.Store, share []storedChunk) (missing []chunk.Hash, err error)
-
-type replicaResult struct {
-	store   *wire.Store
-	missing []chunk.Hash
-	err     error
-}
-
-// callReplicas calls every replica of chunks, and returns the chunks that fewer than a majority of their
-// replicas have. It fails unless a majority of every chunk's replicas answers.
-func (d *disk) callReplicas(ctx context.Context, chunks []storedChunk, call replicaCall) ([]chunk.Hash, error) {
-	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
-	defer cancel()
-	stores := d.config.Router.Stores()
-	shares := map[*wire.Store][]storedChunk{}
-	for _, shared := range chunks {
-		for _, store := range getReplicaSet(stores, shared.hash) {
-			shares[store] = append(shares[store], shared)
-		}
-	}
-	results := make(chan replicaResult, len(shares))
-	for store, share := range shares {
-		go func() {
-			missing, err := call(ctx, store, share)
-			results <- replicaResult{store: store, missing: missing, err: err}
-		}()
-	}
-
-	votes := newTally(listHashes(chunks), min(len(stores), replicaCount)/2+1)
-	var failures error
-	var stragglers <-chan time.Time
-collect:
-	for range shares {
-		select {
-		case result := <-results:
-			if result.err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", result.store.Name, result.err))
-			} else if votes.add(listHashes(shares[result.store]), result.missing); stragglers == nil && votes.hasQuorum() {
-				stragglers = time.After(stragglerTimeout)
-			}
-		case <-stragglers:
-			break collect
-		case <-ctx.Done():
-			break collect
-		}
-	}
-	if !votes.hasQuorum() {
-		return nil, fmt.Errorf("fewer than %d replicas among %d stores answered: %w", votes.quorum, len(stores), errors.Join(failures, ctx.Err()))
-	}
-	return votes.listMissing(), nil
-}
-
-// tally counts, for each chunk, the replicas that answered and those that have it.
-type tally struct {
-	hashes                   []chunk.Hash
-	quorum                   int
-	answerCounts, copyCounts map[chunk.Hash]int
-}
-
-func newTally(hashes []chunk.Hash, quorum int) *tally {
-	return &tally{hashes: hashes, quorum: quorum, answerCounts: map[chunk.Hash]int{}, copyCounts: map[chunk.Hash]int{}}
-}
-
-// add records one store's answer. A hash that is listed twice counts once.
-func (t *tally) add(asked, missing []chunk.Hash) {
-	hasCopy := make(map[chunk.Hash]bool, len(asked))
-	for _, hash := range asked {
-		hasCopy[hash] = true
-	}
-	for _, hash := range missing {
-		hasCopy[hash] = false
-	}
-	for hash, isPresent := range hasCopy {
-		t.answerCounts[hash]++
-		if isPresent {
-			t.copyCounts[hash]++
-		}
-	}
-}
-
-func (t *tally) hasQuorum() bool {
-	return !slices.ContainsFunc(t.hashes, func(hash chunk.Hash) bool { return t.answerCounts[hash] < t.quorum })
-}
-
-func (t *tally) listMissing() []chunk.Hash {
-	return slices.DeleteFunc(slices.Clone(t.hashes), func(hash chunk.Hash) bool { return t.copyCounts[hash] >= t.quorum })
-}
-
 // sweep also deletes live chunks that have moved to other stores, once all replicas are complete.
 func (d *disk) sweep(ctx context.Context, marker *marker) error {
 	stores := d.config.Router.Stores()
 	isComplete := len(stores) > replicaCount && checkReplication(ctx, d.config.Endpoint, stores) == nil
 	return d.replica.sweep(ctx, marker.cutoff, func(hash chunk.Hash) bool {
-		return !marker.isLive(hash) || isComplete && !isReplica(stores, d.config.Endpoint.Name(), hash)
+		return !marker.live.Has(hash) || isComplete && !isReplica(stores, d.config.Endpoint.Name(), hash)
 	})
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
@@ -110,7 +110,7 @@ func TestRollingLossOfEveryStoreLosesNothing(t *testing.T) {
 			cluster.Restart(index)
 		},
 		"corrupted": func(t *testing.T, cluster *origintest.Cluster, index int) {
-			require.NoError(t, cache.Corrupt(cluster.Nodes[index].Directory))
+			require.NoError(t, chunklog.Corrupt(cluster.Nodes[index].Directory))
 			cluster.Restart(index)
 		},
 		"replaced": func(_ *testing.T, cluster *origintest.Cluster, index int) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
@@ -141,7 +140,7 @@ func TestCorruptCacheIsDetectedAndRefetched(t *testing.T) {
 	failedHost := f.hosts[0]
 	f.waitUntil(func() bool { return failedHost.cache.SizeBytes() == deployed.StoredBytes+64*chunklog.RecordOverhead })
 	failedHost.stop()
-	require.NoError(t, cache.Corrupt(failedHost.directory))
+	require.NoError(t, chunklog.Corrupt(failedHost.directory))
 	f.startHost(failedHost)
 	f.publishView(f.hosts, f.hosts)
 
@@ -232,7 +231,7 @@ func TestCorruptStoreIsReadAround(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 2})
 	deployed := f.deploy(1, 64, 4<<10)
 	f.origin.Nodes[1].Stop()
-	require.NoError(t, cache.Corrupt(f.origin.Nodes[1].Directory))
+	require.NoError(t, chunklog.Corrupt(f.origin.Nodes[1].Directory))
 	f.origin.Restart(1)
 	f.runReads(f.hosts, deployed, subscribeAll)
 }

@@ -2,37 +2,11 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 
-	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/delivery/tree"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// ReplicaSource is a chunk.Source that reads from the stores outside the read budget, for repair and
-// backup.
-type ReplicaSource struct {
-	Endpoint *transport.Endpoint
-	Router   StoreLister
-}
-
-// Get implements chunk.Source.
-func (s ReplicaSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	err := fmt.Errorf("read a replica of chunk %s: %w", hash, chunk.ErrNotFound)
-	for _, store := range tree.RankStores(s.Router.Stores(), hash) {
-		callCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
-		batch, callErr := newBulkClient(s.Endpoint, store).ReadReplica(callCtx, &wire.HashList{Hashes: hash[:]})
-		cancel()
-		if callErr == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
-			return batch.Stored[0], nil
-		}
-		err = errors.Join(err, callErr)
-	}
-	return nil, err
-}
 
 // Importer adds chunks to the origin of a store that is not running.
 type Importer struct {

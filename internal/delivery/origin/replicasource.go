@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// failureMemory is how long a store that did not answer is asked last.
+const failureMemory = time.Minute
+
+// ReplicaSource is a chunk.Source that reads from the stores outside the read budget, for collection and
+// backup. It is safe for concurrent use.
+type ReplicaSource struct {
+	endpoint *transport.Endpoint
+	router   StoreLister
+	// failureTimes maps a store's name to when it last failed. Without it, a silent store would cost a
+	// timeout for every chunk that it ranks first for.
+	failureTimes sync.Map
+}
+
+// NewReplicaSource returns a source that reads from the stores that router lists.
+func NewReplicaSource(endpoint *transport.Endpoint, router StoreLister) *ReplicaSource {
+	return &ReplicaSource{endpoint: endpoint, router: router}
+}
+
+// Get implements chunk.Source.
+func (s *ReplicaSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+	err := fmt.Errorf("read a replica of chunk %s: %w", hash, chunk.ErrNotFound)
+	for _, store := range s.orderStores(hash) {
+		callCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
+		batch, callErr := newBulkClient(s.endpoint, store).ReadReplica(callCtx, &wire.HashList{Hashes: hash[:]})
+		cancel()
+		if callErr == nil && len(batch.Stored) == 1 && chunk.Verify(hash, batch.Stored[0]) == nil {
+			return batch.Stored[0], nil
+		}
+		if status.Code(callErr) != codes.NotFound && ctx.Err() == nil {
+			s.failureTimes.Store(store.Name, time.Now())
+		}
+		err = errors.Join(err, callErr)
+	}
+	return nil, err
+}
+
+func (s *ReplicaSource) orderStores(hash chunk.Hash) []*wire.Store {
+	var answering, failed []*wire.Store
+	for _, store := range tree.RankStores(s.router.Stores(), hash) {
+		if failureTime, found := s.failureTimes.Load(store.Name); found && time.Since(failureTime.(time.Time)) < failureMemory {
+			failed = append(failed, store)
+		} else {
+			answering = append(answering, store)
+		}
+	}
+	return slices.Concat(answering, failed)
+}

@@ -1,0 +1,123 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// A source that answers probes but delivers no chunk for this long is stalled. The limit is
+	// higher for the last sources, whose replacement costs a read of the origin.
+	parentStallTimeout = 2 * time.Second
+	originStallTimeout = 10 * time.Second
+)
+
+// mode selects the priority and the route of a fetch.
+type mode struct {
+	isBulk, isDirect bool
+}
+
+var (
+	faultMode      = mode{isDirect: true}
+	directBulkMode = mode{isBulk: true, isDirect: true}
+	treeBulkMode   = mode{isBulk: true}
+)
+
+// waiter is a local read or another host's request.
+type waiter struct {
+	level uint32
+	mode
+	// isPending and finish are called with the fetcher's mutex held, and must not block.
+	isPending func() bool
+	finish    func(stored []byte, err error)
+}
+
+// fetch is the state of one chunk in flight. fetcher.mu guards it.
+type fetch struct {
+	hash, version chunk.Hash
+	// level is the lowest level of any waiter. Only a source below it counts as working.
+	level uint32
+	mode
+	waiters  []waiter
+	attempts []attempt
+	// route lists the parents that have not been tried.
+	route  []tree.Source
+	origin originPhase
+	timer  *time.Timer
+	// workingTime is when the fetch was last seen to wait for a working source.
+	workingTime time.Time
+}
+
+// attempt is an open request.
+type attempt struct {
+	peer      *exchange.Peer
+	level     uint32
+	isStore   bool
+	startTime time.Time
+}
+
+func (a attempt) isWorking(now time.Time) bool {
+	health, _ := a.peer.GetHealth()
+	return health == exchange.Healthy && !a.isStalled(now)
+}
+
+func (a attempt) isStalled(now time.Time) bool {
+	timeout := parentStallTimeout
+	if a.level == tree.OriginLevel {
+		timeout = originStallTimeout
+	}
+	return now.Sub(a.startTime) > timeout && now.Sub(a.peer.GetLastChunkTime()) > timeout
+}
+
+func (c *fetch) isReadingOrigin() bool {
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.isStore })
+}
+
+func (c *fetch) hasWorkingSource(now time.Time) bool {
+	return slices.ContainsFunc(c.attempts, func(open attempt) bool { return open.level < c.level && open.isWorking(now) })
+}
+
+// send opens a request, which replaces any other to the same peer.
+func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
+	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Report: report}
+	if !opened.peer.Send(query) {
+		return false
+	}
+	c.removeAttempt(opened.peer)
+	c.attempts = append(c.attempts, opened)
+	return true
+}
+
+func (c *fetch) findAttempt(peer *exchange.Peer) int {
+	return slices.IndexFunc(c.attempts, func(open attempt) bool { return open.peer == peer })
+}
+
+func (c *fetch) removeAttempt(peer *exchange.Peer) (removed attempt, found bool) {
+	index := c.findAttempt(peer)
+	if index < 0 {
+		return attempt{}, false
+	}
+	removed = c.attempts[index]
+	c.attempts = slices.Delete(c.attempts, index, index+1)
+	return removed, true
+}
+
+// withdrawHedges cancels the requests to parents that were opened after the working one to peer, and
+// returns those parents to the route.
+func (c *fetch) withdrawHedges(peer *exchange.Peer, now time.Time) {
+	index := c.findAttempt(peer)
+	if index < 0 || c.attempts[index].level >= c.level || !c.attempts[index].isWorking(now) {
+		return
+	}
+	for last := len(c.attempts) - 1; last > index && c.attempts[last].level != tree.OriginLevel; last-- {
+		hedge := c.attempts[last]
+		hedge.peer.Cancel(c.hash)
+		c.attempts = c.attempts[:last]
+		c.route = append([]tree.Source{{Address: hedge.peer.Address(), Level: hedge.level}}, c.route...)
+	}
+}
