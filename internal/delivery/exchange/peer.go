@@ -52,8 +52,8 @@ type Peer struct {
 
 	mu           sync.Mutex
 	health       Health
-	stream       ClientStream // nil while connecting
-	cancelStream context.CancelFunc
+	stream       ClientStream       // nil while connecting
+	cancelStream context.CancelFunc // nil before the first attempt to connect
 	queries      map[chunk.Hash]*openQuery
 	bulkCount    int
 	bulkCredit   int64 // granted, less what has arrived

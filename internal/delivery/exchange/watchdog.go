@@ -99,6 +99,8 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 	probeDue := w.quietSince.Add(timeout / 2)
 	silenceDue := slices.MaxFunc([]time.Time{w.quietSince, w.probeTime}, time.Time.Compare).Add(timeout)
 	switch {
+	case p.health == Silent && p.cancelStream == nil:
+		p.setDeadlineLocked(now, now.Add(maxSilence)) // The peer's goroutine has not run yet.
 	case p.health == Silent:
 		p.cancelStream()
 	case len(p.queries) == 0:

@@ -1,0 +1,19 @@
+package exchange
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWatchdogWaitsForAPeerThatHasNotStarted(t *testing.T) {
+	now := time.Now()
+	peer := &Peer{client: NewClient(ClientConfig{Congestion: new(Congestion)}), health: Silent}
+	peer.mu.Lock()
+	defer peer.mu.Unlock()
+	defer peer.stopWatchdogLocked()
+	peer.watchdog.deadline = now
+	require.False(t, peer.advanceWatchdogLocked(now))
+	require.Equal(t, now.Add(maxSilence), peer.watchdog.deadline)
+}
