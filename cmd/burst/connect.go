@@ -55,6 +55,9 @@ func findCluster() (client.Config, error) {
 		return client.Config{Endpoints: strings.Split(endpoints, ","), Token: os.Getenv("BURST_TOKEN")}, nil
 	}
 	cluster, err := openLocalCluster("")
+	if err == nil && cluster.IsStopped() {
+		err = fmt.Errorf("the local cluster is stopped; start it with `burst cluster up --dir %s`", cluster.Directory())
+	}
 	if err != nil {
 		return client.Config{}, fmt.Errorf("BURST_ENDPOINT is not set, and %w", err)
 	}

@@ -98,6 +98,12 @@ func (c *Cluster) NodeNames(role string) []string {
 	return names
 }
 
+// IsStopped reports whether no node is running.
+func (c *Cluster) IsStopped() bool {
+	description, _ := c.Describe() // without a description, no node is known
+	return !slices.ContainsFunc(description.Nodes, Node.IsRunning)
+}
+
 // ClientConfig returns the gateways and the administrator's token.
 func (c *Cluster) ClientConfig() client.Config {
 	return client.Config{Endpoints: c.initial.Gateways, Token: c.initial.Token}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
@@ -65,7 +64,7 @@ func (c *Cluster) startNodes(options Options) (isNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if slices.ContainsFunc(description.Nodes, Node.IsRunning) {
+	if !c.IsStopped() {
 		return false, fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
 	}
 	c.initial = description

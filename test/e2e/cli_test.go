@@ -77,4 +77,5 @@ func TestDailyCommands(t *testing.T) {
 	description, err := cluster.Describe()
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(description.Nodes, localcluster.Node.IsRunning))
+	requireFailure("the local cluster is stopped", "status")
 }
