@@ -35,8 +35,9 @@ type Config struct {
 	// ShapeLink enforces LinkMbit in this process, for a link that is really faster.
 	ShapeLink bool
 
-	// Nice is the CPU priority of a node without the host role.
-	Nice int
+	// HostNice is the CPU priority of a node with the host role, and Nice that of any other. Zero keeps
+	// the inherited one.
+	Nice, HostNice int
 
 	// Stores and schedulers.
 	Placement policy.Options
@@ -74,8 +75,8 @@ func (c Config) validate() error {
 		return errors.New("--name must not be empty")
 	case c.LinkMbit < 0 || c.Slots < 0:
 		return fmt.Errorf("--link-mbit %d and --slots %d must not be negative", c.LinkMbit, c.Slots)
-	case c.Nice < -20 || c.Nice > 19:
-		return fmt.Errorf("--nice %d must be from -20 to 19", c.Nice)
+	case min(c.Nice, c.HostNice) < -20 || max(c.Nice, c.HostNice) > 19:
+		return fmt.Errorf("--nice %d and --host-nice %d must be from -20 to 19", c.Nice, c.HostNice)
 	case len(c.Tokens.Admin) == 0 && (c.HasRole(api.RoleGateway) || c.AllowFaultInjection):
 		return errors.New("set BURST_TOKEN to the cluster's administrator token, a long random string")
 	case (c.HTTPCertificatePath == "") != (c.HTTPKeyPath == ""):
@@ -111,6 +112,13 @@ func (c Config) getAdvertisedAddress(listenAddress string) (string, error) {
 		host = c.Name
 	}
 	return net.JoinHostPort(cmp.Or(c.AdvertiseHost, host), port), nil
+}
+
+func (c Config) getNice() int {
+	if c.HasRole(api.RoleHost) {
+		return c.HostNice
+	}
+	return c.Nice
 }
 
 func (c Config) getLinkBitsPerSecond() int64 { return int64(c.LinkMbit) * 1e6 }

@@ -57,6 +57,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	if nice := config.getNice(); nice != 0 {
+		if err := setNice(nice); err != nil {
+			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
+		}
+	}
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
@@ -71,9 +76,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 
 	if !config.HasRole(api.RoleHost) {
 		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
-		if err := setNice(config.Nice); err != nil {
-			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
-		}
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, task := range n.tasks {

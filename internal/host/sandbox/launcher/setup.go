@@ -21,9 +21,10 @@ import (
 const (
 	endOfUserSpace = 0x7ffffffff000
 	maxSignal      = 64
-	// sandboxNice keeps leases, Raft and page faults served when functions use every
-	// core. At 10, one busy neighbour starves the sandboxes.
-	sandboxNice = 5
+	// niceIncrement ranks sandboxes below their host, which keeps leases and page faults served when
+	// functions use every core. At 10, one busy neighbour starves the sandboxes.
+	niceIncrement = 5
+	maxNice       = 19
 )
 
 // setUp runs the launcher's first program, and returns the listener of the filter that it installs.
@@ -87,7 +88,9 @@ func appendProcessSetup(p *stub.Program) error {
 
 	// With autogroups, a launcher's sandboxes together have the weight of one
 	// process at this nice value, however many of them are runnable.
-	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, sandboxNice).IgnoreFailure() // already lower
+	hostPriority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 minus the nice value; cannot fail for the caller
+	sandboxNice := min(maxNice, 20-hostPriority+niceIncrement)
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(sandboxNice))
 	p.Open("/proc/self/autogroup", unix.O_WRONLY).IgnoreFailure()
 	nice := strconv.Itoa(sandboxNice)
 	p.Call(unix.SYS_WRITE, fdFirstFree, p.String(nice), uint64(len(nice))).IgnoreFailure()
