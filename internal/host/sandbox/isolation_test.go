@@ -22,7 +22,8 @@ assert len(os.listdir("/proc/self/task")) == 2
 for tid in os.listdir("/proc/self/task"):
     status = open(f"/proc/self/task/{tid}/status").read()
     for line in ["Uid:\t1000\t1000\t1000\t1000", "CapPrm:\t" + "0" * 16, "CapEff:\t" + "0" * 16, "NoNewPrivs:\t1", "Seccomp:\t2"]:
-        assert line in status, line`},
+        assert line in status, line
+    assert os.sched_getscheduler(int(tid)) == os.SCHED_OTHER and os.getpriority(os.PRIO_PROCESS, int(tid)) >= 5`},
 		"system calls outside the allowlist": {"", `
 for name, number in {"ptrace": 101, "chroot": 161, "mount": 165, "keyctl": 250, "unshare": 272, "bpf": 321, "io_uring_setup": 425}.items():
     assert libc.syscall(number, -1, 0, 0, 0, 0, 0) == -1 and ctypes.get_errno() == errno.ENOSYS, name

@@ -29,6 +29,7 @@ func NewMountsEntry(rootDirectory, largeFileDirectory string) *Entry {
 	const root, largeFiles = 0, 1
 	p := stub.NewProgram(stub.ProgramAddress)
 	empty := p.String("")
+	appendRealTimePolicy(p)
 	appendTreeClone(p, rootDirectory, root)
 	if largeFileDirectory != "" {
 		appendTreeClone(p, largeFileDirectory, largeFiles)
@@ -42,9 +43,26 @@ func NewMountsEntry(rootDirectory, largeFileDirectory string) *Entry {
 	if largeFileDirectory != "" {
 		p.CallPrivileged(unix.SYS_MOVE_MOUNT, largeFiles, empty, root, p.String("tmp"), unix.MOVE_MOUNT_F_EMPTY_PATH)
 	}
+	appendNormalPolicy(p)
 	appendProgressMessage(p, fdControl)
 	p.Call(unix.SYS_PAUSE)
 	return &Entry{program: p}
+}
+
+// appendRealTimePolicy must precede mount operations, and appendNormalPolicy must follow them.
+//
+// The kernel grants its one mount lock in order of arrival. On a busy machine, each waiter would hold
+// up all others until it got a CPU, and the lock would limit the machine's starts. A real-time process
+// runs at once. Where that policy is not permitted, only the gain is lost. See
+// journal/burst-on-one-machine.md.
+func appendRealTimePolicy(p *stub.Program) {
+	const lowestPriority = 1
+	p.Call(unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_FIFO, p.Words(lowestPriority)).IgnoreFailure()
+}
+
+// appendNormalPolicy keeps the nice value. Its failure ends the process.
+func appendNormalPolicy(p *stub.Program) {
+	p.Call(unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_NORMAL, p.Words(0))
 }
 
 // appendTreeClone opens a read-only mount of directory as descriptor, which is
@@ -83,6 +101,7 @@ func (e *Entry) appendPrivateMounts(files []checkpoint.TemporaryFile) {
 	p := e.program
 	e.mountsPath = p.Data(make([]byte, mountsPathBytes))
 	p.Call(unix.SYS_OPEN, e.mountsPath, unix.O_RDONLY)
+	appendRealTimePolicy(p)
 	p.CallPrivileged(unix.SYS_SETNS, 0, unix.CLONE_NEWNS)
 	p.Call(unix.SYS_CLOSE, 0)
 	p.CallPrivileged(unix.SYS_UNSHARE, unix.CLONE_NEWNS)
@@ -99,6 +118,7 @@ func (e *Entry) appendPrivateMounts(files []checkpoint.TemporaryFile) {
 		p.Call(unix.SYS_MKDIR, p.String("/tmp/work"), 0o700)
 		p.CallPrivileged(unix.SYS_MOUNT, p.String("tmp"), temporary, p.String("overlay"), flags, p.String(options))
 	}
+	appendNormalPolicy(p)
 	for _, file := range files {
 		if file.LargeFile != "" {
 			chown := p.Call(unix.SYS_LCHOWN, p.String("/tmp/"+file.LargeFile))
