@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +24,8 @@ const (
 	guaranteedCgroups = 16
 	// maxMachineCgroups stops the creation of further ones.
 	maxMachineCgroups = 2048
+	// recountInterval is how long a machine that has reached maxMachineCgroups is assumed to stay there.
+	recountInterval = time.Second
 
 	// dataLimitSlackBytes allows for memory that is mapped but never touched,
 	// such as thread stacks, in a sandbox that has no cgroup.
@@ -41,12 +44,13 @@ type memoryLimiter struct {
 	createdCount int
 	usedCount    int
 	lastLimits   cgroup.Limits // predicts the next start's, which then need no write
+	foundFullAt  time.Time
 }
 
 // acquire returns nil if the sandbox gets no cgroup.
 func (l *memoryLimiter) acquire() (*cgroup.Group, error) {
 	l.mu.Lock()
-	if l.pool == nil || (l.usedCount >= max(l.createdCount, guaranteedCgroups) && countMachineCgroups() >= maxMachineCgroups) {
+	if l.pool == nil || (l.usedCount >= max(l.createdCount, guaranteedCgroups) && l.isMachineFullLocked()) {
 		l.mu.Unlock()
 		return nil, nil
 	}
@@ -60,6 +64,17 @@ func (l *memoryLimiter) acquire() (*cgroup.Group, error) {
 		l.countRelease()
 	}
 	return group, err
+}
+
+func (l *memoryLimiter) isMachineFullLocked() bool {
+	if time.Since(l.foundFullAt) < recountInterval {
+		return true
+	}
+	if countMachineCgroups() < maxMachineCgroups {
+		return false
+	}
+	l.foundFullAt = time.Now()
+	return true
 }
 
 func (l *memoryLimiter) release(group *cgroup.Group) {
