@@ -73,6 +73,7 @@ func NewManager(config Config) (_ *Manager, err error) {
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
 	}
+	m.memory.createGuaranteedCgroups()
 	m.memory.readMachineOOMKills()
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)

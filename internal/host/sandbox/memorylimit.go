@@ -47,6 +47,18 @@ type memoryLimiter struct {
 	foundFullAt  time.Time
 }
 
+// createGuaranteedCgroups keeps their creation, which takes a machine-wide lock, out of the first burst.
+// A start creates any that are still missing.
+func (l *memoryLimiter) createGuaranteedCgroups() {
+	if countMachineCgroups() >= maxMachineCgroups {
+		return
+	}
+	for range guaranteedCgroups {
+		group, _ := l.acquire()
+		defer l.release(group)
+	}
+}
+
 // acquire returns nil if the sandbox gets no cgroup.
 func (l *memoryLimiter) acquire() (*cgroup.Group, error) {
 	l.mu.Lock()

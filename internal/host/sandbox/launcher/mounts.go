@@ -49,7 +49,7 @@ func NewMountsEntry(rootDirectory, largeFileDirectory string) *Entry {
 	return &Entry{program: p}
 }
 
-// appendRealTimePolicy must precede mount operations, and appendNormalPolicy must follow them.
+// appendRealTimePolicy must precede calls that take a machine-wide lock, and appendNormalPolicy must follow them.
 //
 // The kernel grants its one mount lock in order of arrival. On a busy machine, each waiter would hold
 // up all others until it got a CPU, and the lock would limit the machine's starts. A real-time process

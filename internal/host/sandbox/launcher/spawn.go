@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -116,7 +117,7 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 	}
 	p.Call(unix.SYS_CLOSE_RANGE, 0, 2)
 	for _, path := range cgroupPaths {
-		appendWriteFile(p, path, "0")
+		appendCgroupAttachment(p, path)
 	}
 	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")
 	p.Call(unix.SYS_SETPGID, 0, 0) // setsid would create a scheduling group
@@ -133,6 +134,16 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 
 	appendProgressMessage(p, fdControl)
 	p.Jump(resident.receive)
+}
+
+// appendCgroupAttachment takes the machine's one cgroup lock. Only cgroup v1, whose file is "tasks",
+// always accepts a real-time process: v2 may also move it to a CPU group that does not.
+func appendCgroupAttachment(p *stub.Program, path string) {
+	if filepath.Base(path) == "tasks" {
+		appendRealTimePolicy(p)
+		defer appendNormalPolicy(p)
+	}
+	appendWriteFile(p, path, "0")
 }
 
 func appendWriteFile(p *stub.Program, path, text string) {
