@@ -131,7 +131,7 @@ func (c *Cluster) Down() error {
 		}
 	}
 	delete(cgroupParents, "")
-	if err := killNodes(description.Nodes); err != nil {
+	if err := killNodesAndSandboxes(description.Nodes); err != nil {
 		return err
 	}
 
@@ -144,7 +144,7 @@ func (c *Cluster) Down() error {
 		})
 		if err != nil {
 			// The busy one may be another cluster's, and the next host to start tries again.
-			slog.Warn("a stale cgroup is still in use", "parent", parent, "error", err)
+			slog.Warn("a stale cgroup is still in use", "parent", parent, "error", fmt.Sprintf("%.300v", err))
 		}
 	}
 	return nil

@@ -116,6 +116,43 @@ func signalProcesses(signal syscall.Signal, pids ...int) (err error) {
 	return err
 }
 
+// killNodesAndSandboxes is faster than killNodes on a machine with thousands of sandboxes, each of which
+// would otherwise wake up at its host's exit and compete for the CPU until its init process had run.
+// It also waits for the sandboxes, because removing a cgroup takes time for each one that still exists.
+func killNodesAndSandboxes(nodes []Node) error {
+	var sandboxPIDs []int
+	for _, node := range nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		descendants := listDescendants(node.PID)
+		// The host goes first, so that it cannot save a sandbox's death as a result.
+		if err := signalProcesses(syscall.SIGKILL, append([]int{node.PID}, descendants...)...); err != nil {
+			return err
+		}
+		sandboxPIDs = append(sandboxPIDs, descendants...)
+	}
+	if err := killNodes(nodes); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
+	defer cancel()
+	// After a timeout, the kernel still finishes the exits.
+	_ = pollUntil(ctx, func() (bool, error) {
+		for len(sandboxPIDs) > 0 && !isRunnableOrBlocked(sandboxPIDs[0]) {
+			sandboxPIDs = sandboxPIDs[1:]
+		}
+		return len(sandboxPIDs) == 0, nil
+	})
+	return nil
+}
+
+// isRunnableOrBlocked is false for a killed process that only waits to be reaped, or for its children to be.
+func isRunnableOrBlocked(pid int) bool {
+	stat, err := readProcessStat(pid)
+	return err == nil && (stat.State == "R" || stat.State == "D")
+}
+
 // killNodes returns when the nodes have exited. A host's sandboxes die with it.
 func killNodes(nodes []Node) error {
 	for _, node := range nodes {
