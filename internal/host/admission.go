@@ -45,9 +45,9 @@ func (h *Host) relieveMemoryPressure() {
 	}
 }
 
-func (h *Host) canRestore() bool {
-	return !h.memory.isLow.Load() && !h.versions.IsCongested()
-}
+func (h *Host) hasMemory() bool { return !h.memory.isLow.Load() }
+
+func (h *Host) canRestore() bool { return h.hasMemory() && !h.versions.IsCongested() }
 
 // canRun reports whether version is well formed and needs no CPU feature that the host lacks.
 func (h *Host) canRun(version *wire.Version) bool {
@@ -83,7 +83,11 @@ func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, 
 
 func (h schedulerInterface) GetLoad() session.Load {
 	counts := h.slots.GetCounts()
-	return session.Load{BusyCount: counts.Busy(), RestoringCount: counts.Restoring, Exhausted: !h.canRestore(), PeerBytes: h.swarm.GetPeerBytes()}
+	startCapacity, isLimited := h.versions.GetStartCapacity()
+	return session.Load{
+		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
+		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
+	}
 }
 
 func (h schedulerInterface) GetVersionState(manifest chunk.Hash) session.VersionState {

@@ -126,10 +126,12 @@ func New(config Config) (*Host, error) {
 	stageSeconds := newStageHistogram(config.Metrics)
 	h.versions = versions.New(versions.Config{
 		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, PublishWorkingSet: h.publishWorkingSet,
-		Processors: h.processors, OnChange: h.sessions.MarkChanged, StageSeconds: stageSeconds, Logger: config.Logger,
+		Processors: h.processors, OnChange: h.sessions.MarkChanged, OnCongestionChange: h.sessions.MarkLoadChanged,
+		StageSeconds: stageSeconds, Logger: config.Logger,
 	})
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
-		Capacity: config.Slots, Restore: h.versions.Restore, CanRestore: h.canRestore, OnChange: h.sessions.MarkChanged,
+		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
+		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
 	})
 	results := relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
@@ -258,6 +260,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.processors.Adjust()
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
+		h.versions.SampleCPU(now)
 		h.relieveMemoryPressure()
 		if isExhausted := !h.canRestore(); isExhausted != wasExhausted {
 			wasExhausted = isExhausted

@@ -683,7 +683,9 @@ type HostLoad struct {
 	// The host takes no reservation, whatever its free slots.
 	Exhausted bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	// Chunk bytes that the process has received from other hosts.
-	PeerBytes     uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
+	PeerBytes uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
+	// Further reservations that the host has the CPU for. Zero means no such limit.
+	StartCapacity uint32 `protobuf:"varint,5,opt,name=start_capacity,json=startCapacity,proto3" json:"start_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *HostLoad) GetExhausted() bool {
 func (x *HostLoad) GetPeerBytes() uint64 {
 	if x != nil {
 		return x.PeerBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetStartCapacity() uint32 {
+	if x != nil {
+		return x.StartCapacity
 	}
 	return 0
 }
@@ -1626,14 +1635,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"\x8f\x01\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xb6\x01\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
 	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12\x1c\n" +
 	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x1d\n" +
 	"\n" +
-	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\"\x91\x01\n" +
+	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\x12%\n" +
+	"\x0estart_capacity\x18\x05 \x01(\rR\rstartCapacity\"\x91\x01\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +

@@ -109,6 +109,7 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{}
 		f.pool = slots.New(slots.Config[*fakeSandbox]{
 			Capacity: 1, CanRestore: func() bool { return true }, OnChange: func(chunk.Hash) {},
+			IsCongested: func() bool { return false },
 			Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
 				exited, exit := context.WithCancel(context.Background())
 				return &fakeSandbox{f, version, exited, exit}, nil

@@ -44,8 +44,11 @@ type Config[S Sandbox] struct {
 	Capacity int
 	// Restore starts a sandbox. It runs in a goroutine of its own.
 	Restore func(ctx context.Context, version *wire.Version) (S, error)
-	// CanRestore reports whether the host has the memory and CPU for another sandbox. It must not block.
+	// CanRestore reports whether the host has the memory for another sandbox. It must not block.
 	CanRestore func() bool
+	// IsCongested reports whether too many starts wait for CPU. It must not block. Claim ignores it,
+	// because moving an accepted invocation takes longer than starting it.
+	IsCongested func() bool
 	// OnChange is called, with the pool locked, when the counts of a version change other than in Reserve.
 	OnChange func(manifest chunk.Hash)
 }
@@ -99,7 +102,7 @@ func (p *Pool[S]) Reserve(reservationID uint64, version *wire.Version) bool {
 	if _, isSettled := p.settled.Get(reservationID); isSettled || p.reservations[reservationID] != nil {
 		return true
 	}
-	slot := p.takeSlotLocked(version)
+	slot := p.takeSlotLocked(version, !p.config.IsCongested())
 	if slot == nil {
 		return false
 	}
@@ -131,7 +134,7 @@ func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Slot[S] {
 	if slot != nil {
 		p.makeIdleLocked(slot)
 	}
-	if slot = p.takeSlotLocked(version); slot != nil {
+	if slot = p.takeSlotLocked(version, true); slot != nil {
 		p.setStateLocked(slot, stateRunning)
 		p.config.OnChange(slot.group.manifest)
 	}
@@ -163,7 +166,7 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 			}
 		}
 	}
-	for len(prewarmed) < count && len(p.slots) < p.config.Capacity && p.config.CanRestore() {
+	for len(prewarmed) < count && len(p.slots) < p.config.Capacity && p.config.CanRestore() && !p.config.IsCongested() {
 		slot := p.startSlotLocked(version)
 		p.makeIdleLocked(slot)
 		prewarmed = append(prewarmed, slot)
@@ -258,14 +261,14 @@ func (p *Pool[S]) settleLocked(reservationID uint64) *Slot[S] {
 }
 
 // takeSlotLocked returns the most recently idle slot of version, a new slot, or nil.
-func (p *Pool[S]) takeSlotLocked(version *wire.Version) *Slot[S] {
+func (p *Pool[S]) takeSlotLocked(version *wire.Version, mayRestore bool) *Slot[S] {
 	if p.counts.Busy() >= p.config.Capacity {
 		return nil
 	}
 	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil && group.idle.Len() > 0 {
 		return group.idle.Back().Value.(*Slot[S])
 	}
-	if !p.config.CanRestore() {
+	if !mayRestore || !p.config.CanRestore() {
 		return nil
 	}
 	if len(p.slots) >= p.config.Capacity {

@@ -29,6 +29,7 @@ func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
 type fixture struct {
 	*slots.Pool[*fakeSandbox]
 	isExhausted bool
+	isCongested bool
 	restoreErr  error
 	mutex       sync.Mutex
 	sandboxes   []*fakeSandbox
@@ -42,6 +43,7 @@ func newFixture(capacity int) *fixture {
 	f := &fixture{}
 	f.Pool = slots.New(slots.Config[*fakeSandbox]{
 		Capacity: capacity, CanRestore: func() bool { return !f.isExhausted }, OnChange: func(chunk.Hash) {},
+		IsCongested: func() bool { return f.isCongested },
 		Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
 			if f.restoreErr != nil {
 				return nil, f.restoreErr
@@ -112,6 +114,17 @@ func TestIdleSandboxIsReusedOrEvicted(t *testing.T) {
 		require.False(t, f.Claim(4, versionB).IsUsed())
 		require.Equal(t, 1, f.countAlive())
 		require.Equal(t, []chunk.Hash{chunk.Hash(versionB.Manifest)}, f.ListVersions())
+	})
+}
+
+func TestCongestionRefusesOnlyNewRestores(t *testing.T) {
+	runWithPool(t, 2, func(t *testing.T, f *fixture) {
+		f.isCongested = true
+		require.False(t, f.Reserve(1, versionA))
+		accepted := f.Claim(1, versionA)
+		require.NotNil(t, accepted)
+		f.Free(accepted, true)
+		require.True(t, f.Reserve(2, versionA))
 	})
 }
 

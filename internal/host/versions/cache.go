@@ -60,6 +60,8 @@ type Config struct {
 	PublishWorkingSet func(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error
 	// OnChange is called, with no lock held, when a version's State changes.
 	OnChange func(manifest chunk.Hash)
+	// OnCongestionChange is called, with no lock held, when a start or SampleCPU changes the result of GetStartCapacity.
+	OnCongestionChange func()
 	// StageSeconds has one label, the stage.
 	StageSeconds prometheus.ObserverVec
 	Logger       *slog.Logger
@@ -80,6 +82,7 @@ type Cache struct {
 	config     Config
 	goroutines sync.WaitGroup
 	starts     *startQueue
+	cpu        cpuMonitor
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
@@ -89,28 +92,27 @@ type Cache struct {
 
 // New returns an empty cache.
 func New(config Config) *Cache {
-	return &Cache{config: config, starts: newStartQueue(), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
+	return &Cache{config: config, starts: newStartQueue(config.OnCongestionChange), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
 }
 
 // Restore starts a sandbox of version, which it opens if necessary.
 func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, error) {
 	startedAt := time.Now()
+	position := c.starts.enter(startedAt)
+	defer func() { c.starts.leave(position, time.Now()) }()
 	e := c.acquireEntry(version, true)
 	if err := e.waitFor(ctx, e.startable); err != nil {
 		c.releaseEntry(e)
 		return nil, err
 	}
 	startedAt = c.observeStage("image_wait", startedAt)
-	getCPUWait := e.startCPUWaitTimer()
-	c.starts.addCount(1)
 	process, err := e.image.Load().Restore(ctx)
-	c.starts.addCount(-1)
 	if err != nil {
 		c.releaseEntry(e)
 		return nil, fmt.Errorf("restore version %s: %w", e.manifest, err)
 	}
 	c.observeStage("restore", startedAt)
-	return &Sandbox{Sandbox: process, entry: e, launchTime: getCPUWait()}, nil
+	return &Sandbox{Sandbox: process, entry: e, launchTime: time.Since(startedAt)}, nil
 }
 
 // Prefetch returns when the working sets of version are in the page cache.
@@ -120,8 +122,22 @@ func (c *Cache) Prefetch(ctx context.Context, version *wire.Version) error {
 	return e.waitFor(ctx, e.installed)
 }
 
-// IsCongested reports whether too many starts wait for CPU. Waiting for chunks does not count.
+// IsCongested reports whether too many starts wait for CPU.
 func (c *Cache) IsCongested() bool { return c.starts.isFull(time.Now()) }
+
+// GetStartCapacity returns the number of further starts that the host has the CPU for, if that is limited.
+func (c *Cache) GetStartCapacity() (count int, isLimited bool) {
+	return c.starts.getCapacity(time.Now())
+}
+
+// SampleCPU must be called several times a second, by one goroutine. An idle host reads no file.
+func (c *Cache) SampleCPU(now time.Time) {
+	var times cpuTimes
+	if c.starts.isActive(now) {
+		times = readCPUTimes()
+	}
+	c.starts.setCPUSaturated(c.cpu.addSample(times, now), now)
+}
 
 // GetState returns the state of one version.
 func (c *Cache) GetState(manifest chunk.Hash) State {

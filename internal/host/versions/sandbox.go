@@ -2,7 +2,6 @@ package versions
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -14,7 +13,7 @@ type Sandbox struct {
 	*sandbox.Sandbox
 	entry  *entry
 	isUsed bool
-	// launchTime is the duration of the restore, without waits for pages.
+	// launchTime is the duration of the restore, from the time that the version was open.
 	launchTime time.Duration
 }
 
@@ -30,24 +29,17 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 
 // enterStartQueue counts the sandbox as starting until invocation is delivered or leave is called.
 func (s *Sandbox) enterStartQueue(invocation *runtimeapi.Invocation) (leave func()) {
-	starts, getCPUWait, onDelivered := s.entry.cache.starts, s.entry.startCPUWaitTimer(), invocation.OnDelivered
-	starts.addCount(1)
-	leave = sync.OnceFunc(func() { starts.addCount(-1) })
+	starts, enteredAt, onDelivered := s.entry.cache.starts, time.Now(), invocation.OnDelivered
+	position := starts.enter(enteredAt)
+	leave = func() { starts.leave(position, time.Now()) }
 	invocation.OnDelivered = func(deliveredAt time.Time) {
-		starts.recordStart(s.launchTime+getCPUWait(), time.Now())
+		starts.recordStart(s.launchTime+time.Since(enteredAt), time.Now())
 		leave()
 		if onDelivered != nil {
 			onDelivered(deliveredAt)
 		}
 	}
 	return leave
-}
-
-// startCPUWaitTimer returns a function that gives the time since this call, less the time for which
-// the version was waiting for a page.
-func (e *entry) startCPUWaitTimer() func() time.Duration {
-	startedAt, stallTime := time.Now(), e.volume.StallTime()
-	return func() time.Duration { return time.Since(startedAt) - (e.volume.StallTime() - stallTime) }
 }
 
 // StallTime returns the total time for which any copy of the version has been waiting for a page.

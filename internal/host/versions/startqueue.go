@@ -1,84 +1,140 @@
 package versions
 
 import (
-	"runtime"
+	"container/list"
 	"sync"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
-	// maxStartCount bounds the queue while it is not congested.
+	// maxStartCount bounds the queue while the CPU is not saturated.
 	maxStartCount = 512
-	// minCongestedStartCount bounds a congested queue on a machine with fewer cores than that.
-	minCongestedStartCount = 4
-
-	slowStartTime = 50 * time.Millisecond
-	// checkInterval is how long every start must have been slow, and how often the CPU is then checked.
-	checkInterval    = 200 * time.Millisecond
-	congestionPeriod = time.Second
+	// minCongestedCount keeps a few slow starts on a busy machine from causing refusals.
+	minCongestedCount = 8
+	// promisedStartTime is the delay at which the queue begins to be limited.
+	promisedStartTime = 300 * time.Millisecond
+	// targetStartTime leaves most of that for the delays before the restore and inside the runtime.
+	targetStartTime = 75 * time.Millisecond
+	// probeInterval is how long starts that never end, such as one in a hook that hangs, keep out all others.
+	probeInterval = time.Second
 )
 
-// startQueue bounds the new sandboxes that have their image but whose handler has no event yet. As in
-// CoDel, it tells a spike, which drains by itself, from a standing queue, in which no start is fast
-// and which only refusals can shorten. A standing queue on a saturated CPU is limited to one start a
-// core. It is safe for concurrent use.
+// startQueue bounds the new sandboxes whose handler has no event yet. While
+// the CPU is saturated, the bound follows Little's law: it is the number of starts that the host can
+// finish within targetStartTime, and at least one. Otherwise a slow start is waiting for the network
+// or for a hook, which refusals would not shorten. It is safe for concurrent use.
 type startQueue struct {
-	// isCPUSaturated rules out starts that are slow because an after-restore hook waits for I/O.
-	isCPUSaturated func() bool
-	congestedLimit int
+	// onCapacityChange is called, with no lock held, when a call changes the result of getCapacity.
+	onCapacityChange func()
 
 	mutex sync.Mutex
-	count int
-	// slowSince is when the present series of slow starts began, or zero.
-	slowSince                 time.Time
-	checkedAt, congestedUntil time.Time
+	// entryTimes holds the time.Time at which each counted start entered, oldest first.
+	entryTimes     list.List
+	limit          int
+	isCPUSaturated bool
+	enteredAt      time.Time
 }
 
-func newStartQueue() *startQueue {
-	return &startQueue{isCPUSaturated: hasMoreRunnableThreadsThanCores, congestedLimit: max(minCongestedStartCount, runtime.NumCPU())}
+func newStartQueue(onCapacityChange func()) *startQueue {
+	return &startQueue{onCapacityChange: onCapacityChange, limit: maxStartCount}
 }
 
-func hasMoreRunnableThreadsThanCores() bool {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false
-	}
-	stat, err := proc.Stat()
-	return err == nil && stat.ProcessesRunning > uint64(runtime.NumCPU())
-}
-
-// addCount changes the number of waiting starts.
-func (q *startQueue) addCount(change int) {
+func (q *startQueue) update(now time.Time, change func()) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.count += change
+	oldCount, wasLimited := q.getCapacityLocked(now)
+	change()
+	count, isLimited := q.getCapacityLocked(now)
+	q.mutex.Unlock()
+	if count != oldCount || isLimited != wasLimited {
+		q.onCapacityChange()
+	}
 }
 
-// recordStart records a start that is still counted. Its duration must exclude the time spent waiting
-// for pages, because a cold version is no reason to refuse.
+// enter counts a start until the result is passed to leave.
+func (q *startQueue) enter(now time.Time) (position *list.Element) {
+	q.update(now, func() { position, q.enteredAt = q.entryTimes.PushBack(now), now })
+	return position
+}
+
+// leave may be repeated.
+func (q *startQueue) leave(position *list.Element, now time.Time) {
+	q.update(now, func() { q.entryTimes.Remove(position) })
+}
+
+// estimateLimitLocked returns the count at which starts that now take duration would meet the target.
+func (q *startQueue) estimateLimitLocked(duration time.Duration) int {
+	return max(1, int(time.Duration(q.entryTimes.Len())*targetStartTime/max(duration, 1)))
+}
+
+// reduceLimitLocked begins to limit the queue only once it is long and takes promisedStartTime.
+func (q *startQueue) reduceLimitLocked(duration time.Duration) {
+	if q.limit < maxStartCount || q.entryTimes.Len() >= minCongestedCount && duration >= promisedStartTime {
+		q.limit = min(q.limit, q.estimateLimitLocked(duration))
+	}
+}
+
+// recordStart adjusts the limit for a start that is still counted.
 func (q *startQueue) recordStart(duration time.Duration, now time.Time) {
+	q.update(now, func() {
+		if q.isCPUSaturated && duration > targetStartTime {
+			q.reduceLimitLocked(duration)
+		} else if q.estimateLimitLocked(duration) > q.limit {
+			q.limit = min(q.limit+1, maxStartCount)
+		}
+	})
+}
+
+// setCPUSaturated quadruples the limit each time that it is called with false. With true, it judges the
+// starts that are still waiting, because a host that is far behind finishes none for a long time.
+func (q *startQueue) setCPUSaturated(isSaturated bool, now time.Time) {
+	q.update(now, func() {
+		if q.isCPUSaturated = isSaturated; !isSaturated {
+			q.limit = min(4*q.limit, maxStartCount)
+		} else if age := q.getMedianAgeLocked(now); age > targetStartTime {
+			q.reduceLimitLocked(age)
+		}
+	})
+}
+
+func (q *startQueue) getMedianAgeLocked(now time.Time) time.Duration {
+	median := q.entryTimes.Front()
+	if median == nil {
+		return 0
+	}
+	for range q.entryTimes.Len() / 2 {
+		median = median.Next()
+	}
+	return now.Sub(median.Value.(time.Time))
+}
+
+// isActive reports whether the CPU's state matters: the queue is limited, or has been used recently.
+func (q *startQueue) isActive(now time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if duration <= slowStartTime {
-		q.slowSince = time.Time{}
-	} else if q.slowSince.IsZero() {
-		q.slowSince = now
-	}
-	isStanding := !q.slowSince.IsZero() && now.Sub(q.slowSince) >= checkInterval
-	// The limit makes starts fast again, so a queue that still fills half of it is evidence too.
-	isThrottled := now.Before(q.congestedUntil) && 2*q.count > q.congestedLimit
-	if (isStanding || isThrottled) && now.Sub(q.checkedAt) >= checkInterval {
-		q.checkedAt = now
-		if q.isCPUSaturated() {
-			q.congestedUntil = now.Add(congestionPeriod)
-		}
-	}
+	return q.entryTimes.Len() > 0 || q.limit < maxStartCount || now.Sub(q.enteredAt) < probeInterval
 }
 
 func (q *startQueue) isFull(now time.Time) bool {
+	count, isLimited := q.getCapacity(now)
+	return isLimited && count == 0
+}
+
+func (q *startQueue) getCapacity(now time.Time) (count int, isLimited bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.count >= maxStartCount || q.count >= q.congestedLimit && now.Before(q.congestedUntil)
+	return q.getCapacityLocked(now)
+}
+
+func (q *startQueue) getCapacityLocked(now time.Time) (count int, isLimited bool) {
+	switch waitingCount := q.entryTimes.Len(); {
+	case waitingCount >= maxStartCount:
+		return 0, true
+	case q.limit == maxStartCount:
+		return 0, false
+	case waitingCount < q.limit:
+		return q.limit - waitingCount, true
+	case now.Sub(q.enteredAt) >= probeInterval:
+		return 1, true
+	}
+	return 0, true
 }

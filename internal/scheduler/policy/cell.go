@@ -48,6 +48,8 @@ type Cell struct {
 	hosts   []*Host
 	// slots and freeSlots are the sums of Host.usableSlots and Host.freeSlots.
 	slots, freeSlots int
+	// congestedCount counts the hosts that report a start capacity, or that are exhausted while they restore.
+	congestedCount int
 	// scanStart rotates the first host of each scan, which spreads ties.
 	scanStart int
 
@@ -75,6 +77,8 @@ type Host struct {
 
 	busyCount, restoringCount int
 	exhausted                 bool
+	// startCapacity is the number of further reservations that the host has the CPU for, or zero for any.
+	startCapacity int
 	// ackedAt is when the host last granted a reservation, unless it has rejected one since.
 	ackedAt, heardAt time.Time
 	// silent is set when an acknowledgement is overdue, and cleared by the next report.
@@ -130,7 +134,15 @@ func (h *Host) freeSlots() int {
 	if h.exhausted {
 		return 0
 	}
-	return max(0, h.usableSlots()-h.usedSlots())
+	count := h.usableSlots() - h.usedSlots()
+	if h.startCapacity > 0 {
+		count = min(count, h.startCapacity-len(h.unacknowledged))
+	}
+	return max(0, count)
+}
+
+func (h *Host) isCongested() bool {
+	return !h.draining && (h.startCapacity > 0 || h.exhausted && h.restoringCount > 0)
 }
 
 func (h *Host) getUtilization() float64 {
@@ -212,6 +224,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		h.busyCount = int(report.Load.GetBusyCount())
 		h.restoringCount = int(report.Load.GetRestoringCount())
 		h.exhausted = report.Load.GetExhausted()
+		h.startCapacity = int(report.Load.GetStartCapacity())
 		h.peerBytes = report.Load.GetPeerBytes()
 	})
 	for _, state := range report.Versions {
@@ -233,7 +246,9 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 func (c *Cell) updateHost(h *Host, change func()) {
 	c.slots -= h.usableSlots()
 	c.freeSlots -= h.freeSlots()
+	c.congestedCount -= countIf(h.isCongested())
 	change()
+	c.congestedCount += countIf(h.isCongested())
 	c.slots += h.usableSlots()
 	c.freeSlots += h.freeSlots()
 	c.changed = true

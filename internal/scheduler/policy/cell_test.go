@@ -354,6 +354,34 @@ func TestOnlyOneReservationIsAnsweredAheadOfItsAcknowledgement(t *testing.T) {
 	require.Empty(t, f.responses[f.submit(&wire.PlaceRequest{Version: version})])
 }
 
+func TestHostShortOfCPUReceivesOnlyItsStartCapacity(t *testing.T) {
+	f, version := newFixture(1, 100), newTestVersion("a")
+	f.cell.ApplyReport(f.hosts[0].session, &wire.HostReport{Load: &wire.HostLoad{StartCapacity: 2}}, f.now)
+	for range 2 {
+		f.submit(&wire.PlaceRequest{Version: version})
+	}
+	refusal := f.responses[f.submit(&wire.PlaceRequest{Version: version})][0]
+	require.Nil(t, refusal.Placement)
+	require.Positive(t, refusal.RetryAfterMs)
+	require.Len(t, f.hosts[0].received, 2)
+
+	f.hosts[0].acknowledge(true)
+	require.NotNil(t, f.place(version).Placement)
+}
+
+func TestLastUncongestedHostIsNotFlooded(t *testing.T) {
+	for congestedCount, expectedCount := range map[int]int{1: 50, 2: 8} {
+		f, version := newFixture(3, 100), newTestVersion("a")
+		for _, h := range f.hosts[:congestedCount] {
+			f.cell.ApplyReport(h.session, &wire.HostReport{Load: &wire.HostLoad{Exhausted: true, RestoringCount: 1}}, f.now)
+		}
+		for range 50 {
+			f.submit(&wire.PlaceRequest{Version: version})
+		}
+		require.Equal(t, expectedCount, len(f.hosts[1].received)+len(f.hosts[2].received))
+	}
+}
+
 func TestSparseVersionStaysOnTheHostThatHasRunIt(t *testing.T) {
 	f, version := newFixture(4, 100), newTestVersion("a")
 	for _, h := range f.hosts {

@@ -39,7 +39,7 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	c.scanStart++
 	for offset := range c.hosts {
 		h := c.hosts[(c.scanStart+offset)%len(c.hosts)]
-		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) {
+		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) || !p.request.Accepted && c.isTakingOverflow(h) {
 			continue
 		}
 		estimate := c.estimateStartTime(h, p, isSparse, now)
@@ -57,6 +57,13 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 		}
 	}
 	return best
+}
+
+// isTakingOverflow reports whether most hosts are short of CPU and h has maxOverflowCount restores
+// already. It would otherwise get all of their traffic before it could report that it is short too.
+func (c *Cell) isTakingOverflow(h *Host) bool {
+	const maxOverflowCount = 8
+	return 2*c.congestedCount > len(c.hosts) && h.restoringCount+len(h.unacknowledged) >= maxOverflowCount
 }
 
 func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.Time) time.Duration {

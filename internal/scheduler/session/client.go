@@ -26,6 +26,8 @@ type Load struct {
 	RestoringCount int
 	// Exhausted is set while the host lacks the memory or restore capacity for another reservation.
 	Exhausted bool
+	// StartCapacity is the number of further reservations that the host has the CPU for, or zero for any.
+	StartCapacity int
 	// PeerBytes is the total of chunk bytes received from other hosts. A change needs no report.
 	PeerBytes uint64
 }

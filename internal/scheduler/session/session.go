@@ -126,6 +126,7 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 		Load: &wire.HostLoad{
 			BusyCount:      uint32(load.BusyCount),
 			RestoringCount: uint32(load.RestoringCount),
+			StartCapacity:  uint32(load.StartCapacity),
 			PeerBytes:      load.PeerBytes,
 			Exhausted:      load.Exhausted || !s.client.getLease().Valid,
 		},
