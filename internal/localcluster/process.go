@@ -24,6 +24,9 @@ import (
 // exitTimeout allows for the kernel tearing down tens of thousands of sandboxes at once.
 const exitTimeout = 2 * time.Minute
 
+// sandboxExitTimeout bounds the wait for sandboxes before their hosts are killed.
+const sandboxExitTimeout = time.Minute
+
 // getStarter returns the queue of a goroutine whose thread never exits. The parent-death signal
 // follows the thread that forked, not its process.
 var getStarter = sync.OnceValue(func() chan<- func() {
@@ -116,41 +119,37 @@ func signalProcesses(signal syscall.Signal, pids ...int) (err error) {
 	return err
 }
 
-// killNodesAndSandboxes is faster than killNodes on a machine with thousands of sandboxes, each of which
-// would otherwise wake up at its host's exit and compete for the CPU until its init process had run.
-// It also waits for the sandboxes, because removing a cgroup takes time for each one that still exists.
+// killNodesAndSandboxes is faster than killNodes on a machine with thousands of sandboxes. They exit
+// while their stopped hosts are still their parents: as orphans they would all be siblings, and the
+// kernel's work for an exit can grow with the number of those.
 func killNodesAndSandboxes(nodes []Node) error {
 	var sandboxPIDs []int
 	for _, node := range nodes {
-		if !node.IsRunning() {
-			continue
+		// A host that still ran could save a sandbox's death as a result.
+		if node.IsRunning() {
+			_ = signalProcesses(syscall.SIGSTOP, node.PID) // killNodes reports a node that takes no signal
 		}
-		descendants := listDescendants(node.PID)
-		// The host goes first, so that it cannot save a sandbox's death as a result.
-		if err := signalProcesses(syscall.SIGKILL, append([]int{node.PID}, descendants...)...); err != nil {
-			return err
-		}
-		sandboxPIDs = append(sandboxPIDs, descendants...)
 	}
-	if err := killNodes(nodes); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), sandboxExitTimeout)
 	defer cancel()
-	// After a timeout, the kernel still finishes the exits.
-	_ = pollUntil(ctx, func() (bool, error) {
-		for len(sandboxPIDs) > 0 && !isRunnableOrBlocked(sandboxPIDs[0]) {
-			sandboxPIDs = sandboxPIDs[1:]
+	for _, node := range nodes {
+		if pollUntil(ctx, func() (bool, error) { return !node.IsRunning() || node.isPaused(), nil }) == nil && node.IsRunning() {
+			descendants := listDescendants(node.PID)
+			_ = signalProcesses(syscall.SIGKILL, descendants...) // any that survive die with the host
+			sandboxPIDs = append(sandboxPIDs, descendants...)
 		}
+	}
+	_ = pollUntil(ctx, func() (bool, error) {
+		sandboxPIDs = slices.DeleteFunc(sandboxPIDs, func(pid int) bool { return !isRunnable(pid) })
 		return len(sandboxPIDs) == 0, nil
 	})
-	return nil
+	return killNodes(nodes)
 }
 
-// isRunnableOrBlocked is false for a killed process that only waits to be reaped, or for its children to be.
-func isRunnableOrBlocked(pid int) bool {
+// isRunnable is false for a killed process that waits for its stopped host to answer a page fault.
+func isRunnable(pid int) bool {
 	stat, err := readProcessStat(pid)
-	return err == nil && (stat.State == "R" || stat.State == "D")
+	return err == nil && stat.State == "R"
 }
 
 // killNodes returns when the nodes have exited. A host's sandboxes die with it.
