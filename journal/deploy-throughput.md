@@ -78,3 +78,17 @@ A chunk read over 30 s ago now gets its second read after 40 ms of silence. It i
 The last row remains slow: each top root connects to its whole cell, unless it has searched in the last 30 to 60 s.
 Skipping the search needs a budget in bytes for each version, which would spend the margin that promise 4 keeps for
 faults, so I left it.
+
+## Idle hosts with 6,000 versions
+
+6,000 real Python versions (17 GiB distinct) were live on 4 hosts and one store, all on tmpfs. CPU is a 10 s sample.
+
+| Host | Resident | Of it, the mapped binary and other files | CPU |
+| --- | --- | --- | --- |
+| Never ran anything | 44 MB | 35 MB | 0.15 to 0.29% |
+| 2 minutes after 1,488 long-tail invocations, with idle sandboxes | 375 to 425 MB | 35 MB | 0.5% |
+| 10 minutes after them, with a full 1 GiB cache | 85 to 86 MB | 35 MB | 0.15 to 0.32% |
+
+The used hosts had also built about 1,500 versions each. They miss the goal of 50 MB, and that is not fixed. Their
+live heap is 26 MB: about 15 MB of cache index and 6 MB of the cache's ghost list and queue. A smaller index and
+a forced release of free heap might save 20 MB, which would still miss it. Neither was tried.
