@@ -36,3 +36,5 @@ on an idle machine.
 
 Time on the host fell from about 2.3 s to 0.4 s, for 2 to 13% less throughput. That is still above the 300 ms
 promise. The likely cause, not verified, is the queue that builds in the 200 ms before the bound applies.
+
+This rule was later replaced; see burst-on-one-machine.md.

@@ -1,0 +1,70 @@
+# The burst profile on one machine
+
+## Problem
+
+`burst bench burst --seed 5` starts 20,000 sandboxes in 10 s on 100 hosts of one 32-core AMD EPYC virtual machine.
+It managed 1,300 to 1,500 starts a second, and accepted invocations waited seconds for their start.
+
+The machine's speed changed during this work, for a reason that I did not find. The same binary used 19 ms of node
+CPU per start in the **slow period**, beside other work, and 8.5 ms in the **fast period**. Only figures of one
+period are comparable. Each row is one run.
+
+## Profile, slow period
+
+`perf record -a` found no large item. Of all samples, hosts had 27%, launchers 14%, stores 13%, functions 10%,
+gateways 4% and schedulers 3%, and 11% were idle. About half of a host's time is the fault path, spread over FUSE,
+gRPC, TLS, TCP and the Go scheduler. Garbage collection was 3% of a host. Reading `/proc/cgroups` was another 3%,
+and now happens once a second on a full machine. Nothing else on the fault path or in the stores was changed.
+
+The idle time was the clue, and `/proc/PID/stack` showed what `perf` could not: 4,700 sandboxes asleep on the kernel's
+mount lock, and about 90 launchers on the cgroup lock for the first seconds. A waiter that is granted such a lock
+holds up all others until it gets a CPU.
+
+## Changes, slow period
+
+Each row adds to the one before. "Accepted" is the start latency, in ms, of invocations accepted at their first
+try, without the generator's lag.
+
+| Change | Starts a second | First try | Accepted p50 / p99 | Remark |
+| --- | --- | --- | --- | --- |
+| None, two runs | 858, 1,087 | 99.8%, 100% | 8,344 / 18,538; 6,530 / 15,677 (all) | 6 to 22% idle |
+| `SCHED_FIFO` around the mount calls | 1,314 | 99.1% | 2,751 / 7,669 (all) | No idle time left |
+| Start queue sized by its delay | 1,318 | 88% | 985 / 11,817 | A host with room for one start got dozens |
+| Hosts report their capacity; 16 cgroups made ahead; `SCHED_FIFO` to join one | 1,400 | 76% | 436 / 11,022 | The second second had 1,425 starts, not 521 |
+| Generator at nice -15 (a control, not a change) | 1,283 | 59% | 468 / 11,800 | Its p50 lag fell from 556 to 0.5 ms |
+| At most 8 restores on the last uncongested hosts | 1,320 | 53% | 548 / 2,657 | Five hosts had taken up to 157 each |
+| Target of 75 ms, not 150 | 1,241 | 54% | 359 / 4,446 | |
+
+After the first two seconds of the last two runs, the accepted p50 was 270 to 430 ms and the p99 1.3 to 1.9 s, with one
+second at 9.7 s. **The promise of 300 ms is still missed under overload.** The handlers' own work, which the start
+queue does not see, keeps about 2,000 threads runnable. The benchmark also counts a refused client's retries as start
+latency, so its own p99 stays near 9 s.
+
+Below the ceiling nothing got a 429: at 600 a second the p99 start was 36 ms, and at 1,200 it was 196 ms.
+
+The earlier rule (journal/start-queue-bound.md) refused nothing in the first two runs. It subtracted the time in which
+any copy waited for a page, and under this load some copy presumably always does.
+
+## Fast period
+
+No run refused anything, and all made 2,000 starts a second. "After" includes the lower priority of a local
+cluster's hosts (`--host-nice 8`). The first two runs of each alternated.
+
+| | Start p99 (ms) | Overhead p99 (ms) | Machine CPU per start (ms) |
+| --- | --- | --- | --- |
+| Before | 483, 347, 437 | 554, 464, 525 | 12.5, 12.1, 10.8 |
+| After | 248, 470 | 1,564, 1,417 | 14.1, 14.5 |
+| After, hosts at nice 0, generator at -15 | 193 | 654 | 14.7 |
+| After, without `SCHED_FIFO` | 770 | 867 | 13.1 |
+
+Here the result is mixed. `SCHED_FIFO` appears to shorten the start's tail, to cost about 1 ms of CPU, and to move the
+backlog of the first second into the handlers. The hosts' lower priority appears to lengthen the overhead too. The
+figures for the machine include other work, and these are too few runs to separate the effects. Neither was measured
+on separate machines.
+
+## Stopping the cluster
+
+In the slow period, stopping 20,000 idle sandboxes took 102 and 132 s. Killing them right after their hosts took 85 to
+98 s, with the kernel's task list lock at the top of the profile. They are now killed while their stopped hosts are
+still their parents. That took 21 to 25 s, but in the fast period, in which the old way took 19 s. At 12,000
+sandboxes, near the end of the slow period, it took 17 s. **The gain is therefore unproven.**
