@@ -118,19 +118,22 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 	t.Parallel()
 	const hostBytes, allocate = 64 << 20, `return len(b"x" * (256 << 20))`
 	directory := python.snapshot(t)
-	t.Run("with cgroups", func(t *testing.T) {
-		s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), directory))
-		invoke[any](t, s, "")
-		parent := filepath.Dir(filepath.Dir(s.cgroup.AttachPath()))
-		// Two of these files exist, depending on the cgroup version.
-		for name, value := range map[string]int{"memory.max": hostBytes, "memory.swap.max": 0, "memory.limit_in_bytes": hostBytes, "memory.swappiness": 0} {
-			if _, err := os.Stat(filepath.Join(parent, name)); err == nil {
-				require.NoError(t, os.WriteFile(filepath.Join(parent, name), []byte(strconv.Itoa(value)), 0))
+	const allocateInSubprocess = `return os.fork() and os.wait()[1] or (len(b"x" * (256 << 20)), os._exit(0))`
+	for name, code := range map[string]string{"with cgroups": allocate, "in a subprocess": allocateInSubprocess} {
+		t.Run(name, func(t *testing.T) {
+			s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), directory))
+			invoke[any](t, s, "")
+			parent := filepath.Dir(filepath.Dir(s.cgroup.AttachPath()))
+			// Two of these files exist, depending on the cgroup version.
+			for file, value := range map[string]int{"memory.max": hostBytes, "memory.swap.max": 0, "memory.limit_in_bytes": hostBytes, "memory.swappiness": 0} {
+				if _, err := os.Stat(filepath.Join(parent, file)); err == nil {
+					require.NoError(t, os.WriteFile(filepath.Join(parent, file), []byte(strconv.Itoa(value)), 0))
+				}
 			}
-		}
-		_, err := tryInvoke(t.Context(), s, allocate)
-		require.ErrorIs(t, err, errHostOutOfMemory)
-	})
+			_, err := tryInvoke(t.Context(), s, code)
+			require.ErrorIs(t, err, errHostOutOfMemory)
+		})
+	}
 	t.Run("without cgroups", func(t *testing.T) {
 		pool, err := cgroup.NewPool()
 		require.NoError(t, err)

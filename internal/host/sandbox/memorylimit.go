@@ -125,7 +125,7 @@ func (l *memoryLimiter) close() error {
 	return l.pool.Close()
 }
 
-var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel killed the sandbox")
+var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel killed a process of the sandbox")
 
 // wasKilledForHostMemory reports whether the kernel killed the function's process because the machine,
 // or a cgroup above the sandbox's own, had no memory left. That is not the function's result.
@@ -134,12 +134,31 @@ var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel 
 // another process, in which case a function that kills itself runs once more.
 func (s *Sandbox) wasKilledForHostMemory(status unix.WaitStatus) bool {
 	switch {
-	case status.Signal() != unix.SIGKILL || s.isKilled.Load():
+	case s.isKilled.Load():
 		return false
 	case s.cgroup != nil:
-		return s.cgroup.WasOOMKilled() && !s.cgroup.HasReachedLimit()
+		return s.hasLostProcessToHostMemory()
 	}
-	return s.manager.memory.readMachineOOMKills() > s.earlierOOMKills
+	return status.Signal() == unix.SIGKILL && s.manager.memory.readMachineOOMKills() > s.earlierOOMKills
+}
+
+// hasLostProcessToHostMemory reports such a kill of any process in the sandbox's cgroup. Whatever the
+// handler made of a subprocess's death is not its result either.
+func (s *Sandbox) hasLostProcessToHostMemory() bool {
+	s.cgroupMu.Lock()
+	defer s.cgroupMu.Unlock()
+	if s.cgroup != nil && !s.isCgroupReleased && s.cgroup.WasOOMKilled() && !s.cgroup.HasReachedLimit() {
+		s.hasLostProcess = true
+	}
+	return s.hasLostProcess
+}
+
+// releaseCgroup lets another sandbox use the cgroup, whose counters then no longer describe this one.
+func (s *Sandbox) releaseCgroup() {
+	s.cgroupMu.Lock()
+	defer s.cgroupMu.Unlock()
+	s.isCgroupReleased = true
+	s.manager.memory.release(s.cgroup)
 }
 
 // readMachineOOMKills returns how many processes the kernel has killed for lack of memory since boot.

@@ -35,6 +35,9 @@ type Sandbox struct {
 	// earlierOOMKills is memoryLimiter.machineOOMKills at the sandbox's creation.
 	earlierOOMKills int64
 
+	cgroupMu                         sync.Mutex // guards the next line
+	isCgroupReleased, hasLostProcess bool
+
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
 	callMu sync.Mutex
@@ -104,7 +107,7 @@ func (s *Sandbox) waitAndRelease() {
 		s.manager.unregister(s)
 	})
 	s.network.Close()
-	s.manager.memory.release(s.cgroup)
+	s.releaseCgroup()
 	close(s.done)
 }
 
@@ -133,6 +136,9 @@ func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	result, err := s.session.Invoke(ctx, invocation)
+	if err == nil && s.hasLostProcessToHostMemory() {
+		result, err = runtimeapi.Result{}, errHostOutOfMemory
+	}
 	if err != nil || !result.Reusable {
 		s.Kill()
 	}
