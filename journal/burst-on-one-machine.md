@@ -62,6 +62,37 @@ backlog of the first second into the handlers. The hosts' lower priority appears
 figures for the machine include other work, and these are too few runs to separate the effects. Neither was measured
 on separate machines.
 
+## Host priority and `SCHED_FIFO` on an idle machine
+
+These runs had a fresh 32-core AMD EPYC virtual machine (Linux 6.18, cgroup v1, autogroups) to themselves, with the
+generator at nice 0. It used 20 ms of CPU for each start, so the full profile overloads it, as in the slow period. The
+fast period could not be reproduced.
+
+Commit `8c53088` ran `burst bench burst --seed N` for seeds 5, 6 and 7, after one discarded run. The four variants
+alternated. Nice 8 was the default for 100 hosts, nice 0 is `--node-flag=--host-nice=0`, and "without" deletes both
+`SYS_SCHED_SETSCHEDULER` calls from the launcher. Each cell has the three seeds in order. Times are in ms.
+
+| | Nice 8, `SCHED_FIFO` | Nice 0, `SCHED_FIFO` | Nice 8, without | Nice 0, without |
+| --- | --- | --- | --- | --- |
+| Start p50 | 3,707; 3,745; 2,084 | 557; 777; 272 | 4,477; 3,371; 3,047 | 2,099; 3,332; 1,839 |
+| Start p99 | 13,155; 52,765; 19,377 | 4,194; 6,072; 2,691 | 12,139; 10,465; 10,289 | 8,807; 10,745; 8,243 |
+| Overhead p99 | 19,525; 54,956; 23,004 | 6,016; 7,216; 4,779 | 12,946; 11,264; 10,790 | 9,023; 11,003; 8,501 |
+| First try, % | 99.0; 80.2; 55.6 | 88.4; 78.3; 96.5 | 100; 100; 100 | 99.3; 99.8; 80.0 |
+| 503 at the first try | 198; 520; 1,251 | 71; 502; 121 | 0; 0; 0 | 0; 39; 0 |
+| Refused after all retries | 0; 582; 3,914 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Decisions over 50 ms | 15; 3,690; 5,724 | 14; 344; 78 | 0; 0; 0 | 0; 0; 0 |
+| Generator lag p50 | 1; 1; 2 | 75; 129; 6 | 1; 1; 1 | 1; 1; 1 |
+| Generator lag p99 | 17; 115; 1,211 | 1,289; 2,306; 623 | 5; 5; 5 | 10; 11; 50 |
+| Longest rerun delay | 16,178; 14,196; 23,211 | 1,447; 1,433; 1,507 | 12,773; 10,841; 10,659 | 9,227; 12,208; 4,683 |
+| Starts a second | 910; 320; 647 | 1,504; 1,528; 1,922 | 1,295; 1,421; 1,489 | 1,626; 1,461; 1,667 |
+| Machine CPU per start | 30.7; 80.4; 43.2 | 21.8; 22.0; 20.5 | 19.9; 20.0; 20.2 | 19.8; 19.9; 20.4 |
+
+No run lost an accepted invocation or gave a wrong answer.
+
+**A local cluster no longer lowers its hosts' priority.** The guess was that it would only move CPU to the generator.
+It does shorten the generator's lag, but every latency that includes that lag got longer, and together with
+`SCHED_FIFO` the rate fell to between a fifth and three fifths. The cause of that collapse was not profiled.
+
 ## Stopping the cluster
 
 In the slow period, stopping 20,000 idle sandboxes took 102 and 132 s. Killing them right after their hosts took 85 to

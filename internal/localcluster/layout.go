@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	mathrand "math/rand/v2"
 	"net/netip"
 	"path/filepath"
@@ -100,7 +99,6 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 			case api.RoleHost:
 				threadCount := min(runtime.NumCPU(), max(minThreadsPerNode, oversubscription*runtime.NumCPU()/group.count))
 				node.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
-				node.Command = append(node.Command, "--host-nice", strconv.Itoa(getHostNice(group.count)))
 			}
 			description.Nodes = append(description.Nodes, node)
 		}
@@ -110,13 +108,6 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 		description.Nodes[index].Command = append(description.Nodes[index].Command, sharedFlags...)
 	}
 	return description, nil
-}
-
-// getHostNice limits the CPU weight of all hosts together, so that a large cluster does not starve the
-// clients on its machine.
-func getHostNice(hostCount int) int {
-	const maxTotalWeight, weightRatioPerStep, maxNice = 16, 1.25, 14
-	return min(maxNice, max(0, int(math.Log(float64(hostCount)/maxTotalWeight)/math.Log(weightRatioPerStep))))
 }
 
 func (o Options) formatFlags() []string {
