@@ -95,8 +95,8 @@ type Group struct {
 	pool      *Pool
 	directory string
 	limits    Limits
-	// The counters' values when the group's previous user released it.
-	earlierOOMKills, earlierLimitHits int
+	// The counters' values at the last TakeOOMCause.
+	oomKills, limitHits int
 }
 
 // SetLimits makes no system call if the limits are the current ones.
@@ -119,23 +119,37 @@ func (g *Group) SetLimits(limits Limits) error {
 // join the group. On v1 this avoids the global lock that moving another process takes.
 func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.version.attachFile) }
 
-// WasOOMKilled reports whether the kernel has killed a process for lack of
-// memory since the group was acquired.
-func (g *Group) WasOOMKilled() bool {
-	return g.readCounter(g.pool.version.oomKills) > g.earlierOOMKills
-}
+// OOMCause says why the kernel killed a process of a group for lack of memory.
+type OOMCause int
 
-// HasReachedLimit reports whether the group's own limit has refused memory
-// since the group was acquired. If not, an OOM kill came from the machine or
-// from a parent's limit. On v1 a refusal counts even if reclaim then made room.
-func (g *Group) HasReachedLimit() bool {
-	return g.readCounter(g.pool.version.limitHits) > g.earlierLimitHits
+const (
+	// NoOOMKill means that it killed none.
+	NoOOMKill OOMCause = iota
+	// OwnLimit means that the group's own limit refused memory. On v1 a refusal counts even if reclaim
+	// then made room.
+	OwnLimit
+	// OuterLimit means that the machine, or a parent's limit, had no memory left.
+	OuterLimit
+)
+
+// TakeOOMCause reports on the time since the previous call, or since the group was acquired.
+func (g *Group) TakeOOMCause() OOMCause {
+	earlierOOMKills, earlierLimitHits := g.oomKills, g.limitHits
+	// A refusal precedes its kill, so it is read second.
+	g.oomKills = g.readCounter(g.pool.version.oomKills)
+	g.limitHits = g.readCounter(g.pool.version.limitHits)
+	switch {
+	case g.oomKills <= earlierOOMKills:
+		return NoOOMKill
+	case g.limitHits > earlierLimitHits:
+		return OwnLimit
+	}
+	return OuterLimit
 }
 
 // Release returns the group to its pool. Its processes must have exited.
 func (g *Group) Release() {
-	g.earlierOOMKills = g.readCounter(g.pool.version.oomKills)
-	g.earlierLimitHits = g.readCounter(g.pool.version.limitHits)
+	g.TakeOOMCause()
 	g.pool.mu.Lock()
 	defer g.pool.mu.Unlock()
 	g.pool.idle = append(g.pool.idle, g)

@@ -37,8 +37,9 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	require.NoError(t, err)
 	err = runInGroup(group, allocate100MB)
 	require.ErrorContains(t, err, "killed")
-	assert.True(t, group.WasOOMKilled())
-	assert.True(t, group.HasReachedLimit())
+	assert.Equal(t, OwnLimit, group.TakeOOMCause())
+	assert.Equal(t, NoOOMKill, group.TakeOOMCause())
+	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
 	group.Release()
 
 	reused, err := pool.Acquire(Limits{})
@@ -46,8 +47,7 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	assert.Same(t, group, reused)
 	err = runInGroup(reused, allocate100MB)
 	assert.NoError(t, err)
-	assert.False(t, reused.WasOOMKilled())
-	assert.False(t, reused.HasReachedLimit())
+	assert.Equal(t, NoOOMKill, reused.TakeOOMCause())
 }
 
 func TestMemoryLimitOfAParentIsNotTheGroups(t *testing.T) {
@@ -56,8 +56,7 @@ func TestMemoryLimitOfAParentIsNotTheGroups(t *testing.T) {
 	group, err := pool.Acquire(Limits{MemoryBytes: 1 << 30})
 	require.NoError(t, err)
 	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
-	assert.True(t, group.WasOOMKilled())
-	assert.False(t, group.HasReachedLimit())
+	assert.Equal(t, OuterLimit, group.TakeOOMCause())
 }
 
 func TestOnlyUnlockedSubtreesAreStale(t *testing.T) {

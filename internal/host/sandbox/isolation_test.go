@@ -117,12 +117,19 @@ return count`)
 func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 	t.Parallel()
 	const hostBytes, allocate = 64 << 20, `return len(b"x" * (256 << 20))`
-	directory := python.snapshot(t)
+	fixture := python
+	fixture.spec.MemoryMB = 512
+	directory := fixture.snapshot(t)
 	const allocateInSubprocess = `return os.fork() and os.wait()[1] or (len(b"x" * (256 << 20)), os._exit(0))`
-	for name, code := range map[string]string{"with cgroups": allocate, "in a subprocess": allocateInSubprocess} {
+	const exceedOwnLimitInSubprocess = `assert os.fork() and os.wait()[1] or (len(b"x" * (1 << 30)), os._exit(0))`
+	for name, test := range map[string]struct{ earlierCode, code string }{
+		"with cgroups":                    {"", allocate},
+		"in a subprocess":                 {"", allocateInSubprocess},
+		"after reaching its memory limit": {exceedOwnLimitInSubprocess, allocate},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), directory))
-			invoke[any](t, s, "")
+			invoke[any](t, s, test.earlierCode)
 			parent := filepath.Dir(filepath.Dir(s.cgroup.AttachPath()))
 			// Two of these files exist, depending on the cgroup version.
 			for file, value := range map[string]int{"memory.max": hostBytes, "memory.swap.max": 0, "memory.limit_in_bytes": hostBytes, "memory.swappiness": 0} {
@@ -130,7 +137,7 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 					require.NoError(t, os.WriteFile(filepath.Join(parent, file), []byte(strconv.Itoa(value)), 0))
 				}
 			}
-			_, err := tryInvoke(t.Context(), s, code)
+			_, err := tryInvoke(t.Context(), s, test.code)
 			require.ErrorIs(t, err, errHostOutOfMemory)
 		})
 	}

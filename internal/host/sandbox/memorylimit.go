@@ -127,30 +127,32 @@ func (l *memoryLimiter) close() error {
 
 var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel killed a process of the sandbox")
 
-// wasKilledForHostMemory reports whether the kernel killed the function's process because the machine,
-// or a cgroup above the sandbox's own, had no memory left. That is not the function's result.
+// findExitOOMCause reports whether the function's process ended for lack of memory. An OuterLimit is
+// not the function's result.
 //
 // Without a cgroup, the evidence is the machine's count of such kills. It may have grown because of
 // another process, in which case a function that kills itself runs once more.
-func (s *Sandbox) wasKilledForHostMemory(status unix.WaitStatus) bool {
+func (s *Sandbox) findExitOOMCause(status unix.WaitStatus) cgroup.OOMCause {
 	switch {
 	case s.isKilled.Load():
-		return false
+		return cgroup.NoOOMKill
 	case s.cgroup != nil:
-		return s.hasLostProcessToHostMemory()
+		return s.takeOOMCause()
+	case status.Signal() == unix.SIGKILL && s.manager.memory.readMachineOOMKills() > s.earlierOOMKills:
+		return cgroup.OuterLimit
 	}
-	return status.Signal() == unix.SIGKILL && s.manager.memory.readMachineOOMKills() > s.earlierOOMKills
+	return cgroup.NoOOMKill
 }
 
-// hasLostProcessToHostMemory reports such a kill of any process in the sandbox's cgroup. Whatever the
-// handler made of a subprocess's death is not its result either.
-func (s *Sandbox) hasLostProcessToHostMemory() bool {
+// takeOOMCause reports a kill of any process in the sandbox's cgroup since the previous invocation
+// ended. An OuterLimit is permanent: whatever a handler makes of a subprocess's death is not its result.
+func (s *Sandbox) takeOOMCause() cgroup.OOMCause {
 	s.cgroupMu.Lock()
 	defer s.cgroupMu.Unlock()
-	if s.cgroup != nil && !s.isCgroupReleased && s.cgroup.WasOOMKilled() && !s.cgroup.HasReachedLimit() {
-		s.hasLostProcess = true
+	if s.cgroup != nil && !s.isCgroupReleased && s.oomCause != cgroup.OuterLimit {
+		s.oomCause = s.cgroup.TakeOOMCause()
 	}
-	return s.hasLostProcess
+	return s.oomCause
 }
 
 // releaseCgroup lets another sandbox use the cgroup, whose counters then no longer describe this one.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
@@ -35,8 +36,9 @@ type Sandbox struct {
 	// earlierOOMKills is memoryLimiter.machineOOMKills at the sandbox's creation.
 	earlierOOMKills int64
 
-	cgroupMu                         sync.Mutex // guards the next line
-	isCgroupReleased, hasLostProcess bool
+	cgroupMu         sync.Mutex // guards the next two fields
+	isCgroupReleased bool
+	oomCause         cgroup.OOMCause
 
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
@@ -99,10 +101,10 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 func (s *Sandbox) waitAndRelease() {
 	defer s.manager.running.Done()
 	s.process.Wait(func(status unix.WaitStatus) {
-		if s.wasKilledForHostMemory(status) {
+		if cause := s.findExitOOMCause(status); cause == cgroup.OuterLimit {
 			s.session.Fail(errHostOutOfMemory)
 		} else {
-			s.session.ReportExit(s.describeExit(status))
+			s.session.ReportExit(s.describeExit(status, cause))
 		}
 		s.manager.unregister(s)
 	})
@@ -111,13 +113,13 @@ func (s *Sandbox) waitAndRelease() {
 	close(s.done)
 }
 
-func (s *Sandbox) describeExit(status unix.WaitStatus) error {
+func (s *Sandbox) describeExit(status unix.WaitStatus, cause cgroup.OOMCause) error {
 	switch {
 	case !status.Signaled() && status.ExitStatus() == 0:
 		return nil
 	case !status.Signaled():
 		return fmt.Errorf("exit status %d", status.ExitStatus())
-	case s.cgroup != nil && !s.isKilled.Load() && s.cgroup.WasOOMKilled():
+	case cause == cgroup.OwnLimit:
 		return fmt.Errorf("out of memory: the limit is %d MB", s.memoryMB)
 	}
 	return fmt.Errorf("signal: %s", status.Signal())
@@ -136,7 +138,7 @@ func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	result, err := s.session.Invoke(ctx, invocation)
-	if err == nil && s.hasLostProcessToHostMemory() {
+	if err == nil && s.takeOOMCause() == cgroup.OuterLimit {
 		result, err = runtimeapi.Result{}, errHostOutOfMemory
 	}
 	if err != nil || !result.Reusable {
