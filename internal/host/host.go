@@ -248,15 +248,19 @@ func (h *Host) handleLease(state membership.State) {
 func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	runTicker := time.NewTicker(runs.TickInterval)
+	defer runTicker.Stop()
 	wasExhausted := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-runTicker.C:
+			h.runs.Tick()
+			continue
 		case <-ticker.C:
 		}
 		now := time.Now()
-		h.runs.Tick()
 		h.processors.Adjust()
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// pauseThreshold is the gap between two calls of advance that shows that the process was not running.
-const pauseThreshold = 500 * time.Millisecond
+const (
+	// TickInterval is the period at which Table.Tick must be called.
+	TickInterval = 100 * time.Millisecond
+	// pauseThreshold is the gap between two calls of advance that shows that the process was not running.
+	pauseThreshold = TickInterval * 3 / 2
+)
 
 // suspensionClock measures the time for which sandboxes could not run, because the lease had lapsed
 // or the node was paused. That time does not count against a handler's timeout.

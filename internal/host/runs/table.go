@@ -121,7 +121,7 @@ func (t *Table[S]) SetLease(state membership.State) {
 	t.tombstones = expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}
 }
 
-// Tick expires tombstones and detects pauses of the process. Call it several times a second.
+// Tick expires tombstones and detects pauses of the process. Call it every TickInterval.
 func (t *Table[S]) Tick() {
 	now := time.Now().Add(-t.suspension.advance())
 	t.mutex.Lock()

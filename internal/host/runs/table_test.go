@@ -247,5 +247,7 @@ func TestLapseAndPauseDoNotCountAgainstTimeout(t *testing.T) {
 		require.Equal(t, 2*time.Second, getStallTime())
 		time.Sleep(3 * time.Second)
 		require.Equal(t, 5*time.Second, getStallTime())
+		time.Sleep(200 * time.Millisecond)
+		require.Equal(t, 5200*time.Millisecond, getStallTime())
 	})
 }
