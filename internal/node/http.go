@@ -61,12 +61,14 @@ func (n *node) addHTTPServer() error {
 		n.httpURL = "https://" + address
 	}
 
-	listener, err := net.Listen("tcp", n.config.HTTPListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen for HTTP: %w", err)
-	}
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		// The port opens only after every role is set up. Until then a client is refused at once,
+		// and can use another gateway, where an open port would make it wait.
+		listener, err := net.Listen("tcp", n.config.HTTPListenAddress)
+		if err != nil {
+			return fmt.Errorf("listen for HTTP: %w", err)
+		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
 		if err := serve(n.link.WrapListener(listener, nil)); !errors.Is(err, http.ErrServerClosed) {
 			return err

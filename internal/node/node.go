@@ -65,6 +65,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
+	if !config.HasRole(api.RoleHost) {
+		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	}
 	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, add := range []func() error{n.addTransport, n.addClusterView, n.addHTTPServer, n.addRoles} {
@@ -74,9 +77,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	logger.Info("started", "roles", config.Roles, "address", n.endpoint.Address(), "url", n.httpURL)
 
-	if !config.HasRole(api.RoleHost) {
-		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
-	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, task := range n.tasks {
 		group.Go(func() error { return task(groupCtx) })
