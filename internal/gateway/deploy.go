@@ -20,7 +20,9 @@ import (
 const preseedTimeout = 3 * time.Second
 
 func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
-	spec, bundle, err := readDeployRequest(r)
+	upload := r.WithContext(r.Context()) // a copy, since the server inspects the original's body
+	upload.Body = idleTimeoutBody{r.Body, http.NewResponseController(w), uploadIdleTimeout}
+	spec, bundle, err := readDeployRequest(upload)
 	if err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 )
 
@@ -31,6 +32,7 @@ func newDeployQueue() deployQueue {
 func (q deployQueue) acquire(ctx context.Context, header http.Header) (release func(), err error) {
 	if !q.admitted.TryAcquire(1) {
 		header.Set("Retry-After", strconv.Itoa(deployRetrySeconds))
+		header.Set(api.HeaderRetryAfterMs, strconv.Itoa(deployRetrySeconds*1000))
 		return nil, problem.New(http.StatusTooManyRequests, "this gateway runs %d deploys, and %d more are waiting", maxRunningDeploys, maxWaitingDeploys)
 	}
 	if err := q.running.Acquire(ctx, 1); err != nil {
