@@ -73,6 +73,8 @@ func (c Config) validate() error {
 		return errors.New("--roles must name at least one role")
 	case c.Name == "":
 		return errors.New("--name must not be empty")
+	case strings.Contains(c.AdvertiseHost, ":") && net.ParseIP(c.AdvertiseHost) == nil:
+		return fmt.Errorf("--advertise %q must be a host name or IP address without a port", c.AdvertiseHost)
 	case c.LinkMbit < 0 || c.Slots < 0:
 		return fmt.Errorf("--link-mbit %d and --slots %d must not be negative", c.LinkMbit, c.Slots)
 	case min(c.Nice, c.HostNice) < -20 || max(c.Nice, c.HostNice) > 19:
