@@ -40,6 +40,15 @@ every request waits for that timer.
 With both, on the same machines, seed and faults: none of 8,476 was late, and the longest took 44.1 ms. About 500 waited
 for the 35 ms timer. There were more 503s because refused clients came back sooner.
 
+A later run (`8c53088`, seed 32, 16 faults) included gateways, to explain the 997 ms. Of 47 late 503s, 43 came from a gateway
+during the second in which it was cut off from the client: it answered in 15 to 36 ms, and TCP delivered the answer after
+the partition. The 997 ms were most likely the same. A pause and a power loss of a gateway, and cuts between it and the
+other nodes, caused none. The other four left a healthy gateway after 35 or 36 ms and reached the client after 50 to 70 ms.
+A 30 ms timer would have saved three of them, and no timer bounds the network, so it stays at 35 ms.
+
+A starting gateway was a fourth cause, which the independent check found: its port opened up to 106 ms before it served.
+The port now opens last. The heap ballast was allocated in that interval and now comes first; I did not measure its share.
+
 ## 2. Short of CPU: equal weights
 
 Each node is its own session, so with autogroups a gateway had the weight of one host among a hundred. Gateways,

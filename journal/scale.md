@@ -107,13 +107,42 @@ was mostly under 100 ms; the first seconds, when every host fetches key pages, s
 machines, 5,000 a second used 53%. The limit is host CPU, about 30 ms for each start with the sandbox and the tunnel.
 30,000 a second would need some 2,000 cores of these hosts, which is an extrapolation.
 
-## 12. The last comparison with the baseline
+## 12. The first comparison with the baseline
 
-Twelve alternating runs at 128 hosts are in `docs/performance.md`: the start p99 fell 2.8 times in `burst` and 2.4 times
-in `cold`, and the overhead p99 only 1.5 and 2.3 times. The first run of the new commit missed its start time and was made
+Twelve alternating runs at 128 hosts, `ac18012` against the baseline: the start p99 fell from 108 to 39 ms in `burst` and from
+196 to 82 ms in `cold`, and the overhead p99 only 1.5 and 2.3 times. The first run of the new commit missed its start time and was made
 last instead, which gave the machines' first burst to the baseline. The baseline's other two `burst` runs had a p99 of
 54 and 108 ms.
 
 Overhead is the goal that is furthest off: 16 serial faults, each at least a round trip. Not tried: delivering the most
 popular key pages with the working set on more than a learned sample, and fetching a whole snapshot on a host whose fault
 rate is high.
+
+## 13. 2,016 hosts again
+
+The first runs at 2,000 hosts had up to 7 late decisions each and 98 to 99.5% at first try. After the changes in
+`decision-deadline.md` and `store-fan-out.md`, all nine were repeated at `2c00732`. The whole sequence was scripted and ran once,
+in six minutes, so no run was discarded or repeated.
+
+| Run | Start p99, ms | 503s at first try | Late decisions | Long-tail p99, ms |
+| --- | --- | --- | --- | --- |
+| `onsale`, seeds 81 to 83 | 86, 66, 64 | 79, 49, 2 of 47,000 | 0, 0, 0 | 192, 201, 268 |
+| `burst`, seeds 84 to 86 | 109, 83, 76 | 10, 1, 0 of 20,200 | 1, 0, 0 | |
+| `cold`, seeds 87 to 89 | 73, 71, 66 | 0, 1, 2 of 20,000 | 0, 0, 0 | |
+
+- The 503s fell about tenfold in `onsale` and a hundredfold otherwise. That supports the announcements as their cause, though
+  the timer and the priorities changed too.
+- The start p99 is worse than before (57 ms in `onsale`, and 43 ms in the one clean `burst`). The fleet was smaller: 72 host
+  machines instead of 100, with 28 hosts behind each link instead of 20, and `burst` had its 25% of spare slots instead of
+  150%. I did not separate these from the changes to the code.
+- Each profile got faster with every run, so the one warm-up burst did not remove the machines' own warm-up.
+- I expected `cold` to be the slowest, with every cache dropped. It was no slower than the `burst` before it.
+- I expected the faster second read to bring the long tail under 150 ms. It went from 238 to 201 ms. Two things were against
+  it: the tail was preseeded only into the first 7 of 32 cells, and about half of those preseeding calls timed out during
+  the bulk deploy.
+- The deploy under load took 8 to 8.6 s, and starts were slowest around its acknowledgement: the p99 of those intervals was
+  up to about 200 ms. Preseeding covers the hosts that run the old version, but most new starts go to other hosts.
+- The 200 invocations before the sale had a p99 of 210 to 740 ms, and one sale's first second had 500 ms in a typical interval.
+  That was not profiled.
+- 320 deploys at once, which had collapsed the stores, ran at 19 a second with the stores 36% busy. The limit was the hosts' CPU.
+- The power loss came later than before, so the lost machine held over 1% of the runs and the overhead p99 is theirs.
