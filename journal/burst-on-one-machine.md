@@ -92,6 +92,45 @@ No run lost an accepted invocation or gave a wrong answer.
 **A local cluster no longer lowers its hosts' priority.** The guess was that it would only move CPU to the generator.
 It does shorten the generator's lag, but every latency that includes that lag got longer, and together with
 `SCHED_FIFO` the rate fell to between a fifth and three fifths. The cause of that collapse was not profiled.
+Values between 0 and 8 were not tried: 0 was better with and without `SCHED_FIFO`. `--host-nice` remains as a flag.
+
+The table above leaves `SCHED_FIFO` open, so commit `48e50e0` (nice 0) ran with and without it at loads that the
+machine can carry on average. The machine was another fresh one, and the seeds and the order were the same.
+
+| `burst bench burst` | | With `SCHED_FIFO` | Without |
+| --- | --- | --- | --- |
+| `--starts 10000` | Start p50 | 7.5; 5.0; 6.1 | 7.1; 5.6; 7.9 |
+| | Start p99 | 394; 488; 619 | 2,060; 946; 2,165 |
+| | Overhead p99 | 960; 924; 1,140 | 2,179; 1,115; 2,478 |
+| | 503 at the first try | 1; 0; 0 | 0; 0; 0 |
+| | Decisions over 50 ms | 0; 0; 0 | 0; 0; 0 |
+| | Generator lag p99 | 6; 4; 5 | 5; 4; 5 |
+| | Longest rerun delay | 282; 178; 314 | 2,068; 1,171; 2,111 |
+| | Machine CPU per start | 26.9; 25.1; 25.8 | 26.3; 25.8; 25.7 |
+| `--starts 14000` | Start p50 | 201; 14; 22 | 52; 40; 74 |
+| | Start p99 | 2,974; 991; 898 | 3,726; 3,967; 4,231 |
+| | Overhead p99 | 3,460; 2,496; 2,831 | 4,120; 4,378; 4,753 |
+| | 503 at the first try | 356; 3; 0 | 0; 0; 0 |
+| | Decisions over 50 ms | 8; 0; 0 | 0; 0; 0 |
+| | Generator lag p99 | 40; 9; 20 | 11; 7; 15 |
+| | Longest rerun delay | 1,713; 1,609; 926 | 6,284; 3,563; 4,954 |
+| | Machine CPU per start | 28.6; 23.6; 23.8 | 23.2; 23.0; 23.1 |
+| `--hosts 16 --starts 14000` | Start p50 | 11.6; 5.6; 7.6 | 7.1; 9.3; 20.5 |
+| | Start p99 | 548; 274; 413 | 434; 1,045; 837 |
+| | Overhead p99 | 984; 635; 771 | 756; 1,480; 1,261 |
+| | 503 at the first try | 0; 0; 0 | 0; 0; 0 |
+| | Decisions over 50 ms | 0; 0; 0 | 0; 0; 0 |
+| | Generator lag p99 | 3; 3; 3 | 3; 3; 6 |
+| | Longest rerun delay | 729; 463; 592 | 593; 846; 1,021 |
+| | Machine CPU per start | 17.8; 17.9; 18.4 | 18.0; 18.1; 18.5 |
+
+None of these runs had a 429. The long starts are mostly those of the first three seconds.
+
+**`SCHED_FIFO` stays.** At nice 0 it shortened the p99 of both start and overhead in 11 of 12 pairs, and the median
+start p99 by 2 to 4 times. The guess that it lengthens the overhead was wrong. It has a price on a saturated machine:
+at nice 0, only runs with it had late decisions (4 of 12, against none), and they had more 503s and a longer generator
+lag. Presumably the mount lock otherwise holds back the load, but that was not traced. The 300 ms promise was kept in
+only one of these 18 runs.
 
 ## Stopping the cluster
 

@@ -36,7 +36,9 @@ type Config struct {
 	ShapeLink bool
 
 	// HostNice is the CPU priority of a node with the host role, and Nice that of any other. Zero keeps
-	// the inherited one.
+	// the inherited one. A positive HostNice leaves more CPU to other programs on the machine. It is off
+	// by default because it lowers the start rate of a saturated machine; set it only where those programs
+	// matter more than starts. See journal/burst-on-one-machine.md.
 	Nice, HostNice int
 
 	// Stores and schedulers.
