@@ -1,28 +1,136 @@
 # Independent check
 
-A model that wrote none of the product listed its promises and checked them from outside. It used only the binary,
-`cluster.json` and HTTP. Its client, handlers and history checker share no code with `burst verify`, and are not in the
-repository.
+A model that wrote none of the product listed its promises and checked them from outside, in two separate checks. Each
+used only the binary, `cluster.json` and HTTP. Their clients, handlers and history checkers share no code with
+`burst verify` or with each other, and are not in the repository.
 
 ## What was promised, and the result
+
+This is the result of the second check, at 8c53088.
 
 | Promise | Rule applied to the record | Result |
 | --- | --- | --- |
 | 1. Nothing accepted is lost | Every ID that got 200 or 202, or reached the witness, has a result at the end. | Held |
 | 1. A 429 never runs | An ID with only 429s never reaches the witness. No 429 or 404 follows an acceptance. | Held |
-| 1. A decision in 50 ms | Time at the client, for events under 256 KiB, outside gateway and whole-cluster faults | 30 of 25,694 were late; the worst took 98 ms |
+| 1. A decision in 50 ms, under faults | Time at the client, unless that gateway is paused | **Broken** by a gateway that is starting: 48 late, the worst 106 ms (finding 14) |
+| 1. A decision in 50 ms, under overload | The same, and the gateway's own figure | **Broken** at the client once large events fill a link, and once in the gateway (finding 16) |
 | 2. One result | Every 200 of an ID has the same bytes, host and attempt. No 202 follows it. Another event gets 422. | Held |
 | 2. One completed run | No more runs than `Burst-Attempt`, and no other run reports after the saved one began. | Held |
-| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held |
+| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held; a host without a path to any store counts as faulty (finding 18) |
+| 2. A host's failure is no function error | Memory kills and pauses of a host during a run | **Broken** in two cases (findings 13 and 15) |
 | 3. Verified state | The checker recomputes each answer. None is a function error. | Held |
 | 3. A deploy replaces the version | No ID first sent after a deploy's or rollback's acknowledgement runs an earlier version. | Held |
-| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | At most 2.59x in the fault runs; see finding 11 |
-| 5. p99 start under 300 ms | Needs more load than this check could use. | **Not checked** |
+| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | Held: at most 2.14x |
+| 5. p99 start under 300 ms | Needs the full benchmark. | **Not checked** |
+| One function cannot starve another | Acceptances of a second function during an overload | Held when slots run out. **Broken** when the stores' links or the CPU do (findings 16 and 17). |
 | `--slots`, `--max-concurrency`, `--no-reuse` | Overlap of saved runs at the witness; a counter in each handler | Held |
 | Copies draw different random numbers | Each run reports a draw from its language's default generator. | No repeat |
-| Statuses, headers, error format | Checked on every response | Held |
+| Statuses, headers, error format | Checked on every response to an invocation | Held |
 
-## Method
+## Second check: 8c53088
+
+### Method
+
+An open-loop Go client sent 80 to 300 new IDs a second over HTTP/1.1 and HTTP/2, to random gateways. It waited, retried,
+submitted asynchronously, sent one ID three times at once, disconnected in mid-request, reused IDs with other events and
+read old IDs. Events had up to 1 MB, and handlers ran for up to 7 s. After the last fault it read every ID again.
+
+Four functions (Python, Node.js, Go, and Python with a cap of 3) hashed key-dependent pages of 16 MiB of state and of an
+open file, and reported their start and end to a witness. About every 12 s one was deployed or rolled back, during the
+faults too. Node faults came one at a time and lasted up to 6 s: `kill`, `pause` and `isolate` for every role; `wipe`,
+`corrupt` and an older copy of the disk for hosts and stores; a kill of a paused host; a kill of every node. For path
+faults each node had its own network namespace, and packets between chosen nodes were silently dropped, in one or both
+directions, for 8 to 130 s.
+
+Refusals and submits without `wait` were timed at the client, from the end of its write to the response's headers. An
+accepted submit with `wait` has only `Burst-Accept-Latency-Ms`. An event above 256 KiB got 72 ns a byte more, except for
+a 429. The 1,010 decisions that overlapped a pause of their own gateway were left out, as `docs/guarantees.md` allows.
+Isolated and restarting gateways were included. Everything ran on one 32-core EPYC virtual machine.
+
+| Cluster | Faults | IDs | Completed | Reruns | Deploys, rollbacks | Decisions | Late | Longest late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A: 4 hosts, 40 slots, 1 Gbit/s | 80 | 45,555 | 44,335 | 311 | 31 | 61,374 | 12 | 106 ms |
+| B: 3 hosts, 8 slots, 5 stores, 3 gateways, 64 MB caches | 80 | 31,709 | 26,270 | 236 | 33 | 60,177 | 3 | 63 ms |
+| G: 3 hosts, gateway kills only | 20 | 19,657 | 17,676 | 0 | 4 | 21,556 | 33 | 91 ms |
+| 3 hosts in namespaces, path faults, three runs | 21 | 42,442 | 42,177 | 1 | 42 | 56,720 | 0 | |
+| Total | 201 | 139,363 | 130,458 | 548 | 110 | 199,827 | 48 | 106 ms |
+
+The other IDs were never accepted. A and B ran at the same time. Two deploys failed while every node was down, and one
+hung (finding 18).
+
+Overloads had 1 Gbit/s links and handlers of 1 s, beside a second function with 20 small events a second. No request was
+retried. Memory stayed level in each, at most 1.5 GB in a store, and every answer was right.
+
+| Events a second | Slots | Accepted | Second function accepted | Late at the client | Late in the gateway |
+| --- | --- | --- | --- | --- | --- |
+| 240 of 250 kB | 24 | 633 of 7,201 | 590 of 595 | 0 | 0 |
+| 100 of 1 MB | 10 | 248 of 2,969 | 559 of 594 | 14 | 0 |
+| 200 of 1 MB | 24 | 797 of 8,019 | 780 of 793 | 922 | 0 |
+| 60 of 1 MB | 1,024 | 1,143 of 1,148 | 383 of 396 | 2 | 0 |
+| 100 of 1 MB | 1,024 | 1,448 of 1,887 | 275 of 397 | 146 | 0 |
+| 150 of 1 MB | 400 | 104 of 4,494 | **17 of 593** | 1,694 | 0 |
+| 400 of 1 MB, 5 gateways | 1,024 | 5 of 8,009 | **0 of 396** | 2,219 | 1 (a 429 after 99 ms) |
+| 600 of 250 kB | 1,024 | 111 of 11,935 | **32 of 388** | 537 | 0 |
+
+The client's time includes the queue on the gateway's capped link, which the promise does not cover. The longest was
+221 ms. In the last row the client itself stalled for up to 64 ms.
+
+The checker can fail. A build without chunk hash verification gave 320 wrong answers and 275 function errors in nine
+`corrupt` faults. A build whose shards ignore every third generation gave 30 runs of a replaced version. That build also
+lacked the ledger's fencing of superseded attempts, which six host faults did not expose.
+
+These passed in separate runs:
+
+- A cut between one store and one host: results at most 2.5 s late, and no rerun.
+- After-restore hooks of a `provided` runtime that hang, take 6 s, exit, kill themselves or report an error: each ran
+  once and gave the documented result. A hook that hangs at deploy fails it after 10 s. This closes finding 7.
+- A memory kill of the function's process or of a subprocess, by a limit above the sandbox: one rerun, right answer.
+- 260 concurrent deploys through one gateway: all acknowledged and right. The 193rd stalled upload gets 429.
+- Chunks corrupted under a running store just after it verified them, then a deploy and a cold start with another store
+  down: right answer. With a single store, such a deploy is acknowledged and its invocations end in
+  `Platform.AttemptsExhausted` until a deploy a minute later. `docs/guarantees.md` states that minute.
+- The single-machine commands of the README and of the operations, functions and API pages. `demo` missed its p99 overhead
+  goal (104 ms).
+
+Not checked: promise 5, real power loss, full disks, an S3 origin, cgroup v2, a memory shortage of the whole machine or
+without cgroups, result expiry, the Lambda Invoke API, systemd, and the test commands in the docs.
+
+### Findings
+
+| | Finding and reproduction | Outcome |
+| --- | --- | --- |
+| 13 | **Wrong saved result.** With `--memory 256`, a subprocess exceeds the limit and the sandbox is reused. A later invocation allocates 160 MB under a parent limit of 100 MB. It is saved as `Runtime.ExitError`, "the limit is 256 MB", and is not rerun. | Open |
+| 14 | A starting gateway accepts connections before it serves them, so its first 503s take up to 106 ms. Restart a gateway under 300 requests a second. | Open |
+| 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only `docs/hosts.md` stated that pauses under 0.5 s count against the timeout. | Open |
+| 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Open |
+| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Open |
+| 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Open |
+| 19 | 32 stalled uploads block every deploy of their gateway; none timed out in 75 s. A deploy's 429 has no `Retry-After-Ms`, and takes 5 s if its body is stalled. | Open |
+| 20 | `--advertise HOST:PORT` is accepted, and the cluster never forms. No message names the cause. | Open |
+
+### Review of changed tests
+
+Every removed or changed line of a test since ac18012 was read. No seed, workload size or time limit of a fault test changed.
+
+| Change | Verdict |
+| --- | --- |
+| 7643121: a simulation replaces `TestStartQueueIsFullOnlyWhenItStandsOnASaturatedCPU` | Keeps its cases, and is stricter in the steady state. **Weaker at the onset**: the old test required refusals after 1 s of 100 ms starts. The new limit begins at 300 ms, and the simulation discards the delays of its first 10 s, where finding 17 lies. |
+| 5281cf5: `TestSubmit` sleeps for the probe after its assertions | As strict, in virtual time; the timer that it expects fell to 35 ms |
+| 984b980: the verifier times a 503 as the longer of the client's and the gateway's figure | As strict. It times 429s and acceptances only in the gateway, as before. |
+| 2bbc4c7: the offer test is renamed for medium events | As strict; same size and assertions |
+| 99191bd: the dispatch fixture reports results through the relay client | As strict in its assertions. The relay could hide a broken direct report there. |
+| 7ca0e58, 2490663, 8c53088: cgroup and memory kill tests | Stricter; every earlier case remains |
+| c585eda: `resizable_buffer.js` calls `resize` only if it exists | The same on Node.js 20, which CI uses. It checks no resizing on Node.js 18. |
+| 61d5814, dca5f8d, 6c69d71, 60aca4a: an exact prewarm count, 502 and 504, the scheduling policy, `-count=1` | Stricter |
+| 3d0fef8, 439a2dd, b1bacbf, 6659219, 2b29a7b, 9538b88 | New cases, signatures and names; no assertion is weaker |
+
+## First check: fd379af to ac18012
+
+The first check did not time decisions during gateway and whole-cluster faults. Outside them, 30 of 25,694 were late, and
+the worst took 98 ms. Origin reads reached 2.59x. Every other rule in the table above held, apart from the rows on memory
+kills and on a second function, which it did not have.
+
+### Method
 
 An open-loop client sent 20 to 70 new IDs a second over HTTP/1.1 and HTTP/2, to random gateways. It waited, retried,
 submitted asynchronously, sent one ID twice at once, disconnected in mid-request, reused IDs with other events and read
@@ -68,7 +176,7 @@ These passed in separate runs:
 Not checked: real power loss, one-way partitions, full disks, an S3 origin, mixed CPUs, result expiry, the systemd unit
 and the test commands in the docs. The checker itself was not run against a deliberately broken build.
 
-## Findings
+### Findings
 
 No finding lost data or gave a wrong answer. Each fix was confirmed with the finding's reproduction.
 
@@ -87,7 +195,7 @@ No finding lost data or gave a wrong answer. Each fix was confirmed with the fin
 | 11 | Four rounds of `drop-caches` and one invocation took a version to 3.26x. | Documented limit of promise 4 |
 | 12 | At ac18012 the README had a placeholder for its figures, and `docs/performance.md` did not exist. | Fixed after the check |
 
-## Review of changed tests
+### Review of changed tests
 
 | Change | Verdict |
 | --- | --- |
