@@ -38,3 +38,24 @@ Time on the host fell from about 2.3 s to 0.4 s, for 2 to 13% less throughput. T
 promise. The likely cause, not verified, is the queue that builds in the 200 ms before the bound applies.
 
 This rule was later replaced; see burst-on-one-machine.md.
+
+## A second function while CPU is short
+
+The independent check found that fairness counted only slots. With 3,000 slots on six cores, no function ever held its share
+of them, and a function with 20 arrivals a second was refused as often as one with 1,500.
+
+The frequent function now leaves the cell's last start to the others. Its share is judged by arrivals, because a function
+with short handlers can use all the CPU and hold few slots. A headroom of 5%, as for slots, would exceed all the free starts.
+
+Three hosts on six cores of a busy machine, 20 s, one run each. The counts are invocations that were accepted after the first
+3 s, of about 340 for the rare function.
+
+| Frequent function | Rare: before; after | Frequent: before; after |
+| --- | --- | --- |
+| 600 a second | 92; 213 | 2,885; 2,489 |
+| 1,500 a second | 19; 124 | 1,678; 1,231 |
+
+I expected nearly all. The rest are presumably refused while every queue is above its limit, when there is no last start to
+keep. Letting a rare function's reservation pass the limit would fix that. It needs a flag in the reservation, and a host
+report that tells lack of CPU from lack of memory, and was not built. The limit also still begins late: starts that were accepted
+in the first 3 s had a p99 of 1 to 7 s.

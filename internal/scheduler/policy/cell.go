@@ -168,7 +168,7 @@ func NewCell(name string, options Options) *Cell {
 		hedger:          NewHedger(HedgeDelay),
 		versions:        make(map[VersionKey]*version),
 		changedVersions: make(map[VersionKey]struct{}),
-		fairness:        fairness{functions: make(map[string]*function)},
+		fairness:        newFairness(),
 		drained:         decayingCount{window: time.Second},
 	}
 }
@@ -249,10 +249,13 @@ func (c *Cell) updateHost(h *Host, change func()) {
 	c.congestedCount -= countIf(h.isCongested())
 	change()
 	c.congestedCount += countIf(h.isCongested())
+	c.fairness.isShortOfCPU = c.isShortOfCPU()
 	c.slots += h.usableSlots()
 	c.freeSlots += h.freeSlots()
 	c.changed = true
 }
+
+func (c *Cell) isShortOfCPU() bool { return 2*c.congestedCount > len(c.hosts) }
 
 // updateHolding runs change and keeps the totals of the version and its function up to date.
 func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func(*holding)) {

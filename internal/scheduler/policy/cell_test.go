@@ -369,6 +369,19 @@ func TestHostShortOfCPUReceivesOnlyItsStartCapacity(t *testing.T) {
 	require.NotNil(t, f.place(version).Placement)
 }
 
+func TestLastStartOfACellShortOfCPUIsKeptForTheRareFunction(t *testing.T) {
+	f, frequent, rare := newFixture(1, 1000), newTestVersion("frequent"), newTestVersion("rare")
+	for _, version := range []*wire.Version{frequent, rare, frequent, frequent} {
+		require.NotNil(t, f.place(version).Placement)
+	}
+	f.cell.ApplyReport(f.hosts[0].session, &wire.HostReport{Load: &wire.HostLoad{StartCapacity: 2}}, f.now)
+	f.submit(&wire.PlaceRequest{Version: frequent})
+	require.Equal(t, ReasonFairShare, f.responses[f.submit(&wire.PlaceRequest{Version: frequent})][0].RefusalReason)
+	f.submit(&wire.PlaceRequest{Version: rare})
+	require.Len(t, f.hosts[0].received, 2)
+	require.Same(t, rare, f.hosts[0].received[1].Version)
+}
+
 func TestLastUncongestedHostIsNotFlooded(t *testing.T) {
 	for congestedCount, expectedCount := range map[int]int{1: 50, 2: 8} {
 		f, version := newFixture(3, 100), newTestVersion("a")

@@ -63,7 +63,7 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 // already. It would otherwise get all of their traffic before it could report that it is short too.
 func (c *Cell) isTakingOverflow(h *Host) bool {
 	const maxOverflowCount = 8
-	return 2*c.congestedCount > len(c.hosts) && h.restoringCount+len(h.unacknowledged) >= maxOverflowCount
+	return c.isShortOfCPU() && h.restoringCount+len(h.unacknowledged) >= maxOverflowCount
 }
 
 func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.Time) time.Duration {
