@@ -85,3 +85,58 @@ With 16 hosts behind one NIC, faults took over 100 ms in a burst's first second.
 times its excess delay, and while its host receives a working set. The gain is not measured, and I expect
 little: a fill has 26 kB in flight, while 16 hosts that each receive two 1.2 MB working sets occupy the NIC
 for 300 ms. A bulk window that starts small and follows the queueing delay would address that. It is not built.
+
+## A root that reaches no store
+
+A host that was cut off from all stores, but not from its peers and schedulers, kept its lease and answered probes.
+Its children waited out the 2 s stall timeout for each chunk of its stripes, one fault after another. Its own reads
+failed after 20 s, and a build on it waited for the upload's three minutes.
+
+Three hosts and three stores in network namespaces on a shared 32-core EPYC VM (load average 15 to 190); 12 invocations
+of a cold version with an 8 MB file, and 6 deploys one second apart:
+
+| | Invocations finish after | Reruns | Slowest deploy ends after |
+| --- | --- | --- | --- |
+| Before, one run | 86 s | 4 | 138 s, when the path healed |
+| After, both directions cut, three runs | 1 to 3 s | 0 | 6 to 8 s |
+| After, one direction cut, two runs each | 0.9 to 2.8 s | 0 | 6 to 9 s |
+| No cut, one run | 0.2 to 0.6 s | 0 | 6 s |
+
+I attribute the times above 2 s to the relayed release, which takes 2.4 s, but did not trace them. In one process with
+6 hosts, a child's first read of the cut root's stripes took 0.71 s as a fault and 0.99 s as bulk, and the next seven
+under 2 ms. With all 6 reading, the origin sent 1.00x, or up to 1.21x when only its replies were dropped, since
+it then grants reads that never arrive.
+
+Options:
+
+- **Stop answering probes.** Not built. It would also hide the host's cache and its interior positions, and each silence
+  raises the readers' timeouts.
+- **Have children remember a stall.** Not built. Each child pays 2 s, a slow origin looks the same, and the host's own reads
+  still fail.
+- **Refuse, and read through another root.** Chosen. The level rule already says whom to refuse: a proxy is asked at the top
+  level, so only waiters above that level may wait for it, and no cycle can form. The first proxy is the backup root, where
+  the refused readers go too.
+
+Details that mattered:
+
+- A third store is asked only after 2 s, so requests alone detect the cut too late. The first silent store now makes the
+  host probe the others, which costs no origin read.
+- My first plan was to refuse with a miss. A miss marks a holder as lost, so two congested hosts could have caused a third
+  read by timeouts. The refusal is `UNAVAILABLE`, and the fetch outlives its refused waiters while a store's reply may be
+  on its way.
+- I expected the congestion discount to exclude false alarms. It did for the herding test on two cores (no refusal, 734
+  missed probes), but not with the race detector on two cores, where nearly every host took all stores for silent: the
+  discount stops at 8x, and a starved host gets no round trips to measure. Most of those hosts had over 10 recent silences, against 3
+  in a real cut, which is now the test for overload. The dying-peer scenarios under that starvation:
+
+  | | Refusals | Origin reads |
+  | --- | --- | --- |
+  | Before this change | | 2.14x to 2.15x |
+  | Without the overload test, eight runs | 171 to 3,223 | 2.15x to 2.98x |
+  | With it, four runs | 0 to 1,829 | 2.11x to 2.31x |
+
+  The machine's load differed between the runs, so this is weak evidence. Under the same starvation the herding test
+  fails a fetch after 20 s, as it did before this change.
+
+A builder asks every store for its status before it reads the bundle, because the gateway cannot replay a bundle to
+another host. Advertising the cut in the member list would save the 2 s, but needs a path to the catalog for a rare case.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/host/builder"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -38,7 +39,12 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	}
 	defer s.processors.Boost()()
 	reader := &bundleReader{stream: stream}
-	response, err := s.builder.Build(stream.Context(), first.GetSpec(), reader)
+	var response *wire.BuildResponse
+	// A host that reaches no store fails before it reads the bundle, so the gateway asks another.
+	err = origin.RunWhileReachable(stream.Context(), s.config.Endpoint, s.config.Router, func(ctx context.Context) (err error) {
+		response, err = s.builder.Build(ctx, first.GetSpec(), reader)
+		return err
+	})
 	if err == nil {
 		return stream.SendAndClose(response)
 	}

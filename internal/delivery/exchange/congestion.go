@@ -48,6 +48,14 @@ func (c *Congestion) getTimeout(now time.Time, minimum time.Duration) time.Durat
 	return time.Duration(min(timeout, float64(maxProbeTimeout)))
 }
 
+// GetSilenceCount returns how many servers have missed a probe, each discounted by its age.
+func (c *Congestion) GetSilenceCount(now time.Time) float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.decayLocked(now)
+	return c.silenceCount
+}
+
 func (c *Congestion) observeRoundTrip(now time.Time, sample time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -28,6 +28,18 @@ type watchdog struct {
 	quietSince  time.Time
 	probeTime   time.Time // zero unless a probe is unanswered
 	hasAnswered bool      // on the current stream
+	// isChecking keeps the timer running without requests, from CheckHealth until the next message.
+	isChecking bool
+}
+
+// CheckHealth makes a Healthy server Silent unless it answers, even if no request is open.
+func (p *Peer) CheckHealth() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watchdog.isChecking = true
+	if p.watchdog.deadline.IsZero() {
+		p.startWatchdogLocked()
+	}
 }
 
 func (p *Peer) getTimeoutLocked(now time.Time) time.Duration {
@@ -70,7 +82,7 @@ func (p *Peer) observeReplyLocked(isProbeReply bool) {
 		}
 		w.probeTime = time.Time{}
 	}
-	w.quietSince, w.hasAnswered, w.graceCount = now, true, 0
+	w.quietSince, w.hasAnswered, w.isChecking, w.graceCount = now, true, false, 0
 	if p.health != Healthy {
 		p.health = Healthy
 		p.startWatchdogLocked()
@@ -103,7 +115,7 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 		p.setDeadlineLocked(now, now.Add(maxSilence)) // The peer's goroutine has not run yet.
 	case p.health == Silent:
 		p.cancelStream()
-	case len(p.queries) == 0:
+	case len(p.queries) == 0 && !w.isChecking:
 		p.stopWatchdogLocked()
 	case w.probeTime.IsZero() && now.Before(probeDue):
 		p.setDeadlineLocked(now, probeDue)

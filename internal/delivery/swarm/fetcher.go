@@ -32,6 +32,7 @@ type fetcher struct {
 	cache         *cache.Cache
 	listStores    func() []*wire.Store
 	hosts, stores *exchange.Client
+	congestion    exchange.Congestion
 	metrics       *metrics
 	onRootMiss    func(version chunk.Hash)
 
@@ -54,15 +55,17 @@ func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 		return true
 	case current == nil && f.cache.Has(hash):
 		return false
-	case joining.level == tree.OriginLevel:
-		// The origin has named this host as a holder. The chunk may still be on its way from there.
-		if current == nil || !current.isReadingOrigin() {
-			joining.finish(nil, chunk.ErrNotFound)
-			return true
-		}
-	case current == nil:
+	case joining.level == tree.OriginLevel && (current == nil || !current.isReadingOrigin()):
+		// The origin has named this host as a holder, but the chunk is not on its way from there.
+		joining.finish(nil, chunk.ErrNotFound)
+		return true
+	case joining.level <= tree.TopLevel && f.isOriginUnreachableLocked():
+		f.refuseLocked(current, joining)
+		return true
+	}
+	if current == nil {
 		current = f.startFetchLocked(version, hash, joining)
-	default:
+	} else if joining.level != tree.OriginLevel {
 		current.level = min(current.level, joining.level)
 	}
 	current.waiters = append(current.waiters, joining)
@@ -94,9 +97,13 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 // and the first chunk to arrive ends the fetch.
 func (f *fetcher) advanceLocked(current *fetch) {
 	now := time.Now()
-	if current.hasWorkingSource(now) {
-		return
+	if !current.hasWorkingSource(now) && !f.askParentLocked(current, now) {
+		f.advanceOriginLocked(current, now)
 	}
+}
+
+// askParentLocked sends a request to the next usable host of the route, and reports whether there is one.
+func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 	for len(current.route) > 0 {
 		source := current.route[0]
 		current.route = current.route[1:]
@@ -105,10 +112,10 @@ func (f *fetcher) advanceLocked(current *fetch) {
 		}
 		peer := f.hosts.GetPeer(source.Address)
 		if health, _ := peer.GetHealth(); health == exchange.Healthy && current.send(attempt{peer: peer, level: source.Level, startTime: now}, nil) {
-			return
+			return true
 		}
 	}
-	f.advanceOriginLocked(current, now)
+	return false
 }
 
 // HandleReply implements exchange.Listener.
@@ -134,6 +141,8 @@ func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.
 		f.handleStoreReplyLocked(current, peer.Address(), reply)
 	} else if ended.level == tree.OriginLevel && reply.Status == wire.ChunkStatus_CHUNK_STATUS_MISS {
 		current.origin.missedHosts = append(current.origin.missedHosts, peer.Address())
+	} else if ended.level == tree.OriginLevel {
+		current.origin.unavailableHosts = append(current.origin.unavailableHosts, peer.Address())
 	}
 	f.advanceLocked(current)
 }
@@ -175,7 +184,9 @@ func (f *fetcher) reviewFetch(current *fetch) {
 		current.workingTime = now
 	}
 	current.waiters = slices.DeleteFunc(current.waiters, func(w waiter) bool { return !w.isPending() })
-	if len(current.waiters) == 0 || now.Sub(current.workingTime) > fetchTimeout {
+	// Cancelling a read that the origin may have granted would cost another one.
+	isNeeded := len(current.waiters) > 0 || current.origin.hasRefused && current.isReadingOrigin()
+	if !isNeeded || now.Sub(current.workingTime) > fetchTimeout {
 		f.finishLocked(current, nil, fmt.Errorf("no host or store has answered for %s", fetchTimeout))
 		return
 	}

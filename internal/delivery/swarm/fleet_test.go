@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -51,6 +52,7 @@ type testHost struct {
 	*Node
 	member    *wire.Member
 	members   *membership.Watcher
+	stores    origin.StoreLister
 	endpoint  *transport.Endpoint
 	registry  *prometheus.Registry
 	directory string
@@ -69,7 +71,7 @@ func startFleet(t testing.TB, config fleetConfig) *fleet {
 	}
 	f := &fleet{t: t, config: config, origin: origintest.StartCluster(t, config.origin)}
 	for index := range config.hostCount {
-		host := &testHost{directory: t.TempDir(), members: membership.NewStaticWatcher(nil), member: &wire.Member{
+		host := &testHost{directory: t.TempDir(), stores: f.origin, members: membership.NewStaticWatcher(nil), member: &wire.Member{
 			Name: fmt.Sprintf("host-%d", index), Role: wire.Role_ROLE_HOST, Cell: fmt.Sprintf("cell-%d", index/config.cellSize), Epoch: uint64(index + 1),
 		}}
 		f.hosts = append(f.hosts, host)
@@ -86,7 +88,7 @@ func (f *fleet) startHost(host *testHost) {
 	host.registry = prometheus.NewRegistry()
 	var err error
 	host.Node, err = New(Config{
-		Endpoint: host.endpoint, Router: f.origin, Members: host.members, DataDirectory: host.directory, CacheBytes: f.config.cacheBytes,
+		Endpoint: host.endpoint, Router: host.stores, Members: host.members, DataDirectory: host.directory, CacheBytes: f.config.cacheBytes,
 		Shape: f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry,
 	})
 	require.NoError(f.t, err)
@@ -196,12 +198,13 @@ func (f *fleet) getMetric(host *testHost, name string) int64 {
 // getOriginRatio returns the bytes that the origin sent as a multiple of the version's size.
 func (f *fleet) getOriginRatio(deployed version) float64 {
 	ratio := float64(f.origin.GetReadBytes(deployed.id)) / float64(deployed.StoredBytes)
-	var silentCount, servedBytes int64
+	var silentCount, refusalCount, servedBytes int64
 	for _, host := range f.hosts {
 		silentCount += f.getMetric(host, silentPeersMetric)
+		refusalCount += f.getMetric(host, refusalsMetric)
 		servedBytes += f.getMetric(host, servedBytesMetric)
 	}
-	f.t.Logf("origin reads %.3fx, verdicts %v, missed probes %d, served per host %.2fx", ratio, f.origin.CountVerdicts(), silentCount,
+	f.t.Logf("origin reads %.3fx, verdicts %v, missed probes %d, refusals %d, served per host %.2fx", ratio, f.origin.CountVerdicts(), silentCount, refusalCount,
 		float64(servedBytes)/float64(deployed.StoredBytes)/float64(len(f.hosts)))
 	return ratio
 }

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	servedBytes, peerBytes, originBytes, silentPeers prometheus.Counter
-	faultSeconds                                     prometheus.Histogram
+	servedBytes, peerBytes, originBytes, silentPeers, refusals prometheus.Counter
+	faultSeconds                                               prometheus.Histogram
 	// peerByteCount equals peerBytes, which cannot be read cheaply.
 	peerByteCount atomic.Uint64
 }
@@ -27,6 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		silentPeers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_silent_peers_total", Help: "Times that a host or store missed a probe and was hedged past.",
+		}),
+		refusals: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_refused_requests_total", Help: "Requests of other hosts that this host refused because it reached no store.",
 		}),
 		faultSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "burst_chunk_fault_seconds", Help: "Time to fetch a faulted chunk that was not in the cache.",

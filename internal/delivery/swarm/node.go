@@ -81,7 +81,7 @@ func New(config Config) (*Node, error) {
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 		topology: &topology{}, fetches: map[chunk.Hash]*fetch{}, onRootMiss: config.OnRootMiss,
 	}
-	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: new(exchange.Congestion), HashFailures: hashFailures}
+	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
 	clientConfig.Open, clientConfig.MinProbeTimeout = openHostExchange, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Open, clientConfig.MinProbeTimeout = openStoreExchange, minStoreProbeTimeout

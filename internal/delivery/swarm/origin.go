@@ -36,6 +36,8 @@ type originPhase struct {
 	hostGroups   [][]string
 	missedHosts  []string
 	missedStores []string
+	// unavailableHosts have failed a request without reporting a miss.
+	unavailableHosts []string
 	// failedStores are skipped until every store has failed.
 	failedStores []string
 	// searchTime is when the last search ended.
@@ -43,6 +45,10 @@ type originPhase struct {
 	isSearching bool
 	roundCount  int
 	notBefore   time.Time
+	// hasRefused is set once a waiter has been sent elsewhere because the origin was unreachable.
+	hasRefused bool
+	// proxyTime is when the proxies were last added to the route.
+	proxyTime time.Time
 }
 
 func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
@@ -74,6 +80,9 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		phase.failedStores, phase.missedStores = nil, nil
 		phase.notBefore = now.Add(maxOriginDelay)
 		current.timer.Reset(maxOriginDelay)
+		if f.isOriginUnreachableLocked() {
+			f.bypassOriginLocked(current, now)
+		}
 	}
 }
 
@@ -96,6 +105,9 @@ func (f *fetcher) askStoreLocked(current *fetch, stores []*wire.Store, now time.
 		peer := f.stores.GetPeer(store.Address)
 		health, silence := peer.GetHealth()
 		if current.findAttempt(peer) >= 0 {
+			if health == exchange.Silent {
+				f.checkStoresLocked()
+			}
 			if openCount++; openCount > 1 && health == exchange.Silent && silence < lastStoreSilence {
 				return false
 			}
@@ -150,7 +162,8 @@ func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.T
 	}
 	peer := f.hosts.GetPeer(address)
 	health, silence := peer.GetHealth()
-	if index := current.findAttempt(peer); health == exchange.Disconnected || index >= 0 && current.attempts[index].isStalled(now) {
+	isUnavailable := health == exchange.Disconnected || slices.Contains(current.origin.unavailableHosts, address)
+	if index := current.findAttempt(peer); isUnavailable || index >= 0 && current.attempts[index].isStalled(now) {
 		silence = originStallTimeout
 	}
 	return silence, silence > 0 && !f.topology.isMember(address)
@@ -164,7 +177,7 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		if phase.holders == nil {
 			phase.hostGroups = [][]string{f.topology.plan.GetStripe(current.hash).Alternates}
 		}
-		phase.holders, phase.missedHosts = reply.Holders, nil
+		phase.holders, phase.missedHosts, phase.unavailableHosts = reply.Holders, nil, nil
 		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
 	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
 		phase.isSearching = true

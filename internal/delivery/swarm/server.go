@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"errors"
 
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -20,8 +21,13 @@ func (s *server) Exchange(stream exchange.ServerStream) error {
 }
 
 func (s *server) handleRequest(request exchange.Request) {
-	finish := func(stored []byte, _ error) {
-		request.Enqueue(func(context.Context) *wire.ChunkReply { return s.buildReply(stored) })
+	finish := func(stored []byte, err error) {
+		request.Enqueue(func(context.Context) *wire.ChunkReply {
+			if errors.Is(err, errOriginUnreachable) {
+				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
+			}
+			return s.buildReply(stored)
+		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect}, isPending: request.IsPending, finish: finish}
 	if s.fetcher.join(request.Version, request.Hash, joining) {

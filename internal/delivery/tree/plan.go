@@ -29,6 +29,8 @@ const (
 	// interiorLevel plus the depth is the level of a host below its cell's root. It exceeds the depth
 	// of any tree of cells.
 	interiorLevel = 1 << 16
+	// maxProxyCount bounds the requests for one chunk while no host can reach the origin.
+	maxProxyCount = 3
 )
 
 // Host is a member of a cell.
@@ -120,6 +122,23 @@ func (p *Plan) ListNeighbors() []string {
 // ReadsOrigin reports whether the host is the top root of any stripe, or its backup.
 func (p *Plan) ReadsOrigin() bool {
 	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.DirectRoute) <= 1 })
+}
+
+// ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's root,
+// the roots of the following stripes, of which the first is its backup, and then the alternates.
+func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
+	stripe := p.getStripeIndex(hash)
+	var addresses []string
+	for offset := range p.stripes {
+		addresses = append(addresses, p.stripes[(stripe+offset)%len(p.stripes)].Root)
+	}
+	for _, address := range append(addresses, p.stripes[stripe].Alternates...) {
+		proxy := Source{Address: address, Level: TopLevel}
+		if len(proxies) < maxProxyCount && address != "" && address != p.self.Address && !slices.Contains(proxies, proxy) {
+			proxies = append(proxies, proxy)
+		}
+	}
+	return proxies
 }
 
 // ListPossibleHolders returns the root of the chunk's stripe in every other cell, and then the other hosts

@@ -1,0 +1,73 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	reachabilityInterval = time.Second
+	// maxFailedCheckCount lets work continue through an outage of all stores of up to about 10 s.
+	maxFailedCheckCount = 4
+)
+
+// ErrUnreachable reports that no store answered a call that does no work.
+var ErrUnreachable = errors.New("no store is reachable")
+
+// RunWhileReachable calls run, for work that ends in an upload. It fails with ErrUnreachable, without the
+// call if no store answers at the start, or by cancelling the call if all stop answering.
+func RunWhileReachable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister, run func(context.Context) error) error {
+	if err := checkReachable(ctx, endpoint, router); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(waitUntilUnreachable(ctx, endpoint, router)) }()
+	err := run(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// checkReachable returns nil as soon as any store answers. The call does not queue behind reads or uploads.
+func checkReachable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	stores := router.Stores()
+	results := make(chan error, len(stores))
+	for _, store := range stores {
+		go func() {
+			_, err := newControlClient(endpoint, store).GetReplicationStatus(ctx, &wire.Empty{}, grpc.WaitForReady(true))
+			results <- err
+		}()
+	}
+	err := errNoStores
+	for range stores {
+		if err = <-results; err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w within %s: %w", ErrUnreachable, statusTimeout, err)
+}
+
+// waitUntilUnreachable returns the error of checkReachable once it has failed maxFailedCheckCount times in
+// a row, or that of ctx.
+func waitUntilUnreachable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) error {
+	for failedCount := 0; membership.SleepWithJitter(ctx, reachabilityInterval); {
+		if err := checkReachable(ctx, endpoint, router); err == nil {
+			failedCount = 0
+		} else if failedCount++; failedCount == maxFailedCheckCount {
+			return err
+		}
+	}
+	return ctx.Err()
+}
