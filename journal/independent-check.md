@@ -110,7 +110,7 @@ without cgroups, result expiry, the Lambda Invoke API, systemd, and the test com
 | 14 | A starting gateway accepts connections before it serves them, so its first 503s take up to 106 ms. Restart a gateway under 300 requests a second. | Fixed by 2c00732; none late in 20 restarts |
 | 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only `docs/hosts.md` stated that pauses under 0.5 s count against the timeout. | Fixed by 1d10f1b for pauses from 150 ms, which `docs/guarantees.md` now states; confirmed |
 | 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Open |
-| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Open |
+| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20: 62% and 44% accepted, one run each on a shared machine. The first 3 s still had a p99 of 1.9 and 5.5 s. No fault run was made with that commit. |
 | 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Open |
 | 19 | 32 stalled uploads block every deploy of their gateway; none timed out in 75 s. A deploy's 429 has no `Retry-After-Ms`, and takes 5 s if its body is stalled. | 3425300 adds the header and a timeout of a minute. It runs only during a build, so on three hosts 32 stalled uploads still delayed a deploy by 121 s. They end as 503 "context canceled", which does not name the cause. |
 | 20 | `--advertise HOST:PORT` is accepted, and the cluster never forms. No message names the cause. | Fixed by c27eb20; confirmed |
