@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -24,6 +25,8 @@ const (
 	// maxBuilderCount bounds the hosts that one deploy request asks.
 	maxBuilderCount  = 8
 	bundlePieceBytes = 256 << 10
+	// builderConnectTimeout passes over a live host that this gateway cannot reach.
+	builderConnectTimeout = 5 * time.Second
 )
 
 // errBuildDeclined reports a host that ended a build before any of the bundle was read.
@@ -80,7 +83,13 @@ func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *w
 }
 
 func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	stream, err := host.Build(ctx, grpc.WaitForReady(true))
+	streamCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connectTimer := time.AfterFunc(builderConnectTimeout, cancel)
+	stream, err := host.Build(streamCtx, grpc.WaitForReady(true))
+	if !connectTimer.Stop() {
+		return nil, fmt.Errorf("%w: no connection after %s", errBuildDeclined, builderConnectTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}
