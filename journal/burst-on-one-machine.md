@@ -66,7 +66,7 @@ on separate machines.
 
 These runs had a fresh 32-core AMD EPYC virtual machine (Linux 6.18, cgroup v1, autogroups) to themselves, with the
 generator at nice 0. It used 20 ms of CPU for each start, so the full profile overloads it, as in the slow period. The
-fast period could not be reproduced.
+fast period did not recur. The physical machine had other tenants, which adds noise to every figure below.
 
 Commit `8c53088` ran `burst bench burst --seed N` for seeds 5, 6 and 7, after one discarded run. The four variants
 alternated. Nice 8 was the default for 100 hosts, nice 0 is `--node-flag=--host-nice=0`, and "without" deletes both
@@ -90,9 +90,9 @@ alternated. Nice 8 was the default for 100 hosts, nice 0 is `--node-flag=--host-
 No run lost an accepted invocation or gave a wrong answer.
 
 **A local cluster no longer lowers its hosts' priority.** The guess was that it would only move CPU to the generator.
-It does shorten the generator's lag, but every latency that includes that lag got longer, and together with
+It does shorten the generator's lag, but the median run's start and overhead, which include that lag, got longer. With
 `SCHED_FIFO` the rate fell to between a fifth and three fifths. The cause of that collapse was not profiled.
-Values between 0 and 8 were not tried: 0 was better with and without `SCHED_FIFO`. `--host-nice` remains as a flag.
+Values between 0 and 8 were not tried: 0 had the better medians with and without `SCHED_FIFO`. The flag remains.
 
 The table above leaves `SCHED_FIFO` open, so commit `48e50e0` (nice 0) ran with and without it at loads that the
 machine can carry on average. The machine was another fresh one, and the seeds and the order were the same.
@@ -132,9 +132,54 @@ at nice 0, only runs with it had late decisions (4 of 12, against none), and the
 lag. Presumably the mount lock otherwise holds back the load, but that was not traced. The 300 ms promise was kept in
 only one of these 18 runs.
 
+## Against the baseline
+
+`burst bench burst --hosts 16 --starts 10000 --seed N` and the same for `cold`, seeds 5, 6 and 7. Commit `00b7dcd` and
+the baseline `dfaf44c` alternated on one such machine, after one discarded run. Times are in ms.
+
+| | `burst` | Baseline | `cold` | Baseline |
+| --- | --- | --- | --- | --- |
+| Start p50 | 4.2; 38; 4.2 | 40; 5,633; 2,944 | 4.8; 117; 4.3 | 38; 6,697; 3,617 |
+| Start p99 | 22; 466; 34 | 2,198; 16,675; 8,485 | 96; 835; 113 | 542; 12,513; 5,862 |
+| Overhead p99 | 165; 1,433; 248 | 2,216; 16,734; 8,508 | 588; 1,909; 450 | 671; 12,553; 5,899 |
+| First try, % | 100; 99.99; 100 | 93.2; 28.9; 66.5 | 100; 99.91; 100 | 80.1; 7.1; 34.3 |
+| Decisions over 50 ms | 0; 0; 0 | 152; 6,846; 2,285 | 0; 0; 0 | 1,622; 9,606; 6,770 |
+| Generator lag p99 | 2; 12; 2 | 5; 154; 79 | 2; 12; 2 | 14; 928; 175 |
+| Longest rerun delay | 93; 562; 109 | 442; 2,687; 1,504 | 245; 1,068; 203 | 554; 3,755; 2,232 |
+| Machine CPU per start | 19.7; 24.8; 19.1 | 29.3; 43.2; 37.6 | 19.6; 24.1; 18.2 | 24.4; 38.9; 33.3 |
+| kB per start | 95; 94; 95 | 219; 219; 219 | 95; 93; 95 | 219; 219; 219 |
+
+Every answer was right. **The ratio of the medians overstates the gain.** Other tenants took CPU unevenly: over each
+seed's two runs, the virtual CPUs waited for physical ones for 17, 205 and 1 s under `00b7dcd`, and for 3, 537 and 158 s
+under the baseline. Only seed 5 is a fair pair. Each commit also used its own generator. The baseline's computes the
+expected answers under load, and its CPU and bytes include the replays.
+
 ## Stopping the cluster
 
 In the slow period, stopping 20,000 idle sandboxes took 102 and 132 s. Killing them right after their hosts took 85 to
 98 s, with the kernel's task list lock at the top of the profile. They are now killed while their stopped hosts are
 still their parents. That took 21 to 25 s, but in the fast period, in which the old way took 19 s. At 12,000
 sandboxes, near the end of the slow period, it took 17 s. **The gain is therefore unproven.**
+
+## One sandbox and overload
+
+Three runs each of commit `00b7dcd` on an idle machine as above.
+`go test -run '^$' -bench Latency ./internal/host/sandbox`:
+
+| | Python | Go | Node.js |
+| --- | --- | --- | --- |
+| Restore to first response p50, ms | 2.83; 2.92; 2.80 | 3.60; 3.30; 3.30 | 6.10; 6.39; 5.48 |
+| Private memory and page tables, KiB | 748; 760; 744 | 820; 772; 588 | 1,048; 1,076; 1,060 |
+
+`burst bench overload --seed N`, seeds 5, 6 and 7:
+
+| | `00b7dcd` |
+| --- | --- |
+| Goodput, %; goal 90 | 90.6; 92.7; 91.8 |
+| Decisions over 50 ms, of 6,610 | 0; 0; 0 |
+| Longest decision for a 1 MB event, ms | 124; 125; 121 |
+| Gateway memory, MB | 239; 235; 235 |
+| Store memory, MB | 584; 606; 593 |
+| Second function at the first try, %; goal 99, missed | 96.2; 97.7; 97.0 |
+
+The count of late decisions exempts a 1 MB event unless its first response was a 429, because it has to be replicated.
