@@ -7,28 +7,28 @@ used only the binary, `cluster.json` and HTTP. Their clients, handlers and histo
 ## What was promised, and the result
 
 This is the result of the second check. It began at 8c53088, and its node faults were repeated at 8b85c50, after the first
-fixes. Path faults and overloads were not repeated there.
+fixes. Shorter runs of node and path faults followed at eec9841. The overloads with large events were not repeated.
 
 | Promise | Rule applied to the record | Result |
 | --- | --- | --- |
 | 1. Nothing accepted is lost | Every ID that got 200 or 202, or reached the witness, has a result at the end. | Held |
 | 1. A 429 never runs | An ID with only 429s never reaches the witness. No 429 or 404 follows an acceptance. | Held |
-| 1. A decision in 50 ms, under faults | Time at the client, unless that gateway is paused | **Missed** by 4 of 125,784 after the fix of finding 14, the worst 70 ms, on a busy machine. The gateway's own figures were in time. |
+| 1. A decision in 50 ms, under faults | Time at the client, unless that gateway is paused | **Broken** at 8c53088 (finding 14). After the fix, 4 of 125,784 were late on a busy machine, the worst 70 ms, and 3,119 on an overloaded one, the worst 365 ms (finding 21). |
 | 1. A decision in 50 ms, under overload | The same, and the gateway's own figure | **Broken** at the client once large events fill a link, and once in the gateway (finding 16) |
 | 2. One result | Every 200 of an ID has the same bytes, host and attempt. No 202 follows it. Another event gets 422. | Held |
 | 2. One completed run | No more runs than `Burst-Attempt`, and no other run reports after the saved one began. | Held |
-| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held; a host without a path to any store counts as faulty (finding 18) |
+| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held for node faults. A host without a path to any store caused reruns (findings 18 and 21). |
 | 2. A host's failure is no function error | Memory kills and pauses of a host during a run | Broken at 8c53088 (findings 13 and 15); held after the fixes, for pauses from 150 ms |
 | 3. Verified state | The checker recomputes each answer. None is a function error. | Held |
 | 3. A deploy replaces the version | No ID first sent after a deploy's or rollback's acknowledgement runs an earlier version. | Held |
-| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | Held: at most 2.35x |
+| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | Held: at most 2.64x |
 | 5. p99 start under 300 ms | Needs the full benchmark. | **Not checked** |
 | One function cannot starve another | Acceptances of a second function during an overload | Held when slots run out. **Broken** when the stores' links or the CPU do (findings 16 and 17). |
 | `--slots`, `--max-concurrency`, `--no-reuse` | Overlap of saved runs at the witness; a counter in each handler | Held |
 | Copies draw different random numbers | Each run reports a draw from its language's default generator. | No repeat |
 | Statuses, headers, error format | Checked on every response to an invocation | Held |
 
-## Second check: 8c53088 and 8b85c50
+## Second check: 8c53088 to eec9841
 
 ### Method
 
@@ -45,7 +45,7 @@ directions, for 8 to 130 s.
 
 Refusals and submits without `wait` were timed at the client, from the end of its write to the response's headers. An
 accepted submit with `wait` has only `Burst-Accept-Latency-Ms`. An event above 256 KiB got 72 ns a byte more, except for
-a 429. The 1,368 decisions that overlapped a pause of their own gateway were left out, as `docs/guarantees.md` allows.
+a 429. The 1,581 decisions that overlapped a pause of their own gateway were left out, as `docs/guarantees.md` allows.
 Isolated and restarting gateways were included. Everything ran on one 32-core EPYC virtual machine.
 
 | Cluster | Faults | IDs | Completed | Reruns | Deploys, rollbacks | Decisions | Late | Longest late |
@@ -59,8 +59,11 @@ Isolated and restarting gateways were included. Everything ran on one 32-core EP
 | B at 8b85c50 | 60 | 24,482 | 20,541 | 185 | 29 | 46,263 | 1 | 51 ms |
 | G at 8b85c50 | 20 | 29,085 | 25,656 | 0 | 4 | 30,920 | 0 | |
 | Total at 8b85c50 | 140 | 90,218 | 81,868 | 400 | 62 | 125,784 | 4 | 70 ms |
+| B at eec9841, overloaded machine | 40 | 14,696 | 12,335 | 124 | 19 | 28,079 | 24 | 130 ms |
+| Path faults at eec9841, overloaded machine | 8 | 14,356 | 12,909 | 97 | 15 | 26,745 | 3,095 | 365 ms |
+| Path faults at eec9841, a minute later | 3 | 5,675 | 5,649 | 0 | 9 | 7,487 | 0 | |
 
-The other IDs were never accepted. A and B ran at the same time. Five deploys failed while every node was down, and one
+The other IDs were never accepted. A and B ran at the same time. Six deploys failed while every node was down, and one
 hung (finding 18). All 48 late decisions at 8c53088 are finding 14. At 8b85c50 unrelated tests shared the machine, with a
 load average of 150 at the end. Three of the four late decisions there overlap a stall of the client itself. The fourth, a
 202 after 65 ms of which the gateway counted 5 ms, is unexplained.
@@ -110,10 +113,11 @@ without cgroups, result expiry, the Lambda Invoke API, systemd, and the test com
 | 14 | A starting gateway accepts connections before it serves them, so its first 503s take up to 106 ms. Restart a gateway under 300 requests a second. | Fixed by 2c00732; none late in 20 restarts |
 | 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only `docs/hosts.md` stated that pauses under 0.5 s count against the timeout. | Fixed by 1d10f1b for pauses from 150 ms, which `docs/guarantees.md` now states; confirmed |
 | 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Open |
-| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20: 62% and 44% accepted, one run each on a shared machine. The first 3 s still had a p99 of 1.9 and 5.5 s. No fault run was made with that commit. |
-| 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Open |
+| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20: 62% and 44% accepted, one run each on a shared machine. The first 3 s still had a p99 of 1.9 and 5.5 s. |
+| 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Fixed by a692200: 3 to 6 s, no rerun, and every deploy finished (two runs) |
 | 19 | 32 stalled uploads block every deploy of their gateway; none timed out in 75 s. A deploy's 429 has no `Retry-After-Ms`, and takes 5 s if its body is stalled. | 3425300 adds the header and a timeout of a minute. It runs only during a build, so on three hosts 32 stalled uploads still delayed a deploy by 121 s. They end as 503 "context canceled", which does not name the cause. |
 | 20 | `--advertise HOST:PORT` is accepted, and the cluster never forms. No message names the cause. | Fixed by c27eb20; confirmed |
+| 21 | At eec9841 four of the checker's clusters shared the machine with other load, and the client itself stalled for up to 162 ms. Some decisions were late in the gateway too, one by its own figure after 164 ms. A host that was cut off from every store lost its lease twice, and 97 invocations ran again. No answer was wrong or lost. | Open. Three such cuts on the quieter machine gave no rerun and no late decision. The overload is the likely cause, but no earlier commit was run under it. |
 
 ### Review of changed tests
 
@@ -129,7 +133,7 @@ Every removed or changed line of a test since ac18012 was read. No seed, workloa
 | 7ca0e58, 2490663, 8c53088: cgroup and memory kill tests | Stricter; every earlier case remains |
 | c585eda: `resizable_buffer.js` calls `resize` only if it exists | The same on Node.js 20, which CI uses. It checks no resizing on Node.js 18. |
 | 61d5814, dca5f8d, 6c69d71, 60aca4a: an exact prewarm count, 502 and 504, the scheduling policy, `-count=1` | Stricter |
-| c95471c, 1d10f1b: memory kill causes, a short pause | Stricter; every earlier case remains |
+| c95471c, 1d10f1b, 33c3c20, a692200: memory kill causes, a short pause, new cases | Stricter; every earlier case remains |
 | 3d0fef8, 439a2dd, b1bacbf, 6659219, 2b29a7b, 9538b88 | New cases, signatures and names; no assertion is weaker |
 
 ## First check: fd379af to ac18012
