@@ -89,5 +89,5 @@ the leader asks for the event. The gateway hashes the body while it arrives. Thr
 The cost is a round trip for each large event, and that one is refused while no scheduler answers, where a small one is
 accepted without a slot.
 
-Still open: the second function gets a few 503s, most likely because its commits wait behind 1 MB entries in the same
-logs. Admitting large events no faster than half of the link would leave room for them; it was not tried.
+The second function gets a few 503s, most likely because its commits wait behind 1 MB entries in the same
+logs. Admitting large events no faster than half of the link would leave room for them: `event-byte-admission.md`.

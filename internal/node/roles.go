@@ -55,7 +55,7 @@ func (n *node) addStore() error {
 	}
 	dispatchService, err := dispatch.New(dispatch.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
-		ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
+		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return err

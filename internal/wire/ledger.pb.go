@@ -102,8 +102,10 @@ type SubmitRequest struct {
 	// An offer has the event's SHA-256 in place of the event, so that a refusal moves no payload. An
 	// offer by itself is never accepted.
 	OfferedEventHash []byte `protobuf:"bytes,9,opt,name=offered_event_hash,json=offeredEventHash,proto3" json:"offered_event_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The size of an offered event.
+	OfferedEventBytes uint32 `protobuf:"varint,10,opt,name=offered_event_bytes,json=offeredEventBytes,proto3" json:"offered_event_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -197,6 +199,13 @@ func (x *SubmitRequest) GetOfferedEventHash() []byte {
 		return x.OfferedEventHash
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetOfferedEventBytes() uint32 {
+	if x != nil {
+		return x.OfferedEventBytes
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -1715,7 +1724,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xbd\x02\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xed\x02\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -1725,7 +1734,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12%\n" +
 	"\x0eclient_context\x18\a \x01(\tR\rclientContext\x12.\n" +
 	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\x12,\n" +
-	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\"|\n" +
+	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\x12.\n" +
+	"\x13offered_event_bytes\x18\n" +
+	" \x01(\rR\x11offeredEventBytes\"|\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +

@@ -146,6 +146,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 				Shard: shard, Function: request.Function, InvocationId: request.ID, Event: data, OfferedEventHash: offeredHash,
 				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
 				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
+				OfferedEventBytes: uint32(len(event.data) - len(data)),
 			})
 			if err == nil {
 				outcome.InvocationState, err = stream.Recv()

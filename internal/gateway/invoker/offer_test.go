@@ -17,6 +17,8 @@ import (
 type recordingShard struct {
 	*scriptedShard
 	eventSizes []int
+	// offeredBytes sums the sizes that the offers stated.
+	offeredBytes int
 }
 
 func (s *recordingShard) Call(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) error) error {
@@ -29,6 +31,7 @@ func (s *recordingShard) NewStream(context.Context, *grpc.StreamDesc, string, ..
 
 func (s *recordingShard) SendMsg(request any) error {
 	s.eventSizes = append(s.eventSizes, len(request.(*wire.SubmitRequest).Event))
+	s.offeredBytes += int(request.(*wire.SubmitRequest).OfferedEventBytes)
 	return nil
 }
 
@@ -56,6 +59,7 @@ func TestLargeEventGetsReplicationTimeOnlyOnceItIsNeeded(t *testing.T) {
 				require.ErrorAs(t, err, &unconfirmed)
 				require.Equal(t, test.expectedElapsed, unconfirmed.DecisionLatency)
 				require.Equal(t, test.expectedSizes, shard.eventSizes)
+				require.Equal(t, size, shard.offeredBytes)
 			})
 		})
 	}

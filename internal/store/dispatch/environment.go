@@ -40,6 +40,13 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	l.effects = append(l.effects, func() func() {
 		defer observeSince(l.service.stages.selectCommitStage(command), time.Now())
+		if byteCount := len(command.GetComplete().GetResult().GetBody()); byteCount > smallResultBytes {
+			weight := min(int64(byteCount), maxCommittingResultBytes)
+			if l.service.committingResultBytes.Acquire(l.ctx, weight) != nil {
+				return nil
+			}
+			defer l.service.committingResultBytes.Release(weight)
+		}
 		outcome, err := l.commitCommand(command)
 		if errors.Is(err, errTermEnded) {
 			return nil
@@ -75,6 +82,19 @@ func (l *leader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 // readState returns false if the term has ended.
 func (l *leader) readState(read func(kv.Reader)) bool {
 	return l.retryInTerm(func() error { return l.group.Read(read) })
+}
+
+func (l *leader) ReserveBytes(function string, eventBytes, resultBytes int) func(isUsed bool) {
+	release := l.service.byteBudget.Reserve(time.Now(), function, eventBytes, resultBytes)
+	if release == nil {
+		return nil
+	}
+	stop := context.AfterFunc(l.ctx, func() { release(true) })
+	return func(isUsed bool) {
+		if stop() {
+			release(isUsed)
+		}
+	}
 }
 
 func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)) {

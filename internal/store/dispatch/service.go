@@ -21,6 +21,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
+	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
@@ -38,6 +39,10 @@ const (
 	// maxStoredEventBytes bounds the events that a node has read back for releases in flight. A new
 	// leader repeats the release of every unfinished invocation.
 	maxStoredEventBytes = 128 << 20
+	// maxCommittingResultBytes bounds the results above smallResultBytes that a node replicates at a
+	// time. The others wait outside the logs, where they delay no acceptance.
+	maxCommittingResultBytes = 1 << 20
+	smallResultBytes         = 16 << 10
 )
 
 // Placer reserves slots. *placer.Placer implements it.
@@ -54,6 +59,8 @@ type Config struct {
 	Members  *membership.Watcher
 	Placer   Placer
 
+	// LinkBitsPerSecond is the rate of the node's link, and zero if that is unknown.
+	LinkBitsPerSecond int64
 	// Clock only dates the backlog for its metric.
 	Clock           *clock.Clock
 	ResultRetention time.Duration
@@ -64,12 +71,14 @@ type Config struct {
 
 // Service holds the shards of one store node.
 type Service struct {
-	config             Config
-	stages             *stageMetrics
-	coordinatorMetrics *coordinator.Metrics
-	storedEventBytes   *semaphore.Weighted
-	hosts              *membership.HostConnections
-	relay              *relay.Client
+	config                Config
+	stages                *stageMetrics
+	coordinatorMetrics    *coordinator.Metrics
+	storedEventBytes      *semaphore.Weighted
+	committingResultBytes *semaphore.Weighted
+	byteBudget            *bytebudget.Budget
+	hosts                 *membership.HostConnections
+	relay                 *relay.Client
 
 	// leaders maps a shard's group ID to its *leader while this node leads it.
 	leaders sync.Map
@@ -87,12 +96,14 @@ func New(config Config) (*Service, error) {
 	config.MaxAttempts = cmp.Or(config.MaxAttempts, DefaultMaxAttempts)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
-		config:             config,
-		stages:             newStageMetrics(config.Metrics),
-		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
-		storedEventBytes:   semaphore.NewWeighted(maxStoredEventBytes),
-		hosts:              membership.NewHostConnections(config.Endpoint, config.Router),
-		relay:              relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}),
+		config:                config,
+		stages:                newStageMetrics(config.Metrics),
+		coordinatorMetrics:    coordinator.NewMetrics(config.Metrics),
+		storedEventBytes:      semaphore.NewWeighted(maxStoredEventBytes),
+		committingResultBytes: semaphore.NewWeighted(maxCommittingResultBytes),
+		byteBudget:            bytebudget.New(config.LinkBitsPerSecond),
+		hosts:                 membership.NewHostConnections(config.Endpoint, config.Router),
+		relay:                 relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}),
 	}
 	s.registerBacklogMetrics()
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})

@@ -28,6 +28,7 @@ type refusalCause struct{ label, reason string }
 
 var (
 	causeMemory      = refusalCause{"memory", "the shard has too many event bytes in flight"}
+	causeBandwidth   = refusalCause{"bandwidth", "the function's events or results exceed its share of the store's bandwidth"}
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
@@ -56,6 +57,10 @@ type admission struct {
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
 	maxConcurrency uint32
 	isOverBudget   bool
+	// eventBytes is the size of the event, offered or sent.
+	eventBytes int
+	// releaseBytes is set while the invocation holds a part of the store's byte budget.
+	releaseBytes func(isUsed bool)
 	// isOffer is set while the event is missing, and heldSlot while a slot waits for it.
 	isOffer         bool
 	heldSlot        *placement
@@ -68,9 +73,13 @@ func (inv *invocation) isAtStage(stage admissionStage) bool {
 }
 
 func (inv *invocation) endAdmission() {
-	if inv.admission != nil && inv.admission.stopTimer != nil {
+	if inv.admission == nil {
+		return
+	}
+	if inv.admission.stopTimer != nil {
 		inv.admission.stopTimer()
 	}
+	inv.admission.endReservation()
 	inv.admission = nil
 }
 
@@ -88,6 +97,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	inv.admission = &admission{
 		submitter:       caller,
 		isOverBudget:    !c.cacheEvent(inv, request.Event),
+		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
 		draft:           buildDraft(request, caller),
@@ -145,6 +155,8 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeMemory, nil)
 	case c.isWaitingForCapacity(state.version):
 		c.refuseInvocation(inv, causeBacklog, nil)
+	case !c.reserveBytes(inv):
+		c.refuseInvocation(inv, causeBandwidth, nil)
 	default:
 		c.startAdmissionTimer(inv)
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {
@@ -183,6 +195,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 		if state.draft.EventBytes <= smallEventBytes {
 			c.commitLatency.addSample(min(c.env.Now().Sub(proposalTime), defaultDecisionTimeout))
 		}
+		state.endReservation()
 		c.cancelUnusedSlot(call, outcome)
 		if outcome.Record != nil {
 			c.acceptedCount++

@@ -206,7 +206,11 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	}
 	var command *wire.LedgerCommand
 	switch {
+	case len(request.Result.GetBody()) > smallEventBytes:
+		c.commitLargeResult(inv, request, done)
+		return
 	case request.Result != nil:
+		delete(c.resultSizes, inv.key.Function)
 		command = buildComplete(request.Run, request.Result)
 	case inv.record.Attempt >= c.config.MaxAttempts:
 		command = c.buildFinalError(inv.record, request.PlatformError)

@@ -42,6 +42,10 @@ type Environment interface {
 	// FindResult passes nil to done if the invocation has no result.
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))
 
+	// ReserveBytes is bytebudget.Budget.Reserve on the store's budget. The end of the term releases
+	// what the coordinator has not.
+	ReserveBytes(function string, eventBytes, resultBytes int) (release func(isUsed bool))
+
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
 	CancelReservation(placement *wire.Placement, reservationID uint64)
@@ -88,6 +92,12 @@ type Coordinator struct {
 	lastFullTime time.Time
 	// commitLatency follows the acceptances of small events.
 	commitLatency latencyEstimator
+	// resultSizes is keyed by function.
+	resultSizes map[string]resultSizes
+	// pendingResultBytes is keyed by function, and sums the large results that are being committed.
+	pendingResultBytes map[string]int
+	// largeResultReports holds the callbacks of the reports whose large result is being committed.
+	largeResultReports map[*wire.LedgerRecord][]func()
 
 	acceptedCount, refusedCount, completedCount uint64
 }
@@ -117,12 +127,15 @@ type invocation struct {
 // New returns a coordinator that has begun to adopt the unfinished invocations of earlier terms.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		config:      config,
-		env:         config.Environment,
-		metrics:     config.Metrics,
-		invocations: map[ledger.Key]*invocation{},
-		slotQueues:  map[string]*slotQueue{},
-		tokenPools:  map[string]*tokenPool{},
+		config:             config,
+		env:                config.Environment,
+		metrics:            config.Metrics,
+		invocations:        map[ledger.Key]*invocation{},
+		slotQueues:         map[string]*slotQueue{},
+		tokenPools:         map[string]*tokenPool{},
+		resultSizes:        map[string]resultSizes{},
+		pendingResultBytes: map[string]int{},
+		largeResultReports: map[*wire.LedgerRecord][]func(){},
 	}
 	c.adoptRecords()
 	return c

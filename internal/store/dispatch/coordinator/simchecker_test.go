@@ -121,6 +121,7 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 	}
 	if isOffer {
 		submit.Event, submit.OfferedEventHash = nil, request.event
+		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)
 	}
 	w.sendMessage(func() {
 		w.findShard(key).routeRequest(func(l *simLeader) {
@@ -237,6 +238,9 @@ func (c *checker) checkQuiescence() {
 		final := l.coordinator
 		if len(final.invocations)+len(final.slotQueues)+final.pendingBytes+final.unplacedCount != 0 {
 			c.world.failf("shard %d leaked state: %+v", shard.id, *final)
+		}
+		if l.reservationCount != 0 || len(final.pendingResultBytes)+len(final.largeResultReports) != 0 {
+			c.world.failf("shard %d leaked %d reservations of bytes, or results: %+v", shard.id, l.reservationCount, *final)
 		}
 		for _, pool := range final.tokenPools {
 			if pool.usedCount != 0 || len(pool.waiters) != 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -117,6 +118,9 @@ type simLeader struct {
 	viewLag     time.Duration
 	// A proposal is uncommitted, then unapplied, and its callback follows after a further delay.
 	uncommitted, unapplied []proposal
+	byteBudget             *bytebudget.Budget
+	// reservationCount is the number of unreleased reservations of bytes.
+	reservationCount int
 }
 
 func (l *simLeader) isCurrent() bool { return l == l.shard.getCurrentLeader() }
@@ -151,6 +155,9 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 }
 
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
+	if command.GetComplete() != nil {
+		l.world.resultProposalCount++
+	}
 	if l.isCurrent() {
 		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
 		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
@@ -192,6 +199,24 @@ func (l *simLeader) ConfirmLeader(done func()) {
 func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	result := l.ledger.FindResult(l.state, key)
 	l.schedule(l.world.drawLatency(), func() { done(result) })
+}
+
+func (l *simLeader) ReserveBytes(function string, eventBytes, resultBytes int) func(bool) {
+	if l.world.linkBitsPerSecond == 0 {
+		return func(bool) {}
+	}
+	if l.byteBudget == nil {
+		l.byteBudget = bytebudget.New(l.world.linkBitsPerSecond)
+	}
+	release := l.byteBudget.Reserve(l.Now(), function, eventBytes, resultBytes)
+	if release == nil {
+		return nil
+	}
+	l.reservationCount++
+	return func(isUsed bool) {
+		l.reservationCount--
+		release(isUsed)
+	}
 }
 
 // callFromLeader is callRemote for a caller that may stop.

@@ -46,6 +46,13 @@ type world struct {
 	placeCount                  int
 	// offerShare is the probability that a submit begins with an offer.
 	offerShare float64
+	// linkBitsPerSecond sizes each leader's byte budget. While it is zero, every reservation succeeds.
+	linkBitsPerSecond int64
+	// Offers state extraEventBytes more than their event has, and results have resultPadding appended.
+	extraEventBytes int
+	resultPadding   []byte
+	// resultProposalCount counts the proposals of results.
+	resultProposalCount int
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker
