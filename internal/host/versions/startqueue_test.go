@@ -17,8 +17,9 @@ type startModel struct {
 	isBusy func(elapsed time.Duration) bool
 }
 
-// simulate runs the model for 20 s. It returns the durations of the starts in the second half.
-func (m startModel) simulate() (durations []time.Duration, refusedCount int) {
+// simulate runs the model for 20 s. It returns the durations of the starts in the second half, and
+// the times of all refusals.
+func (m startModel) simulate() (durations, refusalTimes []time.Duration) {
 	const step, runTime = time.Millisecond, 20 * time.Second
 	type start struct {
 		enteredAt, cpuLeft, ioLeft time.Duration
@@ -33,7 +34,7 @@ func (m startModel) simulate() (durations []time.Duration, refusedCount int) {
 			queue.setCPUSaturated(monitor.addSample(times, now), now)
 		}
 		if elapsed%m.arrivalInterval == 0 && queue.isFull(now) {
-			refusedCount++
+			refusalTimes = append(refusalTimes, elapsed)
 		} else if elapsed%m.arrivalInterval == 0 {
 			starts = append(starts, start{elapsed, m.cpuTime, m.ioTime, queue.enter(now)})
 		}
@@ -68,13 +69,14 @@ func (m startModel) simulate() (durations []time.Duration, refusedCount int) {
 		}
 		starts = remaining
 	}
-	return durations, refusedCount
+	return durations, refusalTimes
 }
 
 func TestStartQueueBoundsTheDelayOfAnOverloadedHost(t *testing.T) {
 	for _, cpuTime := range []time.Duration{4 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
-		durations, refusedCount := startModel{arrivalInterval: cpuTime / 2, cpuTime: cpuTime}.simulate()
-		require.Positive(t, refusedCount)
+		durations, refusalTimes := startModel{arrivalInterval: cpuTime / 2, cpuTime: cpuTime}.simulate()
+		require.NotEmpty(t, refusalTimes)
+		require.LessOrEqual(t, refusalTimes[0], time.Second, "first refusal at %s a start", cpuTime)
 		require.Greater(t, time.Duration(len(durations))*cpuTime, 9*time.Second, "CPU time used in 10 s at %s a start", cpuTime)
 		for _, duration := range durations {
 			require.LessOrEqual(t, duration, promisedStartTime, "at %s a start", cpuTime)
@@ -91,8 +93,8 @@ func TestStartQueueRefusesNothingWhileTheCPUSuffices(t *testing.T) {
 		}},
 		"fast starts beside busy handlers": {arrivalInterval: 5 * interval, cpuTime: 3 * time.Millisecond, isBusy: func(time.Duration) bool { return true }},
 	} {
-		_, refusedCount := model.simulate()
-		require.Zero(t, refusedCount, name)
+		_, refusalTimes := model.simulate()
+		require.Empty(t, refusalTimes, name)
 	}
 }
 
