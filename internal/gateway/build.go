@@ -76,7 +76,8 @@ func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *w
 
 	host := wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk))
 	response, err := g.streamBundle(ctx, host, spec, bundle)
-	if err != nil && ctx.Err() != nil {
+	// A failed read of the bundle cancels the request, and names the cause better than that.
+	if _, isBundleError := errors.AsType[*api.Problem](err); err != nil && !isBundleError && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	return response, err
