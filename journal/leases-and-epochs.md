@@ -65,3 +65,12 @@ each. The delay runs from just before the fault command to the rerun's entry.
 
 Pausing or killing a scheduler in the same load reran nothing, and every invocation was accepted at the
 first try, the slowest in 30 ms.
+
+## A host whose only path is its relay
+
+After one failed relay call, a host renewed only directly until that succeeded. A host that was cut off from the stores
+therefore lost its lease at the first catalog election, although its relay worked again at once. The independent check saw it
+as 97 reruns on an overloaded machine. I first put that down to the overload; a second reader found the cause in the code.
+
+Alternating the two paths would need a short timeout for the direct call, which sends an overloaded catalog the same request
+twice. The direct call now keeps its 5 s, and the relay is asked again about every 200 ms beside it. The first answer wins.

@@ -125,13 +125,11 @@ func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
 		sentAt := time.Now()
 		response, err := l.renew(ctx, request, state.Cell, useRelay)
 		switch {
-		case err != nil && useRelay:
-			useRelay = false
-			continue
 		case err != nil:
 			if !SleepWithJitter(ctx, retryDelay) {
 				return
 			}
+			useRelay = true
 			continue
 		case slices.Contains(response.EndedEpochs, state.Epoch):
 			return
@@ -149,13 +147,46 @@ func (l *Lease) renewUntilEnded(ctx context.Context, state State) {
 	}
 }
 
+// renew asks the relay first if useRelay is set, and then the catalog. While the catalog does not answer
+// it goes on asking the relay, which may be the member's only path.
 func (l *Lease) renew(ctx context.Context, request *wire.RenewRequest, cell string, useRelay bool) (*wire.RenewResponse, error) {
-	if useRelay && cell != "" && l.config.Members != nil {
-		if relays := l.config.Members.View().SchedulersFor(cell); len(relays) > 0 {
-			return l.relay.renew(ctx, relays[0].Address, request)
+	directCtx, endDirect := context.WithCancel(ctx)
+	defer endDirect()
+	if useRelay {
+		if response, ok := l.renewAtRelay(ctx, directCtx, request, cell); ok {
+			return response, nil
 		}
 	}
-	return renewAtCatalog(ctx, l.config.Router, request)
+	var directResponse *wire.RenewResponse
+	directErr := make(chan error, 1)
+	go func() {
+		defer endDirect()
+		var err error
+		directResponse, err = renewAtCatalog(directCtx, l.config.Router, request)
+		directErr <- err
+	}()
+	for SleepWithJitter(directCtx, relayTimeout/2) {
+		if response, ok := l.renewAtRelay(ctx, directCtx, request, cell); ok {
+			return response, nil
+		}
+	}
+	err := <-directErr
+	return directResponse, err
+}
+
+// renewAtRelay fails if the member has no relay. The stream that it opens lasts as long as streamCtx.
+func (l *Lease) renewAtRelay(streamCtx, callCtx context.Context, request *wire.RenewRequest, cell string) (*wire.RenewResponse, bool) {
+	if cell == "" || l.config.Members == nil {
+		return nil, false
+	}
+	relays := l.config.Members.View().SchedulersFor(cell)
+	if len(relays) == 0 {
+		return nil, false
+	}
+	callCtx, cancel := context.WithTimeout(callCtx, relayTimeout)
+	defer cancel()
+	response, err := l.relay.renew(streamCtx, callCtx, relays[0].Address, request)
+	return response, err == nil
 }
 
 // update stores the state and expiry that next returns under stateMu, and reports a change.

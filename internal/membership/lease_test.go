@@ -2,8 +2,10 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +103,43 @@ func TestHostRenewsDirectlyWhenItsRelayIsSilent(t *testing.T) {
 		catalog.update(func() { isRenewed = catalog.renewalCount >= 3 })
 		return isRenewed
 	}, time.Minute, 10*time.Millisecond)
+}
+
+// flakyRelay fails its first stream, and renews every lease on later ones.
+type flakyRelay struct {
+	wire.UnimplementedLeaseRelayServer
+	streamCount, renewalCount atomic.Int64
+}
+
+func (r *flakyRelay) Renew(stream wire.LeaseRelay_RenewServer) error {
+	if r.streamCount.Add(1) == 1 {
+		return errors.New("the catalog has no leader")
+	}
+	for {
+		if _, err := stream.Recv(); err != nil {
+			return err
+		}
+		r.renewalCount.Add(1)
+		if err := stream.Send(&wire.RenewResponse{LeaseMs: uint32(testLease.Milliseconds())}); err != nil {
+			return err
+		}
+	}
+}
+
+func TestHostWithoutAPathToTheCatalogReturnsToItsRelay(t *testing.T) {
+	scheduler, relay := transporttest.NewEndpoint(t, "scheduler"), new(flakyRelay)
+	wire.RegisterLeaseRelayServer(scheduler, relay)
+	transporttest.Start(t, scheduler.Serve)
+	catalog := new(fakeCatalog)
+	lease := NewLease(LeaseConfig{
+		Endpoint: transporttest.NewEndpoint(t, "host"),
+		Router:   catalog,
+		Members:  NewStaticWatcher([]*wire.Member{{Role: wire.Role_ROLE_SCHEDULER, Address: scheduler.Address(), Epoch: 9}}),
+		Member:   &wire.Member{},
+		OnChange: func(State) { catalog.update(func() { catalog.responseDelay = time.Hour }) },
+	})
+	transporttest.Start(t, lease.Run)
+	require.Eventually(t, func() bool { return relay.renewalCount.Load() >= 2 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestRelayMergesRenewalsAndSplitsTheAnswer(t *testing.T) {

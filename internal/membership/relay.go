@@ -101,15 +101,15 @@ type relayClient struct {
 }
 
 // renew closes the stream after any failure, so a late answer is never taken for a later request's.
-func (c *relayClient) renew(ctx context.Context, address string, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
+func (c *relayClient) renew(streamCtx, callCtx context.Context, address string, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
 	if c.address != address {
 		c.close()
-		ctx, c.cancel = context.WithCancel(ctx)
+		streamCtx, c.cancel = context.WithCancel(streamCtx)
 		c.address = address
 	}
-	defer time.AfterFunc(relayTimeout, c.cancel).Stop()
+	defer context.AfterFunc(callCtx, c.cancel)()
 	if c.stream == nil {
-		c.stream, err = wire.NewLeaseRelayClient(c.endpoint.Conn(address, transport.ClassControl)).Renew(ctx)
+		c.stream, err = wire.NewLeaseRelayClient(c.endpoint.Conn(address, transport.ClassControl)).Renew(streamCtx)
 	}
 	if err == nil {
 		err = c.stream.Send(request)
