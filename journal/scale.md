@@ -146,3 +146,17 @@ in six minutes, so no run was discarded or repeated.
   That was not profiled.
 - 320 deploys at once, which had collapsed the stores, ran at 19 a second with the stores 36% busy. The limit was the hosts' CPU.
 - The power loss came later than before, so the lost machine held over 1% of the runs and the overhead p99 is theirs.
+
+## 14. The comparison with the baseline, repeated
+
+`2e3fcbb` against the baseline at 128 hosts, seeds 71 to 73, alternating, the new commit first. This time the hosts dropped their
+caches before `cold`, and the least round trip was 4 ms.
+
+| Start p99, ms | New | Baseline |
+| --- | --- | --- |
+| `burst` | 196, 49, 42 | 83, 134, 90 |
+| `cold` | 81, 104, 96 | 128, 113, 168 |
+
+The gain at the p99 is 1.8 and 1.3 times, less than section 12's 2.8 and 2.4. There the machines' first burst went to the baseline,
+and here to the new commit, so part of that gain was the order. The median start is half the baseline's in both. The first burst's
+196 ms is what a sale on machines that have never run one would see.
