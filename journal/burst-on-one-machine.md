@@ -163,26 +163,28 @@ sandboxes, near the end of the slow period, it took 17 s. **The gain is therefor
 
 ## One sandbox and overload
 
-Three runs each of two commits, each on its own idle machine as above. The two did not alternate, so their difference
-is no measured gain. `go test -run '^$' -bench Latency ./internal/host/sandbox`:
+Three runs each of three commits, each on its own idle machine as above. They did not alternate, so their differences
+are no measured gain. `go test -run '^$' -bench Latency ./internal/host/sandbox`:
 
 | | Commit | Python | Go | Node.js |
 | --- | --- | --- | --- | --- |
 | Restore to first response p50, ms | `00b7dcd` | 2.83; 2.92; 2.80 | 3.60; 3.30; 3.30 | 6.10; 6.39; 5.48 |
 | | `a76182b` | 2.52; 2.52; 2.52 | 3.55; 3.06; 3.00 | 6.38; 5.38; 5.39 |
+| | `3c97251` | 2.80; 2.48; 2.63 | 3.47; 3.04; 3.42 | 5.56; 5.43; 5.82 |
 | Private memory and page tables, KiB | `00b7dcd` | 748; 760; 744 | 820; 772; 588 | 1,048; 1,076; 1,060 |
 | | `a76182b` | 760; 776; 756 | 812; 796; 704 | 1,068; 1,068; 1,056 |
+| | `3c97251` | 764; 752; 752 | 764; 764; 772 | 1,064; 1,092; 1,040 |
 
 `burst bench overload --seed N`, seeds 5, 6 and 7:
 
-| | `00b7dcd` | `a76182b` |
-| --- | --- | --- |
-| Goodput, %; goal 90 | 90.6; 92.7; 91.8 | 90.9; 92.0; 92.0 |
-| Decisions over 50 ms, of 6,610 | 0; 0; 0 | 0; 0; 0 |
-| Longest decision for a 1 MB event, ms | 124; 125; 121 | 129; 125; 124 |
-| Gateway memory, MB | 239; 235; 235 | 228; 234; 227 |
-| Store memory, MB | 584; 606; 593 | 603; 585; 619 |
-| Second function at the first try, %; goal 99, missed | 96.2; 97.7; 97.0 | 96.2; 97.8; 96.7 |
+| | `00b7dcd` | `a76182b` | `3c97251` |
+| --- | --- | --- | --- |
+| Goodput, %; goal 90 | 90.6; 92.7; 91.8 | 90.9; 92.0; 92.0 | 92.4; 93.1; 93.2 |
+| Decisions over 50 ms, of 6,610 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Longest decision for a 1 MB event, ms | 124; 125; 121 | 129; 125; 124 | 119; 86; 94 |
+| Gateway memory, MB | 239; 235; 235 | 228; 234; 227 | 237; 226; 235 |
+| Store memory, MB | 584; 606; 593 | 603; 585; 619 | 583; 579; 595 |
+| Second function at the first try, %; goal 99, missed | 96.2; 97.7; 97.0 | 96.2; 97.8; 96.7 | 96.7; 97.7; 97.2 |
 
 The count of late decisions exempts a 1 MB event unless its first response was a 429, because it has to be replicated.
-Of the second function's 600 invocations, 11 to 20 first got a 429 and 2 to 5 a 503. All were served after a retry.
+Of the second function's 600 invocations, 11 to 20 first got a 429 and up to 5 a 503. All were served after a retry.
