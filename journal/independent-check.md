@@ -1,32 +1,107 @@
 # Independent check
 
-A model that wrote none of the product listed its promises and checked them from outside, in two separate checks. Each
-used only the binary, `cluster.json` and HTTP. Their clients, handlers and history checkers share no code with
-`burst verify` or with each other, and are not in the repository.
+Models that wrote none of the product listed its promises and checked them from outside, in three checks. Each used only
+the binary, `cluster.json` and HTTP. Their clients, handlers and history checkers share no code with `burst verify`, and
+are not in the repository. The first two checks had separate tools, and the third extended those of the second.
 
 ## What was promised, and the result
 
-This is the result of the second check. It began at 8c53088, and its node faults were repeated at 8b85c50, after the first
-fixes. Shorter runs of node and path faults followed at eec9841. The overloads with large events were not repeated.
+This is the result of the third check, at 2e3fcbb. One more fix followed, 3712904, and node and path faults were repeated
+with it at 29be71b. The row on a host's failure is from the second check.
 
 | Promise | Rule applied to the record | Result |
 | --- | --- | --- |
 | 1. Nothing accepted is lost | Every ID that got 200 or 202, or reached the witness, has a result at the end. | Held |
 | 1. A 429 never runs | An ID with only 429s never reaches the witness. No 429 or 404 follows an acceptance. | Held |
-| 1. A decision in 50 ms, under faults | Time at the client, unless that gateway is paused | **Broken** at 8c53088 (finding 14). After the fix, 4 of 125,784 were late on a busy machine, the worst 70 ms, and 3,119 on an overloaded one, the worst 365 ms (finding 21). |
-| 1. A decision in 50 ms, under overload | The same, and the gateway's own figure | **Broken** at the client once large events fill a link, and once in the gateway (finding 16) |
+| 1. A decision in 50 ms, under faults | Time at the client, unless that gateway is paused | Held in the gateway. **Broken** at the client in 5 of 200,079 decisions, the worst 84 ms, each just after its gateway resumed from a pause (finding 22). |
+| 1. A decision in 50 ms, under overload | The same, and the gateway's own figure | Held in the gateway. **Broken** at the client with 1 MB events: 470 of 49,969 decisions in all overloads with large payloads, the worst 148 ms (finding 16). |
 | 2. One result | Every 200 of an ID has the same bytes, host and attempt. No 202 follows it. Another event gets 422. | Held |
 | 2. One completed run | No more runs than `Burst-Attempt`, and no other run reports after the saved one began. | Held |
-| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held for node faults. A host without a path to any store caused reruns (findings 18 and 21). |
-| 2. A host's failure is no function error | Memory kills and pauses of a host during a run | Broken at 8c53088 (findings 13 and 15); held after the fixes, for pauses from 150 ms |
+| 2. Only a host fault reruns | Every second run overlaps a fault of a host. | Held. Before 3712904, a host without a path to any store lost its lease if its scheduler also paused (finding 21). |
+| 2. A host's failure is no function error | Memory kills and pauses of a host during a run | Held since findings 13 and 15 were fixed, for pauses from 150 ms |
 | 3. Verified state | The checker recomputes each answer. None is a function error. | Held |
 | 3. A deploy replaces the version | No ID first sent after a deploy's or rollback's acknowledgement runs an earlier version. | Held |
-| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | Held: at most 2.64x |
+| 4. Origin reads under 3x | `origin_read_bytes` of each retained version | Held: at most 2.81x |
 | 5. p99 start under 300 ms | Needs the full benchmark. | **Not checked** |
-| One function cannot starve another | Acceptances of a second function during an overload | Held when slots run out. **Broken** when the stores' links or the CPU do (findings 16 and 17). |
+| One function cannot starve another | Acceptances of a second function during an overload | Held when slots run out, and when the stores' links do (97.5% or more accepted). **Partly broken** when the CPU does: 47 to 66% (finding 17). |
 | `--slots`, `--max-concurrency`, `--no-reuse` | Overlap of saved runs at the witness; a counter in each handler | Held |
 | Copies draw different random numbers | Each run reports a draw from its language's default generator. | No repeat |
 | Statuses, headers, error format | Checked on every response to an invocation | Held |
+
+## Third check: 2e3fcbb and 29be71b
+
+The method and the machine are those of the second check. No more than two clusters ran at once, and each overload with
+large payloads ran alone. One thing was added: in the node faults, 2% of the Python and Node.js invocations returned a result
+of 20 kB to 1 MB, which the client compared byte for byte. No run was repeated or left out.
+
+| Cluster | Commit | Faults | IDs | Completed | Reruns | Deploys, rollbacks | Decisions | Late | Longest late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 2e3fcbb | 60 | 36,582 | 35,589 | 224 | 35 | 49,709 | 2 | 84 ms |
+| B | 2e3fcbb | 60 | 22,923 | 20,108 | 168 | 33 | 39,246 | 1 | 59 ms |
+| A host cut off from all stores for 16 s | 2e3fcbb | 8 | 14,583 | 14,501 | 0 | 19 | 19,475 | 0 | |
+| Both schedulers paused for 1 s, three times during such a cut | 2e3fcbb | 6 | 9,351 | 9,278 | **20** | 15 | 12,476 | 0 | |
+| A | 29be71b | 60 | 38,237 | 37,100 | 198 | 37 | 51,743 | 2 | 54 ms |
+| A host cut off from all stores (6) or both schedulers (2) | 29be71b | 8 | 14,290 | 14,230 | 0 | 18 | 18,767 | 0 | |
+| Both schedulers paused for 1 s, always during a cut | 29be71b | 4 | 6,441 | 6,407 | 0 | 11 | 8,663 | 0 | |
+| Total | | 206 | 142,407 | 137,213 | 610 | 168 | 200,079 | 5 | 84 ms |
+
+Nothing accepted was lost, no answer was wrong, no known ID got a 429, and no ID with only 429s ran. Every rerun in A and B
+overlaps a host's fault. Two deploys failed while every node was down. The 1,641 decisions that overlapped a pause of their
+own gateway were left out.
+
+The 20 reruns reproduce finding 21. At 2e3fcbb the pause ended the host's lease in three cuts of three, and never without a
+cut. At 29be71b it ended none in four. During a cut, results were at most 3 s late.
+
+### Overload with large payloads
+
+These runs are at 2e3fcbb, with four hosts and 1 Gbit/s links. The figures in parentheses are from the second check.
+
+| Load a second | Slots | Accepted | Second function accepted | Late at the client | Late in the gateway |
+| --- | --- | --- | --- | --- | --- |
+| 60 events of 1 MB | 1,024 | 1,093 of 1,201 (1,143 of 1,148) | 392 of 396 (383) | 1 (2) | 0 |
+| 100 events of 1 MB | 1,024 | 1,246 of 2,042 (1,448 of 1,887) | 391 of 397 (275) | 7 (146) | 0 |
+| 150 events of 1 MB | 400 | 1,883 of 4,440 (104 of 4,494) | 595 of 595 (17) | 50 (1,694) | 0 |
+| 400 events of 1 MB, 5 gateways | 1,024 | 1,260 of 8,049 (5 of 8,009) | 396 of 397 (0) | 147 (2,219) | 0 |
+| 600 events of 250 kB | 1,024 | 4,975 of 11,766 (111 of 11,935) | 398 of 398 (32) | 0 (537) | 0 |
+| 150 events of 1 MB, 12 kills and pauses of stores | 400 | 3,313 of 11,064 | 1,450 of 1,466 | 265 | 0 |
+| 150 results of 1 MB, 9 faults of stores and hosts | 400 | 1,932 of 5,304 | 666 of 683 | 0 | 0 |
+
+- The excess now gets 429. The cost is in the first two rows, where fewer large events are accepted than before.
+- In the last two rows the client also submitted 1,211 IDs again. None that had been accepted or had run got a 429. The last
+  row had 54 reruns, each during a host's fault.
+- After each overload the client sent 20 events each of 20 kB, 250 kB, 1 MB and 6 MB, one at a time. All 560 were accepted at
+  the first try and completed. The smallest would be refused by a store that had leaked 750 kB for that function.
+- Of the 470 late decisions, 425 used HTTP/2 and 419 were 429s. No 429 took more than 35 ms by the gateway's own figure, and
+  the client did not stall. The likely cause is the queue on the gateway's capped link; that was not established.
+- Without faults, memory stayed level, at most 520 MB in a store.
+
+### Findings
+
+| | Finding and reproduction | Outcome |
+| --- | --- | --- |
+| 22 | Pause a gateway for 6 s under load. A request sent in the first 40 ms after it resumes can be decided after 54 to 84 ms, of which the gateway counts at most 36 ms. All five used HTTP/2, and two overlap a stall of the client. The likely cause is the requests that queued during the pause. | Open |
+
+### Review of the code and of changed tests
+
+Every change to a test from 8b85c50 to 29be71b was read. None is weaker, and no seed, workload size or time limit changed.
+
+Reading the admission by bytes found no way to lose an invocation, refuse a known ID, run a refused one or leak budget. The
+lookup precedes the reservation, a refusal precedes any proposal, and every end of an admission or of a term releases the
+bytes once. Large results of all functions share one queue in a store, so one function's can delay another's; no run
+measured that.
+
+| Change | Verdict |
+| --- | --- |
+| 6f115a4: the start queue must refuse within 1 s | Stricter, and it restores the deadline that 7643121 dropped. The delays of the first 10 s are still not asserted. |
+| a9d8992: the offer test and the simulation's checker | Stricter: they add the offered size and a leak check. Earlier simulations run without a budget, so their workloads are the same. |
+| a692200: the test fleet takes each host's stores | As strict; the default is the same origin. |
+| 33c3c20, a692200, eec9841, a9d8992: new tests | New cases only. That of eec9841 shows that an unreachable builder counts as declined, but not that a deploy then succeeds. |
+| 3712904: a host returns to its relay | New. It requires two relayed renewals within a minute, but not that the lease stays valid; the runs above show that. |
+| 2e3fcbb: the error of a stalled upload | Has no test; confirmed from outside. |
+
+Not checked: everything that the second check left out; its separate runs, apart from findings 17 and 19; a gateway that
+cannot reach its builder; large payloads without `--link-mbit` in overload; overloads with events up to 16 KiB that fill a
+link; cluster B and the overloads at 29be71b.
 
 ## Second check: 8c53088 to eec9841
 
@@ -112,12 +187,12 @@ without cgroups, result expiry, the Lambda Invoke API, systemd, and the test com
 | 13 | **Wrong saved result.** With `--memory 256`, a subprocess exceeds the limit and the sandbox is reused. A later invocation allocates 160 MB under a parent limit of 100 MB. It is saved as `Runtime.ExitError`, "the limit is 256 MB", and is not rerun. | Fixed by c95471c; confirmed |
 | 14 | A starting gateway accepts connections before it serves them, so its first 503s take up to 106 ms. Restart a gateway under 300 requests a second. | Fixed by 2c00732; none late in 20 restarts |
 | 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only `docs/hosts.md` stated that pauses under 0.5 s count against the timeout. | Fixed by 1d10f1b for pauses from 150 ms, which `docs/guarantees.md` now states; confirmed |
-| 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Open |
-| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20: 62% and 44% accepted, one run each on a shared machine. The first 3 s still had a p99 of 1.9 and 5.5 s. |
+| 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Starvation fixed by a9d8992; confirmed in the third check. **Open:** with 1 MB events some decisions still reach the client late. |
+| 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20. At 2e3fcbb, one run each: 66% and 47% of the second function accepted. `Burst-Start-Latency-Ms` had a p99 of 0.9 and 1.5 s in the first 3 s, and then 203 and 287 ms. The second function's reports reached the witness with a p99 of 5.7 and 4.7 s. |
 | 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Fixed by a692200: 3 to 6 s, no rerun, and every deploy finished (two runs) |
-| 19 | 32 stalled uploads block every deploy of their gateway; none timed out in 75 s. A deploy's 429 has no `Retry-After-Ms`, and takes 5 s if its body is stalled. | 3425300 adds the header and a timeout of a minute. It runs only during a build, so on three hosts 32 stalled uploads still delayed a deploy by 121 s. They end as 503 "context canceled", which does not name the cause. |
+| 19 | 32 stalled uploads block every deploy of their gateway; none timed out in 75 s. A deploy's 429 has no `Retry-After-Ms`, and takes 5 s if its body is stalled. | Partly fixed. 3425300 adds the header and a timeout of a minute, and since 2e3fcbb the error names that timeout; confirmed. **Open:** the timeout runs only during a build, and a deploy waits for one random host. On three hosts, 32 stalled uploads delayed a deploy by 121 s in one run, and by over 230 s in another. |
 | 20 | `--advertise HOST:PORT` is accepted, and the cluster never forms. No message names the cause. | Fixed by c27eb20; confirmed |
-| 21 | At eec9841 four of the checker's clusters shared the machine with other load, and the client itself stalled for up to 162 ms. Some decisions were late in the gateway too, one by its own figure after 164 ms. A host that was cut off from every store lost its lease twice, and 97 invocations ran again. No answer was wrong or lost. | Open. Three such cuts on the quieter machine gave no rerun and no late decision. The overload is the likely cause, but no earlier commit was run under it. |
+| 21 | At eec9841 four of the checker's clusters shared the machine with other load, and the client itself stalled for up to 162 ms. Some decisions were late in the gateway too, one by its own figure after 164 ms. A host that was cut off from every store lost its lease twice, and 97 invocations ran again. No answer was wrong or lost. | Fixed by 3712904; confirmed. The overload only triggered it: after one failed relay call the host renewed directly, and never through its relay again. On a quiet machine the cuts gave no late decision. |
 
 ### Review of changed tests
 
