@@ -89,18 +89,12 @@ func parseInvocationRequest(r *http.Request, id string) (time.Duration, error) {
 func describeUnconfirmed(w http.ResponseWriter, id string, err error) error {
 	if unconfirmed, ok := errors.AsType[*invoker.UnconfirmedError](err); ok {
 		w.Header().Set(api.HeaderInvocationID, id)
-		setRetryAfter(w.Header(), unconfirmed.RetryAfter)
+		problem.SetRetryAfter(w.Header(), unconfirmed.RetryAfter)
 		if unconfirmed.DecisionLatency > 0 {
 			w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(unconfirmed.DecisionLatency))
 		}
 	}
 	return err
-}
-
-func setRetryAfter(header http.Header, delay time.Duration) {
-	milliseconds := max(delay.Milliseconds(), 1)
-	header.Set("Retry-After", strconv.FormatInt((milliseconds+999)/1000, 10))
-	header.Set(api.HeaderRetryAfterMs, strconv.FormatInt(milliseconds, 10))
 }
 
 // checkAccepted returns the problem for a state that describes no accepted invocation.
@@ -109,7 +103,7 @@ func checkAccepted(w http.ResponseWriter, function, id string, state *wire.Invoc
 	case wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, wire.InvocationStatus_INVOCATION_STATUS_COMPLETED:
 		return nil
 	case wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
-		setRetryAfter(w.Header(), time.Duration(state.RetryAfterMs)*time.Millisecond)
+		problem.SetRetryAfter(w.Header(), time.Duration(state.RetryAfterMs)*time.Millisecond)
 		return problem.New(http.StatusTooManyRequests, "the invocation was refused and nothing was recorded: %s", state.RefusalReason)
 	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
 		return problem.New(http.StatusNotFound, "function %q is not deployed", function)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -53,11 +54,17 @@ func Write(w http.ResponseWriter, err error) {
 	header := w.Header()
 	header.Set("Content-Type", api.ProblemContentType)
 	if document.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
-		header.Set("Retry-After", "1")
-		header.Set(api.HeaderRetryAfterMs, "1000")
+		SetRetryAfter(header, time.Second)
 	}
 	w.WriteHeader(document.Status)
 	_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
+}
+
+// SetRetryAfter gives delay in milliseconds, and rounded up to seconds.
+func SetRetryAfter(header http.Header, delay time.Duration) {
+	milliseconds := max(delay.Milliseconds(), 1)
+	header.Set("Retry-After", strconv.FormatInt((milliseconds+999)/1000, 10))
+	header.Set(api.HeaderRetryAfterMs, strconv.FormatInt(milliseconds, 10))
 }
 
 // HandlerFunc is an HTTP handler that returns its error instead of writing it.
