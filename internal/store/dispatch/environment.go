@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -40,7 +41,7 @@ func (l *leader) StartTimer(delay time.Duration, expire func()) func() bool {
 func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
 	l.effects = append(l.effects, func() func() {
 		defer observeSince(l.service.stages.selectCommitStage(command), time.Now())
-		if byteCount := len(command.GetComplete().GetResult().GetBody()); byteCount > smallResultBytes {
+		if byteCount := len(command.GetComplete().GetResult().GetBody()); byteCount > coordinator.SmallPayloadBytes {
 			weight := min(int64(byteCount), maxCommittingResultBytes)
 			if l.service.committingResultBytes.Acquire(l.ctx, weight) != nil {
 				return nil

@@ -39,10 +39,9 @@ const (
 	// maxStoredEventBytes bounds the events that a node has read back for releases in flight. A new
 	// leader repeats the release of every unfinished invocation.
 	maxStoredEventBytes = 128 << 20
-	// maxCommittingResultBytes bounds the results above smallResultBytes that a node replicates at a
+	// maxCommittingResultBytes bounds the large results that a node replicates at a
 	// time. The others wait outside the logs, where they delay no acceptance.
 	maxCommittingResultBytes = 1 << 20
-	smallResultBytes         = 16 << 10
 )
 
 // Placer reserves slots. *placer.Placer implements it.

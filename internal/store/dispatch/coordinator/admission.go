@@ -8,12 +8,14 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// SmallPayloadBytes is the largest event or result that counts against no bandwidth.
+const SmallPayloadBytes = 16 << 10
+
 const (
 	// maxPendingBytes bounds the memory of a shard's invocations between arrival and first release.
 	maxPendingBytes = 32 << 20
-	// Events up to smallEventBytes may use smallEventReserveBytes more, so that a function with large
+	// Events up to SmallPayloadBytes may use smallEventReserveBytes more, so that a function with large
 	// events cannot starve the others.
-	smallEventBytes        = 16 << 10
 	smallEventReserveBytes = 16 << 20
 	// invocationOverheadBytes is charged in addition to the event, which also bounds the count.
 	invocationOverheadBytes = 4 << 10
@@ -127,7 +129,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 // cacheEvent charges event to the shard's memory budget, and reports whether it fits.
 func (c *Coordinator) cacheEvent(inv *invocation, event []byte) bool {
 	limit := maxPendingBytes
-	if len(event) <= smallEventBytes {
+	if len(event) <= SmallPayloadBytes {
 		limit += smallEventReserveBytes
 	}
 	byteCount := len(event) + invocationOverheadBytes
@@ -192,7 +194,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency}
 	proposalTime := c.env.Now()
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
-		if state.draft.EventBytes <= smallEventBytes {
+		if state.draft.EventBytes <= SmallPayloadBytes {
 			c.commitLatency.addSample(min(c.env.Now().Sub(proposalTime), defaultDecisionTimeout))
 		}
 		state.endReservation()

@@ -206,7 +206,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	}
 	var command *wire.LedgerCommand
 	switch {
-	case len(request.Result.GetBody()) > smallEventBytes:
+	case len(request.Result.GetBody()) > SmallPayloadBytes:
 		c.commitLargeResult(inv, request, done)
 		return
 	case request.Result != nil:

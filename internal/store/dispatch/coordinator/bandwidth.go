@@ -9,7 +9,7 @@ import (
 // maxPendingResultBytes and 1.5 times its latest result.
 const maxPendingResultBytes = 512 << 10
 
-// resultSizes describes a function whose latest result in the shard was above smallEventBytes. A result
+// resultSizes describes a function whose latest result in the shard was above SmallPayloadBytes. A result
 // cannot be refused, so later arrivals are charged for it in advance.
 type resultSizes struct {
 	latestBytes int
@@ -19,11 +19,11 @@ type resultSizes struct {
 }
 
 // reserveBytes charges an arrival's event and expected result to the store's byte budget, and reports
-// whether they fit. A payload up to smallEventBytes is free.
+// whether they fit. A payload up to SmallPayloadBytes is free.
 func (c *Coordinator) reserveBytes(inv *invocation) bool {
 	state, function := inv.admission, inv.key.Function
 	eventBytes, results := state.eventBytes, c.resultSizes[function]
-	if eventBytes <= smallEventBytes {
+	if eventBytes <= SmallPayloadBytes {
 		eventBytes = 0
 	}
 	if eventBytes+results.expectedBytes == 0 {

@@ -89,15 +89,9 @@ func TestSimulationWithLargePayloads(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 8, maxAttempts: 3}, metrics)
 		w.linkBitsPerSecond, w.offerShare, w.extraEventBytes = 1e9, 0.5, 1_000_000
-		w.resultPadding = make([]byte, smallEventBytes)
+		w.resultPadding = make([]byte, SmallPayloadBytes)
 		w.faults = faultRates{loss: 0.05, duplication: 0.05, longDelay: 0.02, platformError: 0.1, stalePlacement: 0.1}
-		w.scheduleDeploys()
-		w.scheduleRequests()
-		w.scheduleFaults()
-		w.advanceTime(simLoadTime)
-		w.faults = faultRates{}
-		w.advanceTime(time.Minute)
-		w.checker.checkQuiescence()
+		w.runLoadUntilQuiescent()
 	}
 	require.Positive(t, testutil.ToFloat64(metrics.refusals.WithLabelValues(causeBandwidth.label)))
 }

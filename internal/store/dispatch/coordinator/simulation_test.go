@@ -75,7 +75,7 @@ func TestSimulationIsDeterministic(t *testing.T) {
 	require.Equal(t, expected.shards[0].committed.state, actual.shards[0].committed.state)
 }
 
-// runSimulation offers load under faults, then stops the faults and lets everything finish.
+// runSimulation draws a world and its fault rates from seed, and runs it.
 func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metrics) *world {
 	w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 2 + int(seed%7), maxAttempts: 3}, metrics)
 	w.offerShare = offerShare
@@ -83,6 +83,12 @@ func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metri
 	w.faults = faultRates{
 		loss: drawRate(0.1), duplication: drawRate(0.1), longDelay: drawRate(0.05), platformError: drawRate(0.4), stalePlacement: drawRate(0.3),
 	}
+	w.runLoadUntilQuiescent()
+	return w
+}
+
+// runLoadUntilQuiescent offers load under faults, then stops the faults and lets everything finish.
+func (w *world) runLoadUntilQuiescent() {
 	w.scheduleDeploys()
 	w.scheduleRequests()
 	w.scheduleFaults()
@@ -90,7 +96,6 @@ func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metri
 	w.faults = faultRates{}
 	w.advanceTime(time.Minute)
 	w.checker.checkQuiescence()
-	return w
 }
 
 // scheduleDeploys lets deploys of one function overlap, so shards see them in different orders.
