@@ -89,16 +89,21 @@ func TestLeaseLapsesResumesAndRegistersAgain(t *testing.T) {
 	})
 }
 
-func TestHostRenewsDirectlyWhenItsRelayIsSilent(t *testing.T) {
-	scheduler := transporttest.NewEndpoint(t, "scheduler") // accepts connections, but never serves
-	catalog := new(fakeCatalog)
+func startHostLease(t *testing.T, catalog *fakeCatalog, relayAddress string, onChange func(State)) {
 	lease := NewLease(LeaseConfig{
 		Endpoint: transporttest.NewEndpoint(t, "host"),
 		Router:   catalog,
-		Members:  NewStaticWatcher([]*wire.Member{{Role: wire.Role_ROLE_SCHEDULER, Address: scheduler.Address(), Epoch: 9}}),
+		Members:  NewStaticWatcher([]*wire.Member{{Role: wire.Role_ROLE_SCHEDULER, Address: relayAddress, Epoch: 9}}),
 		Member:   &wire.Member{},
+		OnChange: onChange,
 	})
 	transporttest.Start(t, lease.Run)
+}
+
+func TestHostRenewsDirectlyWhenItsRelayIsSilent(t *testing.T) {
+	scheduler := transporttest.NewEndpoint(t, "scheduler") // accepts connections, but never serves
+	catalog := new(fakeCatalog)
+	startHostLease(t, catalog, scheduler.Address(), nil)
 	require.Eventually(t, func() (isRenewed bool) {
 		catalog.update(func() { isRenewed = catalog.renewalCount >= 3 })
 		return isRenewed
@@ -131,14 +136,7 @@ func TestHostWithoutAPathToTheCatalogReturnsToItsRelay(t *testing.T) {
 	wire.RegisterLeaseRelayServer(scheduler, relay)
 	transporttest.Start(t, scheduler.Serve)
 	catalog := new(fakeCatalog)
-	lease := NewLease(LeaseConfig{
-		Endpoint: transporttest.NewEndpoint(t, "host"),
-		Router:   catalog,
-		Members:  NewStaticWatcher([]*wire.Member{{Role: wire.Role_ROLE_SCHEDULER, Address: scheduler.Address(), Epoch: 9}}),
-		Member:   &wire.Member{},
-		OnChange: func(State) { catalog.update(func() { catalog.responseDelay = time.Hour }) },
-	})
-	transporttest.Start(t, lease.Run)
+	startHostLease(t, catalog, scheduler.Address(), func(State) { catalog.update(func() { catalog.responseDelay = time.Hour }) })
 	require.Eventually(t, func() bool { return relay.renewalCount.Load() >= 2 }, time.Minute, 10*time.Millisecond)
 }
 
