@@ -19,6 +19,7 @@ const (
 	messageBufferSize = 8192
 	maxIdleWorkers    = 8
 	opcodeInterrupt   = 36
+	outHeaderSize     = 16
 )
 
 // connection carries requests from the FUSE device to a file system. It waits in the runtime's poller.
@@ -84,7 +85,14 @@ func (c *connection) handleRequest(request, reply []byte) {
 	if binary.LittleEndian.Uint32(request[4:]) == opcodeInterrupt {
 		return
 	}
-	if length, _ := c.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); length > 0 {
+	length, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if !status.Ok() {
+		// go-fuse writes no reply if it could exceed the buffer, which holds every reply of an implemented
+		// operation. Without a reply, the caller could not even be killed.
+		header := fuse.OutHeader{Length: outHeaderSize, Status: -int32(unix.ENOSYS), Unique: binary.LittleEndian.Uint64(request[8:])}
+		length, _ = binary.Encode(reply, binary.LittleEndian, header)
+	}
+	if length > 0 {
 		// The write fails only if the request no longer exists.
 		_, _ = c.device.Write(reply[:length])
 	}

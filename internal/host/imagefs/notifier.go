@@ -132,8 +132,7 @@ func (d notifyDevice) invalidateEntry(parentInode uint64, name string) error {
 // writeNotification sends a fuse_out_header, fields and payload. A 32-bit field and the padding
 // after it are one little-endian element of fields. go-fuse defines each code as its negation.
 func (d notifyDevice) writeNotification(code int32, payload []byte, fields ...uint64) error {
-	const headerSize = 16
-	message := make([]byte, headerSize, headerSize+3*8)
+	message := make([]byte, outHeaderSize, outHeaderSize+3*8)
 	for _, field := range fields {
 		message = binary.LittleEndian.AppendUint64(message, field)
 	}

@@ -66,7 +66,7 @@ func (v *Volume) countFaultLocked(page, start manifest.Page) uint16 {
 		}
 	}
 	isFileStart := page.Index == 0 && v.manifest.Node(page.Node).Size > manifest.PageSize
-	if isFileStart || state.faultCount >= tracedFaultsPerInstall || state.faultCount >= faultsPerInstall && v.trace == nil {
+	if isFileStart || int(state.faultCount) >= min(tracedFaultsPerInstall, v.manifest.PagesPerChunk()) || state.faultCount >= faultsPerInstall && v.trace == nil {
 		return 1
 	}
 	return 0

@@ -33,8 +33,14 @@ func getSerialNumber(id manifest.NodeID) uint64 { return uint64(id) + fuse.FUSE_
 func (s *server) resolveInode(inode uint64) (*Volume, manifest.NodeID) {
 	s.fileSystem.metrics.requests.Inc()
 	s.fileSystem.mutex.RLock()
-	defer s.fileSystem.mutex.RUnlock()
-	return s.fileSystem.volumesByID[uint32(inode>>32)], manifest.NodeID(inode)
+	volume := s.fileSystem.volumesByID[uint32(inode>>32)]
+	s.fileSystem.mutex.RUnlock()
+	if volume != nil {
+		// A request for a name or attributes is answered at once, but its round trip is a stall too.
+		volume.stall.begin()
+		volume.stall.end()
+	}
+	return volume, manifest.NodeID(inode)
 }
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {

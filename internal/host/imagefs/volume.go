@@ -104,7 +104,7 @@ func (v *Volume) Directory() string { return filepath.Join(v.fileSystem.director
 // Manifest returns the volume's manifest.
 func (v *Volume) Manifest() *manifest.Manifest { return v.manifest }
 
-// StallTime returns the total time for which at least one reader has been waiting for a page.
+// StallTime returns the total time for which at least one reader may have been waiting for the server.
 func (v *Volume) StallTime() time.Duration { return v.stall.getTotal() }
 
 // WaitStartable blocks until the first few megabytes of the working sets are in the page cache.
