@@ -16,6 +16,9 @@ type Status struct {
 	Problems []string `json:"problems,omitempty"`
 	Nodes    []Node   `json:"nodes"`
 
+	// ClusterVersion is the highest version of commands and data that every store has supported.
+	ClusterVersion uint32 `json:"cluster_version"`
+
 	ShardCount int `json:"shard_count"`
 	// UnfinishedCount and OldestUnfinishedMs describe accepted invocations without a result.
 	UnfinishedCount    uint64 `json:"unfinished_count"`
@@ -30,6 +33,8 @@ type Node struct {
 	// URL is the base of /metrics and /healthz. It is empty for a store that did not answer.
 	URL      string `json:"url,omitempty"`
 	Draining bool   `json:"draining,omitempty"`
+	// SupportedVersion is the highest cluster version that a store's binary supports.
+	SupportedVersion uint32 `json:"supported_version,omitempty"`
 
 	// The remaining fields describe hosts.
 	Cell      string `json:"cell,omitempty"`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 )
 
 const drainPollInterval = 500 * time.Millisecond
@@ -44,6 +45,7 @@ func writeStatus(w io.Writer, status api.Status) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, state)
 	}
 	fmt.Fprintf(w, "\nFully replicated: %t\n", status.FullyReplicated)
+	fmt.Fprintf(w, "Cluster version: %d\n", max(status.ClusterVersion, clusterversion.Initial))
 	fmt.Fprintf(w, "Unfinished invocations: %d, the oldest for %s\n", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
 	for _, description := range listProblems(status) {
 		fmt.Fprintf(w, "Problem: %s\n", description)

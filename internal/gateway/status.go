@@ -54,7 +54,7 @@ func (s *statusCollector) run(ctx context.Context) api.Status {
 	for _, store := range stores {
 		s.addNode(api.RoleStore, store.Name, store.Address)
 	}
-	s.status.ShardCount = s.Router.ShardCount()
+	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), s.Router.ClusterVersion()
 	// Stores and the origin can only take this back.
 	s.status.FullyReplicated = min(len(s.view.Gateways()), len(s.view.Schedulers()), len(s.view.Hosts())) > 1
 
@@ -143,8 +143,9 @@ func (s *statusCollector) queryReplication(ctx context.Context) error {
 		s.update(func() {
 			s.status.FullyReplicated = s.status.FullyReplicated && response.FullyReplicated
 			for _, store := range response.Stores {
-				if node := s.nodes[store.Entry.GetName()]; node != nil && store.Entry.State == wire.StoreState_STORE_STATE_DRAINING {
-					node.Draining = true
+				if node := s.nodes[store.Entry.GetName()]; node != nil {
+					node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
+					node.SupportedVersion = store.SupportedVersion
 				}
 			}
 		})

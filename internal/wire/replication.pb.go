@@ -135,8 +135,11 @@ type LeaderAnnouncement struct {
 	// By address, how often another store has connected to the announcing one. A higher count means
 	// that it has returned.
 	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ClusterVersion   uint32            `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// A node that does not support this version must stop.
+	OldestNodeVersion uint32 `protobuf:"varint,7,opt,name=oldest_node_version,json=oldestNodeVersion,proto3" json:"oldest_node_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -204,6 +207,65 @@ func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
 	return nil
 }
 
+func (x *LeaderAnnouncement) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *LeaderAnnouncement) GetOldestNodeVersion() uint32 {
+	if x != nil {
+		return x.OldestNodeVersion
+	}
+	return 0
+}
+
+// NotLeader is the detail of the error with which a store rejects a call for a group that it does not lead.
+type NotLeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotLeader) Reset() {
+	*x = NotLeader{}
+	mi := &file_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotLeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotLeader) ProtoMessage() {}
+
+func (x *NotLeader) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
+func (*NotLeader) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NotLeader) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // StoreDirectory lists the stores and the intended placement of every group.
 type StoreDirectory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +280,7 @@ type StoreDirectory struct {
 
 func (x *StoreDirectory) Reset() {
 	*x = StoreDirectory{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +292,7 @@ func (x *StoreDirectory) String() string {
 func (*StoreDirectory) ProtoMessage() {}
 
 func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +305,7 @@ func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDirectory.ProtoReflect.Descriptor instead.
 func (*StoreDirectory) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreDirectory) GetVersion() uint64 {
@@ -290,7 +352,7 @@ type ClusterIdentity struct {
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +364,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +377,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -357,7 +419,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +431,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +444,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -416,7 +478,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +490,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +503,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -464,7 +526,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +538,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +551,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -527,7 +589,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +601,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +614,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -594,13 +656,14 @@ type PeerFrame struct {
 	// Part of one large encoded GroupMessage.
 	Fragment       []byte `protobuf:"bytes,5,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,6,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +675,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +688,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -670,18 +733,27 @@ func (x *PeerFrame) GetIsLastFragment() bool {
 	return false
 }
 
+func (x *PeerFrame) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type PeerHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *Store                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	ReceiverName  string                 `protobuf:"bytes,2,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`
-	Identity      *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sender       *Store                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	ReceiverName string                 `protobuf:"bytes,2,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`
+	Identity     *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The highest cluster version that the sender supports. Zero means 1.
+	SupportedVersion uint32 `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +765,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +778,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -730,6 +802,13 @@ func (x *PeerHello) GetIdentity() *ClusterIdentity {
 	return nil
 }
 
+func (x *PeerHello) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 // PeerHeartbeat is sent to every peer on every tick.
 type PeerHeartbeat struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +827,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +839,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +852,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -821,7 +900,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +912,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +925,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -871,7 +950,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +962,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +975,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -949,7 +1028,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1040,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1053,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1027,7 +1106,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1118,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1131,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1103,7 +1182,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1194,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1207,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1157,15 +1236,16 @@ type SnapshotHeader struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	State *AppliedState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Set by InstallSnapshot only.
-	Hello         *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
-	LeaderTerm    uint64     `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hello          *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
+	LeaderTerm     uint64     `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	ClusterVersion uint32     `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1257,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1270,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1221,6 +1301,13 @@ func (x *SnapshotHeader) GetLeaderTerm() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type BackupHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1232,7 +1319,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1331,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1344,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1290,7 +1377,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1389,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1402,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1334,7 +1421,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1433,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1446,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1374,14 +1461,15 @@ type StoreClusterStatus struct {
 	Stores []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	Groups []*GroupStatus         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Every group has three current replicas, so any one store can be lost.
-	FullyReplicated bool `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
+	FullyReplicated bool   `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1481,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1494,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1430,6 +1518,13 @@ func (x *StoreClusterStatus) GetFullyReplicated() bool {
 	return false
 }
 
+func (x *StoreClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type StoreStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Entry           *StoreEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -1438,13 +1533,15 @@ type StoreStatus struct {
 	ReplicaCount    uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	RecoveringCount uint32                 `protobuf:"varint,5,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	LeaderCount     uint32                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Zero for a store that has not connected.
+	SupportedVersion uint32 `protobuf:"varint,7,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1553,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1566,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1514,6 +1611,13 @@ func (x *StoreStatus) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1527,7 +1631,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1643,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1656,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1589,21 +1693,25 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\":\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
-	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xaa\x03\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\x83\x04\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12=\n" +
 	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x12_\n" +
-	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x1a8\n" +
+	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13oldest_node_version\x18\a \x01(\rR\x11oldestNodeVersion\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb4\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
+	"\tNotLeader\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"\xb4\x02\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -1638,18 +1746,20 @@ const file_replication_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x9f\x02\n" +
+	"generation\"\xc8\x02\n" +
 	"\tPeerFrame\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x125\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x17.burst.v1.PeerHeartbeatR\theartbeat\x126\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x122\n" +
 	"\bmessages\x18\x04 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\x05 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\"\x90\x01\n" +
+	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xbd\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
-	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\"\xdd\x01\n" +
+	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12+\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\xdd\x01\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
@@ -1682,13 +1792,14 @@ const file_replication_proto_rawDesc = "" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xa0\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xc9\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.burst.v1.AppliedStateR\x05state\x12)\n" +
 	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12\x1f\n" +
 	"\vleader_term\x18\x04 \x01(\x04R\n" +
-	"leaderTerm\"s\n" +
+	"leaderTerm\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"s\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +
@@ -1697,18 +1808,20 @@ const file_replication_proto_rawDesc = "" +
 	"\x12ExportGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9d\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc6\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.burst.v1.StoreStatusR\x06stores\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.burst.v1.GroupStatusR\x06groups\x12)\n" +
-	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\"\xed\x01\n" +
+	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\x9a\x02\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
 	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12!\n" +
-	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\"z\n" +
+	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12+\n" +
+	"\x11supported_version\x18\a \x01(\rR\x10supportedVersion\"z\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1747,81 +1860,82 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
-	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
-	(*ClusterIdentity)(nil),     // 4: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 5: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 6: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 7: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 8: burst.v1.AppliedState
-	(*PeerFrame)(nil),           // 9: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 10: burst.v1.PeerHello
-	(*PeerHeartbeat)(nil),       // 11: burst.v1.PeerHeartbeat
-	(*StoreReport)(nil),         // 12: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 13: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 14: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 15: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 16: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 17: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 18: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 19: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 20: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 21: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 22: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 23: burst.v1.GroupStatus
-	nil,                         // 24: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 25: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 26: burst.v1.StoreDirectory.PlacementsEntry
-	(*Store)(nil),               // 27: burst.v1.Store
-	(*Empty)(nil),               // 28: burst.v1.Empty
+	(*NotLeader)(nil),           // 3: burst.v1.NotLeader
+	(*StoreDirectory)(nil),      // 4: burst.v1.StoreDirectory
+	(*ClusterIdentity)(nil),     // 5: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),          // 6: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 7: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 8: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 9: burst.v1.AppliedState
+	(*PeerFrame)(nil),           // 10: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 11: burst.v1.PeerHello
+	(*PeerHeartbeat)(nil),       // 12: burst.v1.PeerHeartbeat
+	(*StoreReport)(nil),         // 13: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 14: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 15: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 16: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 17: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 18: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 19: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 20: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 21: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 22: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 23: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 24: burst.v1.GroupStatus
+	nil,                         // 25: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 26: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 27: burst.v1.StoreDirectory.PlacementsEntry
+	(*Store)(nil),               // 28: burst.v1.Store
+	(*Empty)(nil),               // 29: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	27, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	24, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	25, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	4,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	5,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	26, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	28, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	25, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	26, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	27, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
 	0,  // 6: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	7,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	11, // 9: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
-	3,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	14, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	27, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	4,  // 13: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
-	12, // 14: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	13, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	15, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	15, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	7,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	17, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	8,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	10, // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	22, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	23, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	5,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	6,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	8,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	11, // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	12, // 9: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
+	4,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
+	15, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	28, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	5,  // 13: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
+	13, // 14: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	14, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	16, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	16, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	18, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	11, // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	23, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	24, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
 	1,  // 26: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	28, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	28, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	9,  // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	16, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	28, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	20, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	19, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	29, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	29, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	10, // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	17, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	29, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	21, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	20, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
 	2,  // 34: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	28, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	28, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	28, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	21, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	28, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	16, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	29, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	4,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	29, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	29, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	22, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	29, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	17, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
 	34, // [34:42] is the sub-list for method output_type
 	26, // [26:34] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -1841,7 +1955,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -19,3 +19,8 @@ type ReadWriter interface {
 	// DeleteRange deletes the keys that Scan would visit.
 	DeleteRange(start, end []byte)
 }
+
+// UnknownCommand is the result of applying a command that the state machine cannot decode or does not
+// know. It stops the store and discards the command's writes, because skipping the command would make
+// this replica differ from the others.
+type UnknownCommand struct{ Cause error }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -74,10 +75,12 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 
 func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	announcement := &wire.LeaderAnnouncement{
-		DirectoryVersion: e.directory.Version,
-		ShardCount:       e.directory.Identity.ShardCount,
-		Terms:            map[uint32]uint64{},
-		ConnectionCounts: map[string]uint32{},
+		DirectoryVersion:  e.directory.Version,
+		ShardCount:        e.directory.Identity.ShardCount,
+		ClusterVersion:    e.db.clusterVersion.Load(),
+		OldestNodeVersion: clusterversion.OldestNode,
+		Terms:             map[uint32]uint64{},
+		ConnectionCounts:  map[string]uint32{},
 	}
 	for _, p := range e.peers {
 		announcement.ConnectionCounts[p.link.address] = p.connectionCount

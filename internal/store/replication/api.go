@@ -23,7 +23,7 @@ type StateMachine interface {
 	Load(state kv.Reader) error
 	// Apply executes a committed command deterministically. Its result goes to the local proposer.
 	// Its writes reach Group.Read shortly after it returns, and before the proposer is answered.
-	// Nothing modifies command afterwards.
+	// Nothing modifies command afterwards. A result of type kv.UnknownCommand stops the store.
 	Apply(state kv.ReadWriter, command []byte) any
 	// Lead is called once this store leads the group and has applied all entries of earlier terms.
 	// ctx ends with the leadership. The next Lead is not called before this one has returned.
@@ -65,6 +65,8 @@ type Config struct {
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// restarted while another is lost for good. See journal/store-recovery.md.
 	TrustDisk bool
+	// SupportedVersion is clusterversion.Latest by default. Tests lower it to act as an older binary.
+	SupportedVersion uint32
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS
 	// DropFrame injects message loss in tests: a frame from senderName is dropped if it returns true.

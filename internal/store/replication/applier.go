@@ -104,8 +104,9 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 			state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
 			if entry.GetType() == raftpb.EntryConfChange {
 				_, state.Replicas = decodeConfChange(entry)
-			} else {
-				a.applyCommands(records, entry.Data, job.batches[state.Index])
+			} else if err := a.applyCommands(records, entry.Data, job.batches[state.Index]); err != nil {
+				records.close()
+				return fmt.Errorf("group %d has a command at index %d that this binary cannot apply; upgrade it: %w", a.groupID, state.Index, err)
 			}
 		}
 	}
@@ -119,7 +120,7 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 }
 
 // applyCommands applies the commands of one entry. proposed is nil if another store proposed it.
-func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *commandBatch) {
+func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *commandBatch) error {
 	if proposed != nil {
 		proposed.results = make([]any, 0, proposed.commandCount)
 	}
@@ -128,10 +129,14 @@ func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *co
 		mustSucceed(protowire.ParseError(size))
 		data = data[size:]
 		result := a.machine.Apply(records, command[:len(command):len(command)])
+		if unknown, isUnknown := result.(kv.UnknownCommand); isUnknown {
+			return fmt.Errorf("unknown command: %w", unknown.Cause)
+		}
 		if proposed != nil {
 			proposed.results = append(proposed.results, result)
 		}
 	}
+	return nil
 }
 
 // install atomically switches to a state whose records are already stored, and empties the log.

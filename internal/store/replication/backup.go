@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -35,7 +36,7 @@ func Backup(ctx context.Context, routes *router.Router, output io.Writer) error 
 		return err
 	}
 	defer compressor.Reset(nil) // stops its goroutines without ending the stream of a failed backup
-	header := &wire.BackupHeader{FormatVersion: formatVersion, BackupId: rand.Uint64() | 1, ShardCount: uint32(routes.ShardCount())}
+	header := &wire.BackupHeader{FormatVersion: clusterversion.Latest, BackupId: rand.Uint64() | 1, ShardCount: uint32(routes.ShardCount())}
 	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
 		return fmt.Errorf("write backup header: %w", err)
 	}
@@ -107,6 +108,7 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
 		}
 	}
+	db.write(pebble.NoSync, func(batch *pebble.Batch) { writeClusterVersion(batch, clusterversion.Latest) })
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
 	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId), getStoreID(name), states)
 	return nil
@@ -119,8 +121,8 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 	if err := decoder.UnmarshalFrom(input, header); err != nil {
 		return nil, nil, fmt.Errorf("read header: %w", err)
 	}
-	if header.FormatVersion != formatVersion || header.ShardCount > maxShardCount {
-		return nil, nil, fmt.Errorf("%w: version %d with %d shards, expected version %d", errUnknownFormat, header.FormatVersion, header.ShardCount, formatVersion)
+	if header.FormatVersion < clusterversion.Initial || header.FormatVersion > clusterversion.Latest || header.ShardCount > maxShardCount {
+		return nil, nil, fmt.Errorf("%w: version %d with %d shards, expected up to version %d", errUnknownFormat, header.FormatVersion, header.ShardCount, clusterversion.Latest)
 	}
 	states := map[uint32]*wire.AppliedState{}
 	var current *wire.SnapshotHeader
@@ -130,6 +132,9 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 			break
 		} else if err != nil {
 			return nil, nil, err
+		}
+		if version := part.Header.GetClusterVersion(); version > clusterversion.Latest {
+			return nil, nil, fmt.Errorf("%w: group %d has version %d, expected up to %d", errUnknownFormat, part.Header.Group, version, clusterversion.Latest)
 		}
 		if part.Header.GetState() != nil {
 			current = part.Header

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 )
 
 const (
@@ -31,15 +33,16 @@ const (
 )
 
 var (
-	errStopped        = status.Error(codes.Unavailable, "this store is not running")
-	errUnknownFormat  = errors.New("unsupported format")
-	errMarkedCorrupt  = fmt.Errorf("an earlier run found a checksum mismatch: %w", pebble.ErrCorruption)
-	expectedFormatTag = []byte{formatVersion}
+	errStopped       = status.Error(codes.Unavailable, "this store is not running")
+	errUnknownFormat = errors.New("unsupported format")
+	errMarkedCorrupt = fmt.Errorf("an earlier run found a checksum mismatch: %w", pebble.ErrCorruption)
 )
 
 // database is the Pebble instance of a store.
 type database struct {
 	*pebble.DB
+	// clusterVersion is the value of formatKey, or is queued to become it.
+	clusterVersion atomic.Uint32
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
 }
@@ -90,7 +93,7 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
 	db := &database{DB: instance}
-	if err := db.verify(); err != nil {
+	if err := db.verify(config.SupportedVersion); err != nil {
 		return nil, errors.Join(fmt.Errorf("verify database %s: %w", path, err), db.Close())
 	}
 	isServing.Store(true)
@@ -125,7 +128,7 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 }
 
 // verify reads records until verificationTimeout, and checks or sets the format version.
-func (d *database) verify() error {
+func (d *database) verify(supportedVersion uint32) error {
 	iterator, err := d.NewIter(nil)
 	if err != nil {
 		return err
@@ -141,14 +144,16 @@ func (d *database) verify() error {
 	}
 	tag, closer, err := d.Get(formatKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return d.Set(formatKey, expectedFormatTag, pebble.Sync)
+		d.clusterVersion.Store(clusterversion.Initial)
+		return d.Set(formatKey, []byte{clusterversion.Initial}, pebble.Sync)
 	} else if err != nil {
 		return err
 	}
 	defer closer.Close()
-	if !bytes.Equal(tag, expectedFormatTag) {
-		return fmt.Errorf("%w: version %v, expected %v", errUnknownFormat, tag, expectedFormatTag)
+	if len(tag) != 1 || uint32(tag[0]) > supportedVersion {
+		return fmt.Errorf("%w: the data has version %v, and this binary supports up to %d; upgrade it", errUnknownFormat, tag, supportedVersion)
 	}
+	d.clusterVersion.Store(uint32(tag[0]))
 	return nil
 }
 
@@ -228,6 +233,10 @@ func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []
 
 func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) {
 	mustSucceed(batch.Set(key, mustMarshal(message), nil))
+}
+
+func writeClusterVersion(batch *pebble.Batch, version uint32) {
+	mustSucceed(batch.Set(formatKey, []byte{byte(version)}, nil))
 }
 
 func deleteRange(batch *pebble.Batch, start, end []byte) {

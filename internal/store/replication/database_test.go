@@ -10,13 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func openTestDatabase(t testing.TB, fileSystem vfs.FS, directory string) *database {
-	db, err := openDatabase(t.Context(), Config{FileSystem: fileSystem, DataDirectory: directory, Logger: slog.Default()})
+	db, err := openDatabase(t.Context(), Config{FileSystem: fileSystem, DataDirectory: directory, Logger: slog.Default(), SupportedVersion: clusterversion.Latest})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.close()) })
 	return db
@@ -82,8 +83,8 @@ func TestStoreWithDamagedDatabaseBootstrapsNoCluster(t *testing.T) {
 
 func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	require.NoError(t, openTestDatabase(t, disk, "/data").Set(formatKey, []byte{formatVersion + 1}, pebble.Sync))
-	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), Stores: make([]*wire.Store, replicaCount)}
+	require.NoError(t, openTestDatabase(t, disk, "/data").Set(formatKey, []byte{clusterversion.Latest + 1}, pebble.Sync))
+	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest, Stores: make([]*wire.Store, replicaCount)}
 	_, err := openOrReplaceDatabase(t.Context(), config)
 	require.ErrorIs(t, err, errUnknownFormat)
 }

@@ -64,7 +64,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		announcer:           n.announcer,
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
-		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity},
+		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, SupportedVersion: n.config.SupportedVersion},
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              make(chan func(), eventQueueLength),
@@ -155,6 +155,7 @@ func (e *engine) tick() {
 	for _, r := range e.orderedReplicas {
 		r.processReady()
 	}
+	e.raiseClusterVersion()
 	var report *wire.StoreReport
 	if e.tickCount%reportIntervalTicks == 0 {
 		report = e.reconcileGroups()
@@ -190,6 +191,9 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 func (e *engine) spawn(function func()) {
 	e.tasks.Go(func() error { function(); return nil })
 }
+
+// fail stops the store, whose Run then returns err.
+func (e *engine) fail(err error) { e.tasks.Go(func() error { return err }) }
 
 // postEvent queues event for the loop. It must not be called from the loop.
 func (e *engine) postEvent(event func()) {

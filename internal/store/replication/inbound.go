@@ -70,7 +70,11 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 	var sender *peer // used on the event loop only
 	e.postEvent(func() {
 		sender = e.connectPeer(store.GetName(), store.GetAddress())
-		sender.attach(inbound)
+		sender.supportedVersion = getSupportedVersion(first.Hello)
+		if sender.attach(inbound); sender.isOutdated() {
+			e.config.Logger.Error("ignoring a store whose binary is too old for the cluster", "store", sender.name,
+				"supported_version", sender.supportedVersion, "cluster_version", e.db.clusterVersion.Load())
+		}
 	})
 	defer e.postEvent(func() { sender.detach(inbound) })
 	for e.ctx.Err() == nil && !inbound.isSuperseded.Load() {
@@ -86,7 +90,7 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 			continue
 		}
 		e.postEvent(func() {
-			if sender.inbound == inbound {
+			if sender.inbound == inbound && e.adoptClusterVersion(frame.ClusterVersion) && !sender.isOutdated() {
 				sender.receive(frame)
 			}
 		})

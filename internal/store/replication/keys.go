@@ -5,14 +5,11 @@ import (
 	"slices"
 )
 
-// formatVersion identifies the key layout and the encodings of values, entries and backups.
-const formatVersion = 1
-
 // The first byte of a key. Integers are big-endian.
 const (
 	kindApplied   = 'a' // group -> wire.AppliedState
 	kindDirectory = 'd' // -> wire.StoreDirectory
-	kindFormat    = 'f' // -> formatVersion
+	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindRecord    = 's' // group, generation, state machine key -> value

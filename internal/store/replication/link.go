@@ -183,6 +183,7 @@ func (l *peerLink) sendFrame(stream wire.StorePeer_ReplicateClient, fragment []b
 		return nil
 	}
 	frame := &wire.PeerFrame{Messages: make([]*wire.GroupMessage, 0, len(items)), Fragment: fragment, IsLastFragment: isLast}
+	frame.ClusterVersion = l.engine.db.clusterVersion.Load()
 	for _, item := range items {
 		if item.heartbeat != nil {
 			frame.Heartbeat, frame.Directory = item.heartbeat.Heartbeat, item.heartbeat.Directory

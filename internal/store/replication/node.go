@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -48,6 +49,7 @@ func completeConfig(config Config) (Config, error) {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, 140*time.Millisecond)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)
+	config.SupportedVersion = cmp.Or(config.SupportedVersion, clusterversion.Latest)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
 	switch {
@@ -71,7 +73,7 @@ func completeConfig(config Config) (Config, error) {
 }
 
 // Run opens the database, bootstraps or joins the cluster if the disk is empty, and runs the groups until
-// ctx ends or a state machine fails to load.
+// ctx ends or the store cannot continue.
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.announcer.close()
 	config, spareLogs := n.config, newSpareLogFS(n.config.FileSystem)

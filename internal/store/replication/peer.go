@@ -23,6 +23,8 @@ type peer struct {
 	// inbound is the stream whose frames count. Frames of an earlier process must not follow a poll.
 	inbound         *inboundStream
 	connectionCount uint32
+	// supportedVersion comes from the last hello, and is zero before the first.
+	supportedVersion uint32
 
 	// heartbeat and report are the last ones of the inbound stream, or nil.
 	heartbeat    *wire.PeerHeartbeat

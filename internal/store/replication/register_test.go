@@ -26,6 +26,7 @@ const (
 	requestHeaderSize = 4 + 1 + 1 + 8
 	operationRead     = 'r'
 	operationWrite    = 'w'
+	operationUnknown  = '?'
 )
 
 // registerStore serves registers, the state machine of these tests. Writes are idempotent by request
@@ -44,6 +45,9 @@ func (*registerMachine) Load(kv.Reader) error { return nil }
 
 // Apply returns the number of commands that this machine has applied.
 func (m *registerMachine) Apply(state kv.ReadWriter, command []byte) any {
+	if command[4] == operationUnknown {
+		return kv.UnknownCommand{Cause: fmt.Errorf("operation %q", command[4])}
+	}
 	requestKey := command[6:requestHeaderSize]
 	if _, isRepeat := state.Get(requestKey); !isRepeat {
 		state.Set(requestKey, nil)

@@ -217,7 +217,7 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 }
 
 func (r *replica) send(message *raftpb.Message, replicatedIndex uint64) {
-	if receiver := r.engine.peers[message.GetTo()]; receiver != nil {
+	if receiver := r.engine.peers[message.GetTo()]; receiver != nil && !receiver.isOutdated() {
 		receiver.link.sendRaft(r.groupID, message, replicatedIndex)
 	}
 }

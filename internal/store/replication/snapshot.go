@@ -31,7 +31,7 @@ const (
 func exportState(db *database, header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
 	view := db.NewSnapshot()
 	defer view.Close()
-	header.State = &wire.AppliedState{}
+	header.State, header.ClusterVersion = &wire.AppliedState{}, db.clusterVersion.Load()
 	if readMessage(view, makeGroupKey(kindApplied, header.Group), header.State); header.State.Index == 0 {
 		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
 	}
@@ -86,7 +86,7 @@ func importPart(db *database, prefix, records []byte) error {
 // startSnapshotTransfer sends the state to a follower in the background, and tells Raft the outcome.
 func (r *replica) startSnapshotTransfer(followerID uint64) {
 	e, term, follower := r.engine, r.getTerm(), r.engine.peers[followerID]
-	if follower == nil {
+	if follower == nil || follower.isOutdated() {
 		r.raw.ReportSnapshot(followerID, raft.SnapshotFailure)
 		return
 	}
@@ -170,6 +170,9 @@ func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServe
 }
 
 func (r *replica) offerSnapshot(header *wire.SnapshotHeader) error {
+	if !r.engine.adoptClusterVersion(header.ClusterVersion) {
+		return errStopped
+	}
 	r.processReady()
 	r.receivedSnapshot = header.State
 	r.step(&raftpb.Message{

@@ -37,16 +37,16 @@ func (e *engine) getReport(storeID uint64) *wire.StoreReport {
 }
 
 func (e *engine) makeStatus() *wire.StoreClusterStatus {
-	cluster := &wire.StoreClusterStatus{FullyReplicated: true}
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true, ClusterVersion: e.db.clusterVersion.Load()}
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
 		store := summarizeReport(report)
 		store.Entry, store.IsLive = entry, report != nil
 		if id == e.storeID {
-			store.IsDiskStalled = e.isDiskStalled()
-		} else if store.IsLive {
-			store.IsDiskStalled = e.peers[id].isDiskStalled()
+			store.IsDiskStalled, store.SupportedVersion = e.isDiskStalled(), e.config.SupportedVersion
+		} else if p := e.peers[id]; p != nil {
+			store.IsDiskStalled, store.SupportedVersion = store.IsLive && p.isDiskStalled(), p.supportedVersion
 		}
 		cluster.Stores = append(cluster.Stores, store)
 	}

@@ -30,6 +30,8 @@ type logWrite struct {
 	compactedIndex uint64
 	// directory is saved as the store's copy. Such a write has no replica.
 	directory *wire.StoreDirectory
+	// clusterVersion, when not zero, is saved as the format of the disk. Such a write has no replica.
+	clusterVersion uint32
 
 	remoteResponses []addressedMessage
 	localResponses  []*raftpb.Message
@@ -80,7 +82,7 @@ func (w *logWriter) persist(writes []*logWrite) {
 			batch.Reset()
 			write.replica.applier.install(write.installed, write.hardState)
 		}
-		if write.hardState != nil || write.directory != nil {
+		if write.hardState != nil || write.replica == nil {
 			options = pebble.Sync
 		}
 		write.addTo(batch)
@@ -101,6 +103,10 @@ func (w *logWriter) persist(writes []*logWrite) {
 func (w *logWrite) addTo(batch *pebble.Batch) {
 	if w.directory != nil {
 		writeMessage(batch, directoryKey, w.directory)
+		return
+	}
+	if w.clusterVersion != 0 {
+		writeClusterVersion(batch, w.clusterVersion)
 		return
 	}
 	groupID := w.replica.groupID

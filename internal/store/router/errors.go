@@ -3,25 +3,32 @@ package router
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-)
 
-const notLeaderMessage = "this store is not the leader of group"
+	"github.com/burst-runtime/burst/internal/wire"
+)
 
 var errNoLeader = errors.New("no leader is announced")
 
 // NotLeaderError returns the error with which a store rejects a call for a group that it does not
 // lead. Its gRPC code is Unavailable.
 func NotLeaderError(groupID uint32) error {
-	return status.Errorf(codes.Unavailable, "%s %d", notLeaderMessage, groupID)
+	// Gateways of cluster version 1 recognize the error by this message.
+	plain := status.Newf(codes.Unavailable, "this store is not the leader of group %d", groupID)
+	detailed, _ := plain.WithDetails(&wire.NotLeader{Group: groupID}) // fails only for code OK
+	return detailed.Err()
 }
 
-// IsNotLeader reports whether err is or wraps a NotLeaderError, also after it has crossed gRPC.
+// IsNotLeader reports whether err is or wraps a NotLeaderError, also after it has crossed gRPC. A store of
+// cluster version 1 sends no detail, so its rejection counts as a call whose outcome is unknown.
 func IsNotLeader(err error) bool {
-	return status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), notLeaderMessage)
+	return slices.ContainsFunc(status.Convert(err).Details(), func(detail any) bool {
+		_, isNotLeader := detail.(*wire.NotLeader)
+		return isNotLeader
+	})
 }
 
 // expiredError reports that a call's context ended before a leader answered.

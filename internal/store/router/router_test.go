@@ -125,5 +125,6 @@ func TestIsNotLeaderSurvivesWrapping(t *testing.T) {
 	require.True(t, router.IsNotLeader(fmt.Errorf("propose: %w", router.NotLeaderError(3))))
 	require.False(t, router.IsNotLeader(status.Error(codes.Unavailable, "connection refused")))
 	require.False(t, router.IsNotLeader(errors.New("other")))
+	require.False(t, router.IsNotLeader(status.Error(codes.Unavailable, "quoted: "+router.NotLeaderError(3).Error())))
 	require.False(t, router.IsNotLeader(nil))
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -23,13 +25,18 @@ const (
 	reconnectDelay = 50 * time.Millisecond
 )
 
-// Run watches every store until ctx ends.
+// Run watches every store until ctx ends, or until a store announces that this binary is too old.
 func (r *Router) Run(ctx context.Context) error {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stopFunctions := map[string]context.CancelFunc{}
 	for {
 		changed := r.Changed()
+		if required := r.table.Load().oldestNodeVersion; required > clusterversion.Latest {
+			return fmt.Errorf("the stores need nodes of cluster version %d or later, and this binary supports up to %d; upgrade it", required, clusterversion.Latest)
+		}
 		addresses := r.listWatchAddresses()
 		for address, stop := range stopFunctions {
 			if !addresses[address] {

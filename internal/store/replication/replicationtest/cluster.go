@@ -55,6 +55,8 @@ type Store struct {
 
 	functions []func(context.Context) error
 	stop      func()
+	// exitErrors holds the error with which the store has stopped by itself.
+	exitErrors chan error
 }
 
 // Go adds a function that runs until the store is killed. Call it from NewStore.
@@ -119,7 +121,19 @@ func (c *Cluster) start(store *Store) {
 	store.Config.NewStateMachine = newStateMachine
 	node, err := replication.New(store.Config)
 	require.NoError(c.t, err)
-	store.stop = transporttest.Start(c.t, append(store.functions, store.Endpoint.Serve, store.Router.Run, node.Run)...)
+	store.exitErrors = make(chan error, 1)
+	runNode := func(ctx context.Context) error {
+		if err := node.Run(ctx); err != nil && ctx.Err() == nil {
+			store.exitErrors <- err
+		}
+		return nil
+	}
+	c.t.Cleanup(func() {
+		if len(store.exitErrors) > 0 {
+			c.t.Errorf("%s has failed: %v", store.Name, <-store.exitErrors)
+		}
+	})
+	store.stop = transporttest.Start(c.t, append(store.functions, store.Endpoint.Serve, store.Router.Run, runNode)...)
 }
 
 func (c *Cluster) newRouter(endpoint *transport.Endpoint) *router.Router {
@@ -165,6 +179,18 @@ func (c *Cluster) Kill(index int) {
 	disk := c.disks[index].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.config.UnsyncedDataPercent, RNG: rand.New(rand.NewPCG(1, uint64(index)))})
 	c.stores[index].stop()
 	c.disks[index] = disk
+}
+
+// WaitForExit waits until a store fails, kills what remains of it, and returns its error.
+func (c *Cluster) WaitForExit(index int) (err error) {
+	c.t.Helper()
+	select {
+	case err = <-c.stores[index].exitErrors:
+	case <-time.After(waitTimeout):
+		require.FailNow(c.t, "timeout", "expected within %v that %s fails", waitTimeout, c.stores[index].Name)
+	}
+	c.Kill(index)
+	return err
 }
 
 // Restart starts a killed store at its old address.
