@@ -79,6 +79,7 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.StateMB, "state-mb", s.StateMB, "state of each function, in MiB")
 	flags.StringSliceVar(&s.Functions, "functions", s.Functions, "example functions to call")
 	flags.IntVar(&s.RunningCount, "running", s.RunningCount, "invocations that already run when the load begins")
+	flags.DurationVar(&s.LeadIn, "lead-in", s.LeadIn, "time for which they have been running")
 	flags.IntVar(&s.EventBytes, "event-bytes", s.EventBytes, "pad each event to this size")
 	flags.BoolVar(&s.Warmup, "warmup", s.Warmup, "deploy with a warm-up event")
 	flags.BoolVar(&s.Preseed, "preseed", s.Preseed, "let the deploy preseed hosts")
@@ -88,6 +89,8 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions, including the long tail")
 		flags.IntVar(&s.LargeTailCount, "large-versions", s.LargeTailCount, "long-tail versions with --state-mb of state; the others have 1 MiB")
 		flags.IntVar(&s.TailRate, "tail-rate", s.TailRate, "long-tail invocations per second")
+	case report.ProfileMixed:
+		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions have 1 MiB of state")
 	case report.ProfileBroadcast:
 		flags.IntVar(&s.WorkingSetMB, "working-set-mb", s.WorkingSetMB, "size of the working set on the wire")
 	}

@@ -25,7 +25,7 @@ func newDemoCommand() *cobra.Command {
 	run := newBenchRun(bench.GetProfile(report.ProfileBurst))
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a local cluster, deploy two functions, run a burst with a host crash, and report",
+		Short: "Start a local cluster, deploy three functions, run a burst with a host crash, and report",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			coreCount := min(runtime.GOMAXPROCS(0), demoCoresPerHost*demoMaxHostCount)
@@ -36,7 +36,7 @@ func newDemoCommand() *cobra.Command {
 			run.target.options.Hosts = hostCount
 			run.target.isAlwaysTemporary, run.output.ignoreTiming = true, true
 
-			printNotice("A Python and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.",
+			printNotice("A Python, a Node.js and a Go function with %d MiB of state each take %d starts in %s, while the busiest host is killed.",
 				s.StateMB, s.StartCount, s.Duration)
 			return run.execute(command.Context())
 		},

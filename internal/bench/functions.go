@@ -38,7 +38,7 @@ func listFunctions(s report.Settings) []workload.Function {
 		function := workload.Function{
 			Name: fmt.Sprintf("%s-%s-%d-%d", s.Profile, exampleName, s.Seed, index), Example: example,
 			Seed: s.Seed*stateSeedsPerRun + uint64(index), StateMB: s.StateMB,
-			Timeout: min(s.Duration+s.Hold+timeoutMargin, api.MaxTimeout), NoPreseed: !s.Preseed, NoReuse: !s.Reuse,
+			Timeout: min(s.LeadIn+s.Duration+s.Hold+timeoutMargin, api.MaxTimeout), NoPreseed: !s.Preseed, NoReuse: !s.Reuse,
 		}
 		if s.Warmup {
 			function.WarmupEvent = &workload.Event{HoldMs: 1, ScanPages: getScanPageCount(s)}
@@ -52,8 +52,10 @@ func listFunctions(s report.Settings) []workload.Function {
 		if (rank+1)*s.LargeTailCount/tailCount > rank*s.LargeTailCount/tailCount {
 			stateMB = s.StateMB
 		}
+		example, _ := examples.Find(s.Functions[rank%len(s.Functions)])
 		functions = append(functions, workload.Function{
-			Name: fmt.Sprintf("tail-%d-%dmb", rank, stateMB), Example: examples.SeatHold, Seed: firstTailSeed + uint64(rank), StateMB: stateMB,
+			Name: fmt.Sprintf("tail-%d-%s-%dmb", rank, example.Name, stateMB), Example: example, Seed: firstTailSeed + uint64(rank), StateMB: stateMB,
+			Timeout: api.MaxTimeout,
 		})
 	}
 	return functions

@@ -35,6 +35,7 @@ const (
 // target is a deployed function with the means to check its answers.
 type target struct {
 	name      string
+	example   string
 	versionID string
 	oracle    *workload.Oracle
 	// replacement checks the answers of the version that is deployed under load, if there is one.
@@ -123,7 +124,7 @@ func (g *generator) invoke(ctx context.Context, index int) {
 	arrival, sample, request := g.arrivals[index], &g.samples[index], g.buildRequest(index)
 	scheduledAt := g.start.Add(arrival.at)
 	*sample = report.Sample{
-		Class: arrival.class, Scheduled: arrival.at, Hold: time.Duration(arrival.event.HoldMs) * time.Millisecond, Outcome: report.OutcomeUndecided,
+		Class: arrival.class, Example: g.targets[arrival.functionIndex].example, Scheduled: arrival.at, Hold: time.Duration(arrival.event.HoldMs) * time.Millisecond, Outcome: report.OutcomeUndecided,
 	}
 	ctx, cancel := context.WithTimeout(ctx, sample.Hold+resultTimeout)
 	defer cancel()
@@ -182,10 +183,11 @@ func (g *generator) recordResult(index int, request probe.Request, response prob
 	}
 	sample.Outcome, sample.Host, sample.Attempt, sample.Reused = report.OutcomeCorrect, response.Host, response.Attempt, response.Reused
 	sample.Entered, sample.Returned = time.Duration(answer.EnteredNs-scheduledOnHostNs), time.Duration(answer.ReturnedNs-scheduledOnHostNs)
-	sample.Start = sample.Entered
+	sample.Start, sample.Work, sample.MajorFaults = sample.Entered, time.Duration(answer.WorkNs), int(answer.MajorFaults)
+	sample.ReportedStart = response.SentAt.Sub(scheduledAt) + response.StartLatency
 	if response.Attempt > 1 {
 		// The first run's answer died with its host, so only the cluster knows when that run began.
-		sample.Start = min(sample.Entered, response.SentAt.Sub(scheduledAt)+response.StartLatency)
+		sample.Start = min(sample.Entered, sample.ReportedStart)
 	}
 	target := g.targets[arrival.functionIndex]
 	sample.OnReplacedVersion = target.replacement != nil && response.Version == target.versionID

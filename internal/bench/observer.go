@@ -40,6 +40,10 @@ type observer struct {
 func (o *observer) observeLoad(ctx context.Context, start time.Time) error {
 	var group errgroup.Group
 	group.Go(func() error { return o.scrapeAndCrash(ctx, start) })
+	group.Go(func() error {
+		o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration)
+		return nil
+	})
 	if o.options.Settings.Profile == report.ProfileOnsale {
 		group.Go(func() error { return o.deployUnderLoad(ctx, start) })
 	}

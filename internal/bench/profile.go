@@ -43,15 +43,15 @@ type Profile struct {
 func ListProfiles() []Profile {
 	define := func(name string, startCount int, duration time.Duration, adjust func(*report.Settings)) report.Settings {
 		settings := report.Settings{
-			Profile: name, StartCount: startCount, Duration: duration, StateMB: 300, LinkMbit: 1000, Warmup: true, Reuse: true,
-			Functions: []string{examples.SeatHold.Name, examples.Payment.Name},
+			Profile: name, StartCount: startCount, Duration: duration, StateMB: 300, LinkMbit: 1000, Reuse: true,
+			LeadIn: 10 * time.Second, Functions: []string{"inventory", "loyalty", "cards"},
 		}
 		adjust(&settings)
 		return settings
 	}
 	return []Profile{
 		{
-			Summary: "200 running, then 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
+			Summary: "200 running for 10 s, then 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
 			Settings: define(report.ProfileBurst, 20_000, 10*time.Second, func(s *report.Settings) { s.RunningCount = 200 }),
 		},
 		{
@@ -62,7 +62,14 @@ func ListProfiles() []Profile {
 			Summary: "200 to 40,000 concurrent in 15 s over 6,000 versions, with a deploy and a host crash", HostCount: 100, CrashFraction: 0.5,
 			Settings: define(report.ProfileOnsale, 40_000, 15*time.Second, func(s *report.Settings) {
 				s.RunningCount, s.VersionCount, s.LargeTailCount, s.TailRate = 200, 6000, 20, 200
-				s.Preseed, s.Warmup = true, false
+				s.Preseed = true
+			}),
+		},
+		{
+			Summary: "20,000 restores in 10 s, most of them early, over 5 large and 240 small versions", HostCount: 100,
+			Settings: define(report.ProfileMixed, 20_000, 10*time.Second, func(s *report.Settings) {
+				s.RunningCount, s.VersionCount, s.Preseed = 200, 245, true
+				s.Functions = append(s.Functions, "venues", "referrals")
 			}),
 		},
 		{
@@ -78,7 +85,7 @@ func ListProfiles() []Profile {
 		{
 			Summary: "one working set to every host at once", HostCount: 100,
 			Settings: define(report.ProfileBroadcast, 0, 0, func(s *report.Settings) {
-				s.Hold, s.WorkingSetMB, s.Functions = 5*time.Second, 24, []string{examples.Payment.Name}
+				s.Hold, s.WorkingSetMB, s.Warmup, s.Functions = 5*time.Second, 24, true, []string{examples.Payment.Name}
 			}),
 		},
 	}
@@ -104,8 +111,8 @@ func ValidateSettings(s report.Settings) error {
 		return fmt.Errorf("--seed %d must be below %d", s.Seed, maxSeed)
 	case s.StateMB < 1:
 		return fmt.Errorf("--state-mb %d must be at least 1", s.StateMB)
-	case min(s.StartCount, s.RunningCount, s.EventBytes, s.WorkingSetMB, s.VersionCount, s.LargeTailCount, s.TailRate, s.LinkMbit) < 0, s.Hold < 0:
-		return errors.New("counts, sizes and --hold must not be negative")
+	case min(s.StartCount, s.RunningCount, s.EventBytes, s.WorkingSetMB, s.VersionCount, s.LargeTailCount, s.TailRate, s.LinkMbit) < 0, min(s.Hold, s.LeadIn) < 0:
+		return errors.New("counts, sizes, --hold and --lead-in must not be negative")
 	case s.Profile != report.ProfileBroadcast && s.Duration <= 0:
 		return fmt.Errorf("--duration %s must be positive", s.Duration)
 	case s.Profile == report.ProfileOverload && s.Hold <= 0:

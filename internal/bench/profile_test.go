@@ -41,7 +41,7 @@ func TestEveryVersionHasDistinctState(t *testing.T) {
 		}
 	}
 	require.Len(t, seeds, 6001)
-	require.Equal(t, 22, largeCount)
+	require.Equal(t, 23, largeCount, "three main functions and 20 in the tail")
 }
 
 func TestCheckLimitsNamesTheSetting(t *testing.T) {

@@ -99,14 +99,14 @@ func findTargets(ctx context.Context, cluster *client.Client, settings report.Se
 		if !ok {
 			return nil, nil, fmt.Errorf("function %s is not deployed: run the same command with --deploy-only first", function.Name)
 		}
-		targets = append(targets, target{name: function.Name, versionID: version.Version, oracle: workload.NewOracle(function.Seed, function.StateMB)})
+		targets = append(targets, target{name: function.Name, example: function.Example.Name, versionID: version.Version, oracle: function.NewOracle()})
 		versions = append(versions, version)
 	}
 	if settings.Profile == report.ProfileOnsale {
 		if history, err := cluster.ListVersions(ctx, targets[0].name); err == nil && len(history) > 1 {
 			return nil, nil, fmt.Errorf("an earlier run with --seed %d has replaced %s: use a new seed", settings.Seed, targets[0].name)
 		}
-		targets[0].replacement = workload.NewOracle(getReplacement(settings).Seed, settings.StateMB)
+		targets[0].replacement = getReplacement(settings).NewOracle()
 	}
 	return targets, versions, nil
 }

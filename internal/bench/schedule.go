@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,10 +12,6 @@ import (
 )
 
 const (
-	// The traffic that runs before a burst begins this long before it.
-	burstLeadIn  = 3 * time.Second
-	onsaleLeadIn = 10 * time.Second
-
 	onsaleBackgroundHold = time.Second
 	shortHold            = 20 * time.Millisecond
 	bystanderRate        = 10
@@ -56,11 +53,11 @@ func buildSchedule(s report.Settings) []arrival {
 
 	switch s.Profile {
 	case report.ProfileOnsale:
-		b.add(report.ClassBackground, s.RunningCount*int(onsaleLeadIn/onsaleBackgroundHold), -onsaleLeadIn, onsaleLeadIn, holdFor(onsaleBackgroundHold), selectMain)
+		b.add(report.ClassBackground, countArrivals(s.RunningCount, s.LeadIn), -s.LeadIn, s.LeadIn, holdFor(onsaleBackgroundHold), selectMain)
 		if tailCount := countTailFunctions(s); tailCount > 0 {
 			ranks := workload.NewZipf(random, tailCount)
-			duration := onsaleLeadIn + s.Duration
-			b.add(report.ClassTail, countArrivals(s.TailRate, duration), -onsaleLeadIn, duration, holdFor(shortHold), func() int {
+			duration := s.LeadIn + s.Duration
+			b.add(report.ClassTail, countArrivals(s.TailRate, duration), -s.LeadIn, duration, holdFor(shortHold), func() int {
 				return len(s.Functions) + int(ranks.Uint64())
 			})
 		}
@@ -68,12 +65,27 @@ func buildSchedule(s report.Settings) []arrival {
 		selectMain = func() int { return 0 }
 		b.add(report.ClassBystander, countArrivals(bystanderRate, s.Duration), 0, s.Duration, holdFor(shortHold), func() int { return len(s.Functions) - 1 })
 		b.add(report.ClassRecovery, recoveryCount, s.Duration+s.Hold+holdMargin, time.Second, holdFor(0), selectMain)
+	case report.ProfileMixed:
+		ranks := workload.NewZipf(random, len(s.Functions)+countTailFunctions(s))
+		selectMain = func() int { return int(ranks.Uint64()) }
+		fallthrough
 	default:
-		b.add(report.ClassBackground, s.RunningCount, -burstLeadIn, time.Second, holdFor(burstLeadIn+s.Hold), selectMain)
+		b.add(report.ClassBackground, s.RunningCount, -s.LeadIn, min(s.LeadIn, time.Second), holdFor(s.LeadIn+s.Hold), selectMain)
 	}
 	b.add(report.ClassMain, s.StartCount, 0, s.Duration, workload.Event{HoldMs: s.Hold.Milliseconds(), ScanPages: getScanPageCount(s)}, selectMain)
+	if s.Profile == report.ProfileMixed {
+		frontLoad(b.arrivals[s.RunningCount:], s.Duration)
+	}
 	slices.SortStableFunc(b.arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	return b.arrivals
+}
+
+// frontLoad turns a constant rate over duration into one that falls linearly from twice the mean to zero.
+func frontLoad(arrivals []arrival, duration time.Duration) {
+	for index := range arrivals {
+		at := &arrivals[index].at
+		*at = duration - time.Duration(math.Sqrt(float64(duration)*float64(*at)))
+	}
 }
 
 // selectPart returns the share of one of partCount generators, where part counts from 1.

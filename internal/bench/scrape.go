@@ -17,21 +17,29 @@ import (
 )
 
 const (
-	metricSent         = "burst_link_sent_bytes_total"
-	metricReceived     = "burst_link_received_bytes_total"
-	metricServed       = "burst_chunk_served_bytes_total"
-	metricHashFailures = "burst_chunk_hash_failures_total"
-	metricCPU          = "process_cpu_seconds_total"
-	metricResident     = "process_resident_memory_bytes"
+	metricSent            = "burst_link_sent_bytes_total"
+	metricReceived        = "burst_link_received_bytes_total"
+	metricServed          = "burst_chunk_served_bytes_total"
+	metricHashFailures    = "burst_chunk_hash_failures_total"
+	metricRemoteFaults    = "burst_chunk_fault_seconds"
+	metricForwardedFaults = "burst_chunk_forwarded_faults_total"
+	metricImageFaults     = "burst_image_fault_seconds"
+	metricCacheBytes      = "burst_chunk_cache_bytes"
+	metricCPU             = "process_cpu_seconds_total"
+	metricResident        = "process_resident_memory_bytes"
 
 	parallelScrapeCount = 64
 	scrapeTimeout       = 2 * time.Second
 )
 
 // metricsQuery asks a node for only these metrics, which keeps a scrape of thousands of nodes short.
-var metricsQuery = url.Values{"name[]": {metricSent, metricReceived, metricServed, metricHashFailures, metricCPU, metricResident}}.Encode()
+var metricsQuery = url.Values{"name[]": {
+	metricSent, metricReceived, metricServed, metricHashFailures, metricRemoteFaults, metricForwardedFaults, metricImageFaults,
+	metricCacheBytes, metricCPU, metricResident,
+}}.Encode()
 
-// reading is one node's metrics at one time, each summed over its labels.
+// reading is one node's metrics at one time, each summed over its labels. A histogram's name stands for
+// its count, and its sum has the suffix _sum.
 type reading struct {
 	at     time.Time
 	values map[string]float64
@@ -83,7 +91,8 @@ func (s *scraper) scrapeNode(ctx context.Context, node api.Node) (map[string]flo
 	values := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
+			values[name+"_sum"] += metric.GetHistogram().GetSampleSum()
 		}
 	}
 	return values, err
@@ -125,6 +134,15 @@ func (s *scraper) summarizeUsage(lastThirdAt time.Time) report.Usage {
 		}
 		usage.NodeCPUSeconds[roles] += getIncrease(readings, metricCPU)
 		usage.SentBytes += getIncrease(readings, metricSent)
+		usage.RemoteFaultCount += getIncrease(readings, metricRemoteFaults)
+		usage.RemoteFaultSeconds += getIncrease(readings, metricRemoteFaults+"_sum")
+		usage.ForwardedFaultCount += getIncrease(readings, metricForwardedFaults)
+		usage.ImageFaultCount += getIncrease(readings, metricImageFaults)
+		usage.LeadInSentBytes += getIncrease(readings[:min(len(readings), 2)], metricSent)
+		usage.LeadInCPUSeconds += getIncrease(readings[:min(len(readings), 2)], metricCPU)
+		if len(readings) > 0 {
+			usage.CacheBytes += readings[len(readings)-1].values[metricCacheBytes]
+		}
 		usage.HashFailureCount += getIncrease(readings, metricHashFailures)
 		if slices.Contains(node.Roles, api.RoleHost) {
 			usage.PeerServedBytes += getIncrease(readings, metricServed)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/bench/report"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/verify/history"
@@ -98,4 +99,18 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	actual := decodeJSON[history.Summary](t, runOnTemporaryCluster(t,
 		"verify --seed 1 --hosts 3 --clients 8 --rate 40 --state-mb 4 --deploy-interval 10s --ignore-timing --json"))
 	require.Equal(t, 19, actual.FaultCount)
+}
+
+func TestEveryExampleGivesItsOracleAnswer(t *testing.T) {
+	var names []string
+	for _, example := range examples.All {
+		names = append(names, example.Name)
+	}
+	actual := decodeJSON[report.Report](t, runOnTemporaryCluster(t,
+		"bench burst --hosts 2 --seed 1 --starts 100 --duration 4s --hold 10ms --running 0 --lead-in 0s --crash-at 0 --state-mb 2 --ignore-timing --json --functions "+
+			strings.Join(names, ",")))
+	for _, name := range names {
+		require.Positive(t, actual.Examples[name].CorrectCount, name)
+	}
+	require.Positive(t, actual.Probe.Count)
 }

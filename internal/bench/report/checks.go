@@ -2,6 +2,8 @@ package report
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -20,6 +22,7 @@ const (
 	ProfileBurst     = "burst"
 	ProfileCold      = "cold"
 	ProfileOnsale    = "onsale"
+	ProfileMixed     = "mixed"
 	ProfileSustained = "sustained"
 	ProfileOverload  = "overload"
 	ProfileBroadcast = "broadcast"
@@ -75,8 +78,10 @@ func (r *Report) checkPromises() []Check {
 	}
 	checks = append(checks, checkBelow(KindSafety, "4: origin reads / stored size", r.OriginRatio, OriginRatioLimit))
 	switch r.Settings.Profile {
-	case ProfileBurst, ProfileCold, ProfileOnsale:
-		checks = append(checks, checkBelow(KindTiming, "5: p99 start (ms)", main.Start.P99, startLimitMs))
+	case ProfileBurst, ProfileCold, ProfileOnsale, ProfileMixed:
+		for _, example := range slices.Sorted(maps.Keys(r.Examples)) {
+			checks = append(checks, checkBelow(KindTiming, fmt.Sprintf("5: p99 start of %s (ms)", example), r.Examples[example].Start.P99, startLimitMs))
+		}
 	}
 	return checks
 }
@@ -93,11 +98,13 @@ func (r *Report) checkGoals() []Check {
 	var goals []Check
 	switch r.Settings.Profile {
 	case ProfileBurst:
-		goals = []Check{checkStart(50), checkOverhead(100), origin, firstTry, concurrency}
+		goals = []Check{checkStart(50), checkOverhead(100), checkAtLeast(KindGoal, "invocations without a major fault (%)", main.FaultFreePercent, 99), origin, firstTry, concurrency}
 	case ProfileCold:
-		goals = []Check{checkStart(150), checkOverhead(300), origin, firstTry, concurrency}
+		goals = []Check{checkStart(150), checkOverhead(500), origin, firstTry, concurrency}
 	case ProfileOnsale:
-		goals = []Check{checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), firstTry, concurrency}
+		goals = []Check{checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency}
+	case ProfileMixed:
+		goals = []Check{checkOverhead(500), firstTry}
 	case ProfileSustained:
 		goals = []Check{checkStart(100), checkAtLeast(KindGoal, "starts per second", r.StartsPerSecond, 30_000), firstTry}
 	case ProfileOverload:
@@ -109,7 +116,7 @@ func (r *Report) checkGoals() []Check {
 		}
 	case ProfileBroadcast:
 		goals = []Check{
-			checkAtMost(KindGoal, "delivery time / link bound", divide(r.DeliveryMs, r.DeliveryBoundMs), 1.5),
+			checkAtMost(KindGoal, "delivery time / link bound", divide(r.DeliveryMs, r.DeliveryBoundMs), 1.3),
 			checkAtLeast(KindGoal, "hosts reached", main.HostCount, r.Usage.NodeCounts["host"]),
 			firstTry,
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Class separates the traffic that a profile reports on.
 type Class string
@@ -52,7 +52,9 @@ const (
 
 // Sample is one scheduled invocation with all its retries.
 type Sample struct {
-	Class     Class
+	Class Class
+	// Example names the function's code.
+	Example   string
 	Scheduled time.Duration
 	Hold      time.Duration
 	Outcome   Outcome
@@ -67,10 +69,16 @@ type Sample struct {
 	Lag time.Duration
 	// Start ends when a handler first received the event.
 	Start time.Duration
+	// ReportedStart is Start according to Burst-Start-Latency-Ms.
+	ReportedStart time.Duration
 	// Entered and Returned bound the run whose result was saved.
 	Entered, Returned time.Duration
 	// Finished ends when the result reached the generator.
 	Finished time.Duration
+
+	// Work and MajorFaults are what the handler measured until its hold began.
+	Work        time.Duration
+	MajorFaults int
 
 	Host    string
 	Attempt int
@@ -86,6 +94,7 @@ type Settings struct {
 	StartCount     int           `json:"starts"`
 	Duration       time.Duration `json:"duration_ns"`
 	Hold           time.Duration `json:"hold_ns"`
+	LeadIn         time.Duration `json:"lead_in_ns"`
 	StateMB        int           `json:"state_mb"`
 	RunningCount   int           `json:"running_before"`
 	EventBytes     int           `json:"event_bytes,omitempty"`
@@ -143,6 +152,18 @@ type Usage struct {
 	SentBytes         float64 `json:"sent_bytes"`
 	PeerServedBytes   float64 `json:"peer_served_bytes"`
 	HashFailureCount  float64 `json:"hash_failures"`
+	// RemoteFaultCount faults needed a chunk from another node, and took RemoteFaultSeconds in all.
+	// ForwardedFaultCount is the number of times that a host passed such a request on.
+	RemoteFaultCount    float64 `json:"remote_faults"`
+	RemoteFaultSeconds  float64 `json:"remote_fault_seconds"`
+	ForwardedFaultCount float64 `json:"forwarded_faults"`
+	// ImageFaultCount is the number of pages that the image file systems served on demand.
+	ImageFaultCount float64 `json:"image_faults"`
+	// CacheBytes is the size of the hosts' chunk caches at the end.
+	CacheBytes float64 `json:"cache_bytes"`
+	// LeadInSentBytes and LeadInCPUSeconds cover the time before the measured load.
+	LeadInSentBytes  float64 `json:"lead_in_sent_bytes"`
+	LeadInCPUSeconds float64 `json:"lead_in_cpu_seconds"`
 	// BusiestLinkMbit is the highest rate, in either direction, between two consecutive scrapes.
 	BusiestLinkMbit float64 `json:"busiest_link_mbit"`
 	BusiestNode     string  `json:"busiest_node"`
@@ -155,9 +176,11 @@ type Usage struct {
 
 // Observations is what the first part of a run learns about the cluster as a whole.
 type Observations struct {
-	Crash    *Crash       `json:"crash,omitempty"`
-	Deploy   *Deploy      `json:"deploy,omitempty"`
-	Usage    Usage        `json:"usage"`
+	Crash  *Crash  `json:"crash,omitempty"`
+	Deploy *Deploy `json:"deploy,omitempty"`
+	Usage  Usage   `json:"usage"`
+	// Probe is the time of a TCP handshake between the generator and a host during the measured load.
+	Probe    Distribution `json:"tcp_probe"`
 	Versions []VersionUse `json:"-"`
 }
 

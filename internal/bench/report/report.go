@@ -20,6 +20,8 @@ type Report struct {
 	// All covers every class of traffic.
 	All     Traffic           `json:"all"`
 	Traffic map[Class]Traffic `json:"traffic"`
+	// Examples divides the measured load by the functions' code.
+	Examples map[string]Traffic `json:"examples"`
 	// Origin lists the versions with the highest ratio of origin reads to size, highest first.
 	Origin           []VersionUse `json:"origin"`
 	OriginRatio      float64      `json:"origin_ratio"`
@@ -51,7 +53,7 @@ func Build(recordings ...Recording) (*Report, error) {
 	if err := sortParts(recordings); err != nil {
 		return nil, err
 	}
-	r := &Report{Settings: recordings[0].Settings, Observations: recordings[0].Observations, Traffic: map[Class]Traffic{}}
+	r := &Report{Settings: recordings[0].Settings, Observations: recordings[0].Observations, Traffic: map[Class]Traffic{}, Examples: map[string]Traffic{}}
 	var all []*Sample
 	byClass := map[Class][]*Sample{}
 	for _, recording := range recordings {
@@ -111,9 +113,13 @@ func (r *Report) hasReplicationAllowance(sample *Sample) bool {
 
 func (r *Report) addMainTraffic(samples []*Sample) {
 	r.Series = buildSeries(samples)
-	elapsed := r.Settings.Duration
+	elapsed, byExample := r.Settings.Duration, map[string][]*Sample{}
 	for _, sample := range samples {
 		elapsed = max(elapsed, sample.Scheduled+sample.Start)
+		byExample[sample.Example] = append(byExample[sample.Example], sample)
+	}
+	for example, samples := range byExample {
+		r.Examples[example] = summarizeTraffic(samples)
 	}
 	r.StartsPerSecond = divide(float64(r.Traffic[ClassMain].CorrectCount), elapsed.Seconds())
 	if r.Settings.WorkingSetMB > 0 {

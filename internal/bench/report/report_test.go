@@ -43,7 +43,8 @@ func TestBuildMergesParts(t *testing.T) {
 	require.NoError(t, err)
 	main := report.Traffic[ClassMain]
 	require.Equal(t, Distribution{Count: 200, P50: 50, P90: 90, P99: 99, P999: 100, Max: 100}, main.Start)
-	require.Equal(t, 104.0, main.Overhead.P99)
+	require.Equal(t, Distribution{Count: 199, P50: 56, P90: 96, P99: 105, P999: 105, Max: 105}, main.Overhead)
+	require.Equal(t, Distribution{Count: 1, P50: 6, P90: 6, P99: 6, P999: 6, Max: 6}, main.InterruptedOverhead)
 	require.Equal(t, 200, report.PeakConcurrency)
 	require.Equal(t, 120.0, report.RerunDelay.Max)
 	require.Len(t, report.Series, 10)

@@ -61,16 +61,25 @@ type Traffic struct {
 	// FirstTryPercent is the share of the offered invocations that was accepted at the first try.
 	FirstTryPercent float64      `json:"accepted_first_try_percent"`
 	Start           Distribution `json:"start"`
-	Overhead        Distribution `json:"overhead"`
-	Decision        Distribution `json:"decision"`
-	Lag             Distribution `json:"generator_lag"`
+	// Overhead covers the invocations that ran once, and InterruptedOverhead those that a fault made run again.
+	Overhead            Distribution `json:"overhead"`
+	InterruptedOverhead Distribution `json:"interrupted_overhead"`
+	Work                Distribution `json:"work"`
+	// StartError is the difference between Burst-Start-Latency-Ms and the handler's own entry time.
+	StartError Distribution `json:"start_error"`
+	// FaultFreePercent of the invocations waited for no page, and MajorFaultMean is the mean number of such waits.
+	FaultFreePercent float64      `json:"fault_free_percent"`
+	MajorFaultMean   float64      `json:"major_faults_mean"`
+	Decision         Distribution `json:"decision"`
+	Lag              Distribution `json:"generator_lag"`
 }
 
 func summarizeTraffic(samples []*Sample) Traffic {
 	traffic := Traffic{OfferedCount: len(samples), FirstStatusCounts: map[int]int{}}
 	outcomeCounts := map[Outcome]int{}
 	hosts := map[string]bool{}
-	var starts, overheads, decisions, lags []time.Duration
+	var starts, startErrors, overheads, interruptedOverheads, works, decisions, lags []time.Duration
+	var majorFaultCount, faultFreeCount float64
 	for _, sample := range samples {
 		outcomeCounts[sample.Outcome]++
 		traffic.FirstStatusCounts[sample.FirstStatus]++
@@ -78,13 +87,20 @@ func summarizeTraffic(samples []*Sample) Traffic {
 		if sample.Outcome != OutcomeCorrect {
 			continue
 		}
-		starts, overheads = append(starts, sample.Start), append(overheads, sample.Finished-sample.Hold)
+		starts, works = append(starts, sample.Start), append(works, sample.Work)
+		if majorFaultCount += float64(sample.MajorFaults); sample.MajorFaults == 0 {
+			faultFreeCount++
+		}
 		hosts[sample.Host] = true
 		if sample.Reused {
 			traffic.ReuseCount++
 		}
 		if sample.Attempt > 1 {
 			traffic.RerunCount++
+			interruptedOverheads = append(interruptedOverheads, sample.Finished-sample.Hold)
+		} else {
+			overheads = append(overheads, sample.Finished-sample.Hold)
+			startErrors = append(startErrors, (sample.Start - sample.ReportedStart).Abs())
 		}
 	}
 	traffic.CorrectCount, traffic.RefusedCount = outcomeCounts[OutcomeCorrect], outcomeCounts[OutcomeRefused]
@@ -94,6 +110,9 @@ func summarizeTraffic(samples []*Sample) Traffic {
 	acceptedCount := traffic.FirstStatusCounts[http.StatusOK] + traffic.FirstStatusCounts[http.StatusAccepted]
 	traffic.FirstTryPercent = 100 * divide(float64(acceptedCount), float64(len(samples)))
 	traffic.Start, traffic.Overhead = Summarize(starts), Summarize(overheads)
+	traffic.InterruptedOverhead, traffic.Work, traffic.StartError = Summarize(interruptedOverheads), Summarize(works), Summarize(startErrors)
+	traffic.FaultFreePercent = 100 * divide(faultFreeCount, float64(traffic.CorrectCount))
+	traffic.MajorFaultMean = divide(majorFaultCount, float64(traffic.CorrectCount))
 	traffic.Decision, traffic.Lag = Summarize(decisions), Summarize(lags)
 	return traffic
 }
@@ -107,6 +126,7 @@ type Interval struct {
 	StartP99        float64 `json:"start_p99_ms"`
 	OverheadP99     float64 `json:"overhead_p99_ms"`
 	GeneratorLagP99 float64 `json:"generator_lag_p99_ms"`
+	MajorFaultMean  float64 `json:"major_faults_mean"`
 }
 
 func buildSeries(samples []*Sample) []Interval {
@@ -124,7 +144,7 @@ func buildSeries(samples []*Sample) []Interval {
 			traffic := summarizeTraffic(bucket)
 			series = append(series, Interval{
 				ToMilliseconds(time.Duration(index) * seriesInterval), len(bucket), traffic.FirstTryPercent,
-				traffic.Start.P50, traffic.Start.P99, traffic.Overhead.P99, traffic.Lag.P99,
+				traffic.Start.P50, traffic.Start.P99, traffic.Overhead.P99, traffic.Lag.P99, traffic.MajorFaultMean,
 			})
 		}
 	}

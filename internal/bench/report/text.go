@@ -20,7 +20,7 @@ var classOrder = []Class{ClassMain, ClassBackground, ClassTail, ClassBystander, 
 // WriteText prints the report for a terminal.
 func (r *Report) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, writeSection := range []func(io.Writer){r.writeSetup, r.writeCounts, r.writeLatencies, r.writeCost, r.writeChecks} {
+	for _, writeSection := range []func(io.Writer){r.writeSetup, r.writeCounts, r.writeLatencies, r.writeExamples, r.writeCost, r.writeChecks} {
 		writeSection(table)
 		fmt.Fprintln(table)
 	}
@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 func (r *Report) writeSetup(w io.Writer) {
 	s := r.Settings
 	fmt.Fprintf(w, "Profile\t%s, seed %d: %s invocations in %s, each held for %s\n", s.Profile, s.Seed, humanize.Comma(int64(s.StartCount)), s.Duration, s.Hold)
-	fmt.Fprintf(w, "Functions\t%s with %d MiB of state; warm-up event %t, preseed %t, reuse %t\n", strings.Join(s.Functions, " and "), s.StateMB, s.Warmup, s.Preseed, s.Reuse)
+	fmt.Fprintf(w, "Functions\t%s with %d MiB of state; warm-up event %t, preseed %t, reuse %t\n", strings.Join(s.Functions, ", "), s.StateMB, s.Warmup, s.Preseed, s.Reuse)
 	fmt.Fprintf(w, "Cluster\t%s; %d slots; link cap %d Mbit/s\n", formatEntries(r.Usage.NodeCounts, func(count int) string { return fmt.Sprint(count) }), s.SlotCount, s.LinkMbit)
 	fmt.Fprintf(w, "Generator\t%d x %s\n", len(r.Generators), r.Generators[0].Hardware)
 	if r.Crash != nil {
@@ -70,12 +70,24 @@ func (r *Report) writeLatencies(w io.Writer) {
 	}
 	writeRow("start", r.Traffic[ClassMain].Start)
 	writeRow("overhead", r.Traffic[ClassMain].Overhead)
+	writeRow("overhead if rerun", r.Traffic[ClassMain].InterruptedOverhead)
+	writeRow("start header's error", r.Traffic[ClassMain].StartError)
 	for _, class := range classOrder[1:] {
 		writeRow(string(class)+" start", r.Traffic[class].Start)
 	}
 	writeRow("decision", r.All.Decision)
 	writeRow("rerun delay", r.RerunDelay)
 	writeRow("generator lag", r.All.Lag)
+	writeRow("TCP probe", r.Probe)
+}
+
+func (r *Report) writeExamples(w io.Writer) {
+	fmt.Fprintln(w, "Function (ms, p50 / p99)\tstart\toverhead\twork\tmajor faults\twithout one\thosts")
+	for _, example := range slices.Sorted(maps.Keys(r.Examples)) {
+		t := r.Examples[example]
+		fmt.Fprintf(w, "%s\t%.1f / %.1f\t%.1f / %.1f\t%.1f / %.1f\t%.2f\t%.2f%%\t%d\n", example,
+			t.Start.P50, t.Start.P99, t.Overhead.P50, t.Overhead.P99, t.Work.P50, t.Work.P99, t.MajorFaultMean, t.FaultFreePercent, t.HostCount)
+	}
 }
 
 func (r *Report) writeCost(w io.Writer) {
@@ -88,6 +100,12 @@ func (r *Report) writeCost(w io.Writer) {
 		fmt.Fprintf(w, "; %.2f ms on the machine", r.MachineCPUMs)
 	}
 	fmt.Fprintf(w, "\nBytes per start\t%s; %s in all, %s of it chunks from peers\n", formatBytes(r.BytesPerStart), formatBytes(r.Usage.SentBytes), formatBytes(r.Usage.PeerServedBytes))
+	usage, startCount := r.Usage, float64(r.All.CorrectCount)
+	fmt.Fprintf(w, "Faults per start\t%.2f served by the host, %.2f of them remote; a remote fault took %.2f ms and %.2f hops\n",
+		divide(usage.ImageFaultCount, startCount), divide(usage.RemoteFaultCount, startCount),
+		divide(1000*usage.RemoteFaultSeconds, usage.RemoteFaultCount), divide(usage.RemoteFaultCount+usage.ForwardedFaultCount, usage.RemoteFaultCount))
+	fmt.Fprintf(w, "Before the load\t%s sent and %.1f s of CPU in nodes\n", formatBytes(usage.LeadInSentBytes), usage.LeadInCPUSeconds)
+	fmt.Fprintf(w, "Chunk caches\t%s\n", formatBytes(usage.CacheBytes))
 	fmt.Fprintf(w, "Busiest link\t%s at %.0f Mbit/s\n", r.Usage.BusiestNode, r.Usage.BusiestLinkMbit)
 	fmt.Fprintf(w, "Largest node\t%s\n", formatEntries(r.Usage.PeakResidentBytes, formatBytes))
 	for _, version := range r.Origin {

@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
+	"sync"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/examples"
 )
+
+// memoryPerStateMB leaves room for the garbage that building an object heap makes.
+const memoryPerStateMB = 3
 
 // Function is one version of a function, as it is to be deployed.
 type Function struct {
@@ -30,24 +33,31 @@ type Function struct {
 	WitnessAddress string
 }
 
+// NewOracle returns the oracle for the function's state.
+func (f Function) NewOracle() *Oracle {
+	if f.Example.Shape == nil {
+		return NewOracle(f.Seed, f.StateMB)
+	}
+	return &Oracle{seed: f.Seed, computeChecksum: func(event Event) uint32 { return f.Example.Shape.ComputeChecksum(f.Seed, f.StateMB, event.Key) }}
+}
+
 // Deployer deploys the examples. It is safe for concurrent use.
 type Deployer struct {
 	client           *client.Client
 	packageDirectory string
+	// writePackage writes an example's package at its first call.
+	writePackage map[string]func() error
 }
 
-// NewDeployer writes the examples' packages to a temporary directory, which Close removes.
+// NewDeployer creates a temporary directory for the examples' packages, which Close removes.
 func NewDeployer(client *client.Client) (*Deployer, error) {
 	directory, err := os.MkdirTemp("", "burst-examples-")
 	if err != nil {
 		return nil, err
 	}
-	deployer := &Deployer{client: client, packageDirectory: directory}
+	deployer := &Deployer{client: client, packageDirectory: directory, writePackage: map[string]func() error{}}
 	for _, example := range examples.All {
-		if err := example.WritePackage(filepath.Join(directory, example.Name)); err != nil {
-			deployer.Close()
-			return nil, err
-		}
+		deployer.writePackage[example.Name] = sync.OnceValue(func() error { return example.WritePackage(filepath.Join(directory, example.Name)) })
 	}
 	return deployer, nil
 }
@@ -59,17 +69,20 @@ func (d *Deployer) Close() {
 
 // Deploy returns when the cluster has acknowledged the version.
 func (d *Deployer) Deploy(ctx context.Context, function Function) (api.Version, error) {
+	if err := d.writePackage[function.Example.Name](); err != nil {
+		return api.Version{}, err
+	}
 	spec := api.DeploySpec{
 		FunctionConfig: api.FunctionConfig{
 			Runtime:        function.Example.Runtime,
 			Handler:        function.Example.Handler,
-			MemoryMB:       uint32(function.StateMB) + api.DefaultMemoryMB,
+			MemoryMB:       memoryPerStateMB*uint32(function.StateMB) + api.DefaultMemoryMB,
 			TimeoutMs:      uint32(function.Timeout.Milliseconds()),
 			NoPreseed:      function.NoPreseed,
 			NoReuse:        function.NoReuse,
 			MaxConcurrency: uint32(function.MaxConcurrency),
 		},
-		Env: map[string]string{"STATE_SEED": strconv.FormatUint(function.Seed, 10), "STATE_MB": strconv.Itoa(function.StateMB)},
+		Env: function.Example.BuildEnvironment(function.Seed, function.StateMB),
 	}
 	if function.WarmupEvent != nil {
 		spec.WarmupEvents = [][]byte{EncodeEvent(*function.WarmupEvent, 0)}

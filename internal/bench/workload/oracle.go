@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/burst-runtime/burst/examples/heap"
 	"github.com/burst-runtime/burst/examples/payment/authorize"
 )
 
@@ -19,10 +20,10 @@ const (
 	zipfExponent = 1.1
 )
 
-// Event and Answer are the input and output of both example functions.
+// Event and Answer are the input and output of every example function.
 type (
 	Event  = authorize.Event
-	Answer = authorize.Answer
+	Answer = heap.Answer
 )
 
 // NewKeyGenerator returns the key distribution of every profile: Zipf 1.1 over 100,000 keys.
@@ -66,41 +67,39 @@ func DecodeAnswer(body []byte) (Answer, error) {
 	return answer, nil
 }
 
-// Oracle checks the answers of one version. It keeps 4 bytes for each page of the version's state,
-// and is safe for concurrent use.
+// Oracle checks the answers of one version. It is safe for concurrent use.
 type Oracle struct {
-	seed uint64
-	// A zero entry has not been computed yet.
-	pageCRCs []atomic.Uint32
+	seed            uint64
+	computeChecksum func(Event) uint32
 }
 
-// NewOracle returns the oracle for the state that seed and stateMB select.
+// NewOracle returns the oracle for the flat state that seed and stateMB select. It keeps 4 bytes for each page.
 func NewOracle(seed uint64, stateMB int) *Oracle {
-	return &Oracle{seed: seed, pageCRCs: make([]atomic.Uint32, stateMB*authorize.PagesPerMB)}
+	// A zero entry has not been computed yet.
+	pageCRCs := make([]atomic.Uint32, stateMB*authorize.PagesPerMB)
+	getPageCRC := func(pageIndex int) uint32 {
+		crc := pageCRCs[pageIndex].Load()
+		if crc == 0 {
+			page := make([]byte, authorize.PageBytes)
+			authorize.FillPage(page, seed, pageIndex)
+			crc = crc32.ChecksumIEEE(page)
+			pageCRCs[pageIndex].Store(crc)
+		}
+		return crc
+	}
+	return &Oracle{seed, func(event Event) uint32 { return authorize.ComputeChecksum(event, len(pageCRCs), getPageCRC) }}
 }
 
 // ComputeAnswer returns the deterministic fields of the answer to event.
 func (o *Oracle) ComputeAnswer(invocationID string, event Event) Answer {
-	checksum := authorize.ComputeChecksum(event, len(o.pageCRCs), o.getPageCRC)
-	return Answer{InvocationID: invocationID, Seed: o.seed, Key: event.Key, Checksum: checksum}
+	return Answer{Answer: authorize.Answer{InvocationID: invocationID, Seed: o.seed, Key: event.Key, Checksum: o.computeChecksum(event)}}
 }
 
 // Check returns an error if actual is not this version's answer to the invocation.
 func (o *Oracle) Check(invocationID string, event Event, actual Answer) error {
-	actual.RunID, actual.EnteredNs, actual.ReturnedNs = "", 0, 0
+	actual.RunID, actual.EnteredNs, actual.ReturnedNs, actual.WorkNs, actual.MajorFaults = "", 0, 0, 0, 0
 	if expected := o.ComputeAnswer(invocationID, event); actual != expected {
 		return fmt.Errorf("expected answer %+v, actual %+v", expected, actual)
 	}
 	return nil
-}
-
-func (o *Oracle) getPageCRC(pageIndex int) uint32 {
-	crc := o.pageCRCs[pageIndex].Load()
-	if crc == 0 {
-		page := make([]byte, authorize.PageBytes)
-		authorize.FillPage(page, o.seed, pageIndex)
-		crc = crc32.ChecksumIEEE(page)
-		o.pageCRCs[pageIndex].Store(crc)
-	}
-	return crc
 }
