@@ -1,10 +1,13 @@
 #!/bin/sh
-# Installs what the tests with the build tag `thirdparty` need. Run it as root on Debian 12.
+# Installs what the tests with the build tag `thirdparty` need. Run it as root on Debian 12, with micromamba.
 set -eu
 
 apt-get update -qq
 apt-get install -y -qq --no-install-recommends \
   python3-cryptography python3-dateutil python3-jinja2 python3-lxml python3-numpy python3-pil python3-yaml \
-  libpython3.11-testsuite redis-server
+  libpython3.11-testsuite redis-server \
+  ruby openjdk-17-jdk-headless
+dotnet="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet"
+[ -d "$dotnet" ] || micromamba create -q -y -p "$dotnet" -c conda-forge dotnet-sdk=10
 cd "$(dirname "$0")/testdata/nodejs_libraries"
 npm install --no-package-lock --ignore-scripts --no-audit --no-fund

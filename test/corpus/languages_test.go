@@ -1,0 +1,55 @@
+//go:build thirdparty
+
+package corpus
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+)
+
+const systemLibraryDirectory = "/usr/lib/x86_64-linux-gnu"
+
+// Each of these packages holds its language's runtime.
+var (
+	ruby = newProvidedSuite("ruby", `
+cp /usr/bin/ruby .
+cp --recursive /usr/lib/ruby/3.1.0 library
+rm --recursive library/rdoc # links to fonts
+cp --recursive --dereference `+systemLibraryDirectory+`/ruby/3.1.0 extensions`)
+	java = newProvidedSuite("java", `
+jdk=/usr/lib/jvm/java-17-openjdk-amd64
+$jdk/bin/javac Main.java
+$jdk/bin/jlink --add-modules java.base --strip-debug --output jre`)
+	dotnet = newProvidedSuite("dotnet", `
+export DOTNET_ROOT="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet/lib/dotnet" DOTNET_CLI_TELEMETRY_OPTOUT=1
+export DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1
+"$DOTNET_ROOT/dotnet" build --configuration Release --disable-build-servers --output out
+mv out/* .
+cp --recursive --dereference "$DOTNET_ROOT/dotnet" "$DOTNET_ROOT/host" "$DOTNET_ROOT/shared" .
+cp `+systemLibraryDirectory+`/libssl.so.3 . # opened by name`)
+)
+
+// newProvidedSuite runs buildScript in a copy of testdata/language.
+func newProvidedSuite(language, buildScript string) *suite {
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		if err := os.CopyFS(directory, os.DirFS(filepath.Join("testdata", language))); err != nil {
+			return err
+		}
+		return runCommand("env", "--chdir", directory, "sh", "-ec", buildScript)
+	})
+}
+
+func TestRubyMatchesFresh(t *testing.T) {
+	comparePrograms(t, ruby, []string{"garbage_collection", "threads"})
+}
+
+func TestJavaMatchesFresh(t *testing.T) {
+	comparePrograms(t, java, []string{"garbage_collection", "threads", "faults"})
+}
+
+func TestDotnetMatchesFresh(t *testing.T) {
+	comparePrograms(t, dotnet, []string{"threads"})
+}

@@ -1,0 +1,109 @@
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+
+/** The Java programs of the corpus. _HANDLER selects one. */
+public final class Main {
+  /** Returns the result of one step as JSON. */
+  interface Handler {
+    Object handle(int step) throws Exception;
+  }
+
+  static Handler newGarbageCollection() {
+    var rows = new HashMap<Integer, long[]>();
+    return step -> {
+      for (int index = 0; index < 500_000; index++) {
+        rows.put(index * (step + 1) % 50_021, new long[] {index, step});
+      }
+      System.gc();
+      return rows.values().stream().mapToLong(Arrays::hashCode).sum();
+    };
+  }
+
+  static Handler newThreads() {
+    var pool = Executors.newFixedThreadPool(4);
+    return step -> {
+      var sums = new ArrayList<Future<Long>>();
+      for (int task = 1; task <= 16; task++) {
+        long modulus = 97 * task + step;
+        sums.add(pool.submit(() -> LongStream.range(0, 200_000).map(value -> value * value % modulus).sum()));
+      }
+      long total = 0;
+      for (var sum : sums) {
+        total += sum.get();
+      }
+      return total;
+    };
+  }
+
+  /** The JVM detects a null reference and a stack overflow by SIGSEGV. */
+  static Handler newFaults() {
+    return step -> {
+      int faultCount = 0;
+      for (int index = 0; index < 100_000; index++) {
+        String text = index % (1000 + step) == 0 ? null : "text";
+        try {
+          text.length();
+        } catch (NullPointerException expected) {
+          faultCount++;
+        }
+      }
+      try {
+        return recurse(step);
+      } catch (StackOverflowError expected) {
+        return faultCount;
+      }
+    };
+  }
+
+  static int recurse(int depth) {
+    return recurse(depth + 1) + 1;
+  }
+
+  static Handler newRandom() throws Exception {
+    var secure = new SecureRandom();
+    var keys = KeyPairGenerator.getInstance("RSA");
+    keys.initialize(512);
+    return step ->
+        """
+        {"UUID": "%s", "SecureRandom": "%d", "new Random": "%d", "KeyPairGenerator": "%s"}"""
+            .formatted(UUID.randomUUID(), secure.nextLong(), new Random().nextLong(),
+                HexFormat.of().formatHex(keys.generateKeyPair().getPublic().getEncoded()));
+  }
+
+  static HttpURLConnection open(String path) throws Exception {
+    var prefix = "http://" + System.getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/";
+    return (HttpURLConnection) URI.create(prefix + path).toURL().openConnection();
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Handler handler =
+        switch (System.getenv("_HANDLER")) {
+          case "garbage_collection" -> newGarbageCollection();
+          case "threads" -> newThreads();
+          case "faults" -> newFaults();
+          case "random" -> newRandom();
+          case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
+          default -> throw new IllegalArgumentException("unknown _HANDLER");
+        };
+    handler.handle(9);
+    while (true) {
+      var event = open("next");
+      int step = Integer.parseInt(new String(event.getInputStream().readAllBytes()));
+      var response = open(event.getHeaderField("Lambda-Runtime-Aws-Request-Id") + "/response");
+      response.setDoOutput(true);
+      response.getOutputStream().write(handler.handle(step).toString().getBytes());
+      response.getInputStream().readAllBytes();
+    }
+  }
+}

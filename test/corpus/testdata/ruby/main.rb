@@ -1,0 +1,49 @@
+# The Ruby programs of the corpus. _HANDLER selects one.
+
+require "digest"
+require "json"
+require "net/http"
+require "openssl"
+require "securerandom"
+
+# Each program initializes its state and returns its handler.
+PROGRAMS = {
+  "garbage_collection" => lambda do
+    rows = Array.new(100_000) { |index| "row #{index}" }
+    lambda do |step|
+      rows = rows.each_with_index.map { |row, index| index % 7 == step ? "#{row}/#{step}" : row }
+      GC.start
+      Digest::SHA256.hexdigest(rows.join)
+    end
+  end,
+  "threads" => lambda do
+    requests, replies = Queue.new, Queue.new
+    4.times { Thread.new { loop { replies << requests.pop**2 } } }
+    sequence = Enumerator.produce(1) { |value| value * 3 } # runs on a fiber
+    sequence.next
+    lambda do |step|
+      100.times { |index| requests << index + step }
+      [Array.new(100) { replies.pop }.sum, sequence.next, `echo #{step}`]
+    end
+  end,
+  "random" => lambda do
+    draw = lambda do |_step|
+      {
+        "SecureRandom.uuid" => SecureRandom.uuid,
+        "Random.new" => Random.new.rand(2**64).to_s,
+        "OpenSSL::Random" => OpenSSL::Random.random_bytes(16).unpack1("H*"),
+        "OpenSSL::PKey::EC" => OpenSSL::PKey::EC.generate("prime256v1").private_key.to_s
+      }
+    end
+    draw.tap { draw.call(0) }
+  end
+}.freeze
+
+handler = PROGRAMS.fetch(ENV.fetch("_HANDLER")).call
+Net::HTTP.start(*ENV.fetch("AWS_LAMBDA_RUNTIME_API").split(":"), read_timeout: nil) do |http|
+  loop do
+    event = http.get("/2018-06-01/runtime/invocation/next")
+    path = "/2018-06-01/runtime/invocation/#{event["Lambda-Runtime-Aws-Request-Id"]}/response"
+    http.post(path, JSON.generate(handler.call(Integer(event.body))), "Content-Type" => "application/json")
+  end
+end
