@@ -1,0 +1,27 @@
+// Package change carries the ID of an administrative change from a gateway to the stores.
+//
+// The catalog issues IDs in increasing order, and applies the changes of one subject once each and in
+// that order. The ID is gRPC metadata, so every call that is made for one HTTP request has it.
+package change
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+)
+
+const metadataKey = "burst-change-id"
+
+// WithID returns a context whose gRPC calls belong to the change with the given ID.
+func WithID(ctx context.Context, id uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, metadataKey, strconv.FormatUint(id, 10))
+}
+
+// GetID returns the change ID of the call that a gRPC server received, or zero if it has none.
+func GetID(ctx context.Context) (id uint64) {
+	for _, value := range metadata.ValueFromIncomingContext(ctx, metadataKey) {
+		id, _ = strconv.ParseUint(value, 10, 64) // WithID wrote it.
+	}
+	return id
+}
