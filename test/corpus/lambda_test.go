@@ -200,6 +200,25 @@ done`).takeSnapshot()()
 	}
 }
 
+func TestRuntimeAPIClosesTheConnectionOnRequest(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{`HTTP/1.0`, `HTTP/1.1\r\nConnection: close`} {
+		for _, firstPoll := range []string{"", "exchange GET restore/next"} {
+			// Without a NUL byte in the reply, read returns only at the end of the stream.
+			restored := newShellFunction(t, `
+exchange() { connect; printf '%s /2018-06-01/runtime/%s `+version+`\r\nContent-Length: %d\r\n\r\n%s' "$1" "$2" ${#3} "$3" >&3; read -r -d '' reply <&3; }
+`+firstPoll+`
+while true; do
+  exchange GET invocation/next
+  exchange POST invocation/id-1/response "$reply"
+done`).takeSnapshot()()
+			for _, event := range []string{"1", "2"} {
+				assert.Regexp(t, `(?s)^HTTP/1.1 200 OK\r\nConnection: close\r\n.*\r\n\r\n`+event+`$`, restored.call(event))
+			}
+		}
+	}
+}
+
 func TestProvidedRuntimeHookFailureIsTheFunctionsError(t *testing.T) {
 	t.Parallel()
 	for hook, expectedType := range map[string]string{"sleep 3600": runtimeapi.ErrorTypeTimeout, "exit 3": runtimeapi.ErrorTypeExit} {

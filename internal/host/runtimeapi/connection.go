@@ -93,11 +93,27 @@ func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.
 	if reply == nil {
 		return true
 	}
-	if _, err := conn.Write(reply); err != nil {
-		return false
-	}
-	return !request.Close && limited.N > 0
+	isLast := request.Close || limited.N == 0
+	return writeReply(conn, isLast, reply, nil) == nil && !isLast
 }
+
+// writeReply sends head, which begins with the status line, and then body. If isLast is set, it
+// announces the end of the connection and closes it: such a client may read until the end of the stream.
+func writeReply(conn net.Conn, isLast bool, head, body []byte) error {
+	if isLast {
+		head = bytes.Replace(head, []byte("\r\n"), []byte("\r\nConnection: close\r\n"), 1)
+		defer conn.Close()
+	}
+	if len(body) == 0 {
+		_, err := conn.Write(head)
+		return err
+	}
+	_, err := (&net.Buffers{head, body}).WriteTo(conn)
+	return err
+}
+
+// answer ignores a failed write: the connection's reader sees it, and the process exits or times out.
+func (p Poll) answer(head, body []byte) { _ = writeReply(p.Conn, p.ClosesConnection, head, body) }
 
 func readBody(request *http.Request) ([]byte, error) {
 	if request.ContentLength == 0 {
@@ -124,9 +140,9 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 	}
 	switch request.Method + " " + path {
 	case "GET " + string(InvocationNext):
-		return s.acceptPoll(conn, InvocationNext)
+		return s.acceptPoll(Poll{InvocationNext, conn, request.Close})
 	case "GET " + string(RestoreNext):
-		return s.acceptPoll(conn, RestoreNext)
+		return s.acceptPoll(Poll{RestoreNext, conn, request.Close})
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted
@@ -163,20 +179,20 @@ func parseResult(request *http.Request, isError bool, body []byte) Result {
 	return Result{Body: body, FunctionError: parseErrorObject(errorType, body).Type}
 }
 
-func (s *Session) acceptPoll(conn net.Conn, endpoint Endpoint) []byte {
+func (s *Session) acceptPoll(poll Poll) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.cause != nil || s.poller != nil || s.state == stateRunning:
+	case s.cause != nil || s.poll.Conn != nil || s.state == stateRunning:
 		return replyInvalidState
-	case endpoint == InvocationNext:
+	case poll.Endpoint == InvocationNext:
 		s.setStateLocked(stateIdle)
 	case s.state == stateInitializing || s.state == stateSnapshotPoint:
 		s.setStateLocked(stateSnapshotPoint)
 	default:
 		return replyInvalidState
 	}
-	s.poller = conn
+	s.poll = poll
 	return nil
 }
 

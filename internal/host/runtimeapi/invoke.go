@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strconv"
 	"time"
 )
@@ -28,7 +27,7 @@ type run struct {
 // and that the invocation should run elsewhere. After an error, or a result that
 // is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
-	current, conn, err := s.beginRun(ctx, invocation)
+	current, poll, err := s.beginRun(ctx, invocation)
 	if posted, ok := errors.AsType[*startError](err); ok {
 		result := newErrorResult(posted.Type, "%s", posted.Message)
 		result.DeliveredAt, result.LogTail = time.Now(), s.log.take()
@@ -37,15 +36,14 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 		return Result{}, fmt.Errorf("deliver invocation %q: %w", invocation.ID, err)
 	}
 
-	// Ending the session closes conn, which also interrupts a blocked write.
+	// Ending the session closes the connection, which also interrupts a blocked write.
 	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, func() { s.end(errHandlerTimeout) })
 	defer stopTimeout()
 	stopCancel := context.AfterFunc(ctx, func() { s.Fail(context.Cause(ctx)) })
 	defer stopCancel()
 
 	deliveredAt := time.Now()
-	reply := net.Buffers{formatEventHeader(invocation, deliveredAt), invocation.Event}
-	_, _ = reply.WriteTo(conn) // a process that closed conn will exit or time out
+	poll.answer(formatEventHeader(invocation, deliveredAt), invocation.Event)
 	if invocation.OnDelivered != nil {
 		invocation.OnDelivered(deliveredAt)
 	}
@@ -59,21 +57,21 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	return result, nil
 }
 
-// beginRun waits for a poll and claims its connection.
-func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, net.Conn, error) {
+// beginRun waits for a poll and claims it.
+func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Poll, error) {
 	if err := s.waitIdle(ctx, invocation.Timeout, invocation.StallTime); err != nil {
-		return nil, nil, err
+		return nil, Poll{}, err
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	conn := s.poller
-	if conn == nil {
-		return nil, nil, errors.Join(errNotIdle, s.cause)
+	poll := s.poll
+	if poll.Conn == nil {
+		return nil, Poll{}, errors.Join(errNotIdle, s.cause)
 	}
-	s.poller, s.run = nil, &run{id: invocation.ID}
+	s.poll, s.run = Poll{}, &run{id: invocation.ID}
 	s.setStateLocked(stateRunning)
-	return s.run, conn, nil
+	return s.run, poll, nil
 }
 
 // finishRun decides the outcome. cause is nil if the session is still alive.

@@ -3,7 +3,6 @@ package runtimeapi
 import (
 	"context"
 	"fmt"
-	"net"
 	"time"
 )
 
@@ -20,17 +19,17 @@ const (
 
 var errRestoreTimeout = fmt.Errorf("the process did not ask for an event within %v", restoreTimeout)
 
-// Resume attaches a restored copy. conn replaces the connection on which the
-// checkpointed process had sent a request for endpoint. The copy need not be
+// Resume attaches a restored copy. poll.Conn replaces the connection on which the
+// checkpointed process had sent the poll. The copy need not be
 // running yet: replies wait in the socket buffer.
-func (s *Session) Resume(conn net.Conn, endpoint Endpoint) {
+func (s *Session) Resume(poll Poll) {
 	s.mu.Lock()
-	if !s.addConnectionLocked(conn) {
+	if !s.addConnectionLocked(poll.Conn) {
 		s.mu.Unlock()
 		return
 	}
-	s.poller = conn
-	if endpoint == RestoreNext {
+	s.poll = poll
+	if poll.Endpoint == RestoreNext {
 		s.setStateLocked(stateSnapshotPoint)
 	} else {
 		s.setStateLocked(stateIdle)
@@ -82,19 +81,19 @@ func (s *Session) waitRestored(ctx context.Context, stallTime func() time.Durati
 	return isInHooks, err
 }
 
-func (s *Session) isIdleLocked() bool    { return s.state == stateIdle && s.poller != nil }
+func (s *Session) isIdleLocked() bool    { return s.state == stateIdle && s.poll.Conn != nil }
 func (s *Session) isInHooksLocked() bool { return s.state == stateRestoring && s.hasHooks }
 
 // answerRestorePoll answers a pending /restore/next.
 func (s *Session) answerRestorePoll() {
 	s.mu.Lock()
-	conn := s.poller
-	if s.state != stateSnapshotPoint || conn == nil {
+	poll := s.poll
+	if s.state != stateSnapshotPoint || poll.Conn == nil {
 		s.mu.Unlock()
 		return
 	}
-	s.poller = nil
+	s.poll = Poll{}
 	s.setStateLocked(stateRestoring)
 	s.mu.Unlock()
-	_, _ = conn.Write(replyRestored) // the connection's reader sees any failure
+	poll.answer(replyRestored, nil)
 }

@@ -88,6 +88,8 @@ const (
 type Poll struct {
 	Endpoint Endpoint
 	Conn     net.Conn
+	// ClosesConnection reports that the request asked for the connection to be closed after the reply.
+	ClosesConnection bool
 }
 
 // FormatFunctionARN returns the value of Invocation.FunctionARN for a function.

@@ -31,10 +31,10 @@ type Session struct {
 	state       state
 	changed     chan struct{} // closed at the next change; nil when nobody waits
 	connections []net.Conn
-	poller      net.Conn // holds the unanswered poll, if any
-	run         *run     // the invocation in progress, if any
-	hasHooks    bool     // the function's own after-restore hooks have begun
-	cause       error    // why the session ended; nil while it is alive
+	poll        Poll  // the unanswered poll; the zero value if there is none
+	run         *run  // the invocation in progress, if any
+	hasHooks    bool  // the function's own after-restore hooks have begun
+	cause       error // why the session ended; nil while it is alive
 }
 
 // NewSession returns a session whose process is initializing.
@@ -53,11 +53,8 @@ func (s *Session) Serve(conn net.Conn) {
 func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 	var poll Poll
 	err := s.waitUntil(ctx, func() bool {
-		poll = Poll{Endpoint: InvocationNext, Conn: s.poller}
-		if s.state == stateSnapshotPoint {
-			poll.Endpoint = RestoreNext
-		}
-		return s.poller != nil
+		poll = s.poll
+		return poll.Conn != nil
 	})
 	if err != nil {
 		return Poll{}, s.convertToInitError(err)
@@ -93,7 +90,7 @@ func (s *Session) end(cause error) {
 	}
 	s.cause = cause
 	connections := s.connections
-	s.connections, s.poller = nil, nil
+	s.connections, s.poll = nil, Poll{}
 	s.notifyLocked()
 	s.mu.Unlock()
 
@@ -163,7 +160,7 @@ func (s *Session) removeConnection(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.connections = slices.DeleteFunc(s.connections, func(other net.Conn) bool { return other == conn })
-	if s.poller == conn {
-		s.poller = nil
+	if s.poll.Conn == conn {
+		s.poll = Poll{}
 	}
 }

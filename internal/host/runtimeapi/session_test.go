@@ -80,7 +80,7 @@ func startInvoke(ctx context.Context, session *Session, invocation Invocation) f
 // startRun returns a restored copy that has just received invocation "id".
 func startRun(t *testing.T, invocation Invocation) (*Session, *runtimeClient, func() (Result, error)) {
 	session := newSession(t)
-	client := connectClient(t, func(conn net.Conn) { session.Resume(conn, InvocationNext) })
+	client := connectClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
 	invocation.ID, invocation.Timeout = "id", testTimeout
 	wait := startInvoke(t.Context(), session, invocation)
 	client.receive(http.StatusOK)
@@ -103,7 +103,7 @@ func TestSnapshotPointIsTheFirstPoll(t *testing.T) {
 
 func TestRestoredCopyRunsHooksThenServesEvents(t *testing.T) {
 	session := newSession(t)
-	client := connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) })
+	client := connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) })
 	client.receive(http.StatusOK)
 	client.poll(InvocationNext)
 
@@ -222,7 +222,7 @@ func TestTimeoutExcludesStallTime(t *testing.T) {
 func TestTimeoutInterruptsUnreadEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := newSession(t)
-		connectClient(t, func(conn net.Conn) { session.Resume(conn, InvocationNext) })
+		connectClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
 		result, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: time.Second})
 		require.NoError(t, err)
 		assert.Equal(t, ErrorTypeTimeout, result.FunctionError)
@@ -232,7 +232,7 @@ func TestTimeoutInterruptsUnreadEvent(t *testing.T) {
 func TestRestoreThatNeverPollsIsAPlatformError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := newSession(t)
-		connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) }).receive(http.StatusOK)
+		connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) }).receive(http.StatusOK)
 		_, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: time.Second})
 		assert.ErrorIs(t, err, errRestoreTimeout)
 	})
@@ -241,7 +241,7 @@ func TestRestoreThatNeverPollsIsAPlatformError(t *testing.T) {
 func TestHookThatHangsIsAFunctionTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := newSession(t)
-		client := connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) })
+		client := connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) })
 		client.receive(http.StatusOK)
 		const restoreTime = 30 * time.Second
 		time.AfterFunc(restoreTime, func() { client.post("/restore/hooks", "", http.StatusAccepted) })
@@ -256,7 +256,7 @@ func TestHookThatHangsIsAFunctionTimeout(t *testing.T) {
 func TestHookTimeoutExcludesStallTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := newSession(t)
-		connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) }).receive(http.StatusOK)
+		connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) }).receive(http.StatusOK)
 		session.ReportHooksStarted()
 		const stall = 3 * restoreTimeout
 		startedAt := time.Now()
@@ -270,7 +270,7 @@ func TestHookTimeoutExcludesStallTime(t *testing.T) {
 
 func TestExitBeforeHooksIsAPlatformError(t *testing.T) {
 	session := newSession(t)
-	connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) }).receive(http.StatusOK)
+	connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) }).receive(http.StatusOK)
 	session.ReportExit(errors.New("exit status 127"))
 	_, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: testTimeout})
 	assert.ErrorContains(t, err, "exit status 127")
@@ -278,7 +278,7 @@ func TestExitBeforeHooksIsAPlatformError(t *testing.T) {
 
 func TestCancelEndsInvocation(t *testing.T) {
 	session := newSession(t)
-	client := connectClient(t, func(conn net.Conn) { session.Resume(conn, InvocationNext) })
+	client := connectClient(t, func(conn net.Conn) { session.Resume(Poll{Endpoint: InvocationNext, Conn: conn}) })
 	ctx, cancel := context.WithCancel(t.Context())
 	wait := startInvoke(ctx, session, Invocation{ID: "id", Timeout: testTimeout})
 	client.receive(http.StatusOK)
@@ -289,7 +289,7 @@ func TestCancelEndsInvocation(t *testing.T) {
 
 func TestFailedRestoreHookIsAFunctionError(t *testing.T) {
 	session := newSession(t)
-	client := connectClient(t, func(conn net.Conn) { go session.Resume(conn, RestoreNext) })
+	client := connectClient(t, func(conn net.Conn) { go session.Resume(Poll{Endpoint: RestoreNext, Conn: conn}) })
 	client.receive(http.StatusOK)
 	client.send(http.MethodPost, "/restore/error", `{"errorType":"Runtime.AfterRestoreError","errorMessage":"no database"}`)
 	result, err := session.Invoke(t.Context(), Invocation{ID: "id", Timeout: testTimeout})

@@ -91,7 +91,8 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
 		return s.capture(ctx, tracer, directory, logInfo.Sys().(*syscall.Stat_t).Ino, poll, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
-			ResumesInHooks: spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
+			ClosesConnection: poll.ClosesConnection,
+			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 		})
 	})
 	if unsupported, ok := errors.AsType[*checkpoint.UnsupportedError](err); ok {

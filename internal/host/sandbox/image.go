@@ -18,10 +18,11 @@ import (
 
 // metadata is what a snapshot records beside the state of its process.
 type metadata struct {
-	Endpoint    runtimeapi.Endpoint
-	MemoryMB    int
-	AllowEgress []string
-	CPUFeatures cpufeature.Set
+	Endpoint         runtimeapi.Endpoint
+	ClosesConnection bool // see runtimeapi.Poll
+	MemoryMB         int
+	AllowEgress      []string
+	CPUFeatures      cpufeature.Set
 	// ResumesInHooks is set if a copy runs the function's code from its first instruction, as a
 	// provided runtime does.
 	ResumesInHooks bool `json:",omitempty"`
@@ -104,7 +105,7 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
 	s.start(i.entry, mounts)
-	s.session.Resume(s.process.RuntimeAPI, i.metadata.Endpoint)
+	s.session.Resume(runtimeapi.Poll{Endpoint: i.metadata.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: i.metadata.ClosesConnection})
 	return s, nil
 }
 
