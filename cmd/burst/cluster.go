@@ -11,6 +11,8 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
+const combineRolesUsage = "make each store a scheduler and a gateway too, in one process named core-N"
+
 func newClusterCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{Use: "cluster", Short: "Run a cluster on this machine and inject faults"}
@@ -36,6 +38,7 @@ func newClusterCommand() *cobra.Command {
 		return cluster.DropCaches(ctx)
 	})
 	addAction("kill NODE", "Send SIGKILL to a node and its sandboxes", (*localcluster.Cluster).Kill)
+	addAction("stop NODE", "Send SIGTERM to a node and wait for its exit", (*localcluster.Cluster).Stop)
 	addAction("pause NODE", "Stop a node and its sandboxes", (*localcluster.Cluster).Pause)
 	addAction("resume NODE", "Continue a paused node", (*localcluster.Cluster).Resume)
 	addAction("restart NODE", "Start a node again under its name and URLs", (*localcluster.Cluster).Restart)
@@ -72,6 +75,7 @@ Flags after -- go to every "burst node".`,
 	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "number of gateways")
 	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "number of schedulers")
 	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "number of stores: 1, or at least 3")
+	flags.BoolVar(&options.CombineRoles, "combine-roles", false, combineRolesUsage)
 	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default: that of \"burst node\")")
 	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "cap on each node's traffic in each direction, in Mbit/s")
 	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default: that of \"burst node\")")

@@ -34,6 +34,8 @@ func (t *loadTarget) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the temporary cluster")
 	flags.IntVar(&o.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the temporary cluster")
 	flags.IntVar(&o.Stores, "stores", localcluster.DefaultStores, "stores of the temporary cluster")
+	flags.BoolVar(&o.CombineRoles, "combine-roles", false, "in the temporary cluster, "+combineRolesUsage)
+	flags.StringVar(&o.Binary, "binary", "", "burst `EXECUTABLE` of the temporary cluster's nodes (default: this one)")
 	flags.IntVar(&o.Slots, "slots", 0, "slots of each host of the temporary cluster (default: enough for the load)")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "further burst node flag for the temporary cluster, as --node-flag=--NAME=VALUE")
 	flags.BoolVar(&t.keepsDirectory, "keep", false, "keep the temporary cluster's logs and data")

@@ -20,6 +20,7 @@ type verifyRun struct {
 	target       loadTarget
 	historyPath  string
 	ignoreTiming bool
+	upgrades     bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -42,6 +43,7 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.Uint64Var(&o.Seed, "seed", 0, "selects the faults and the clients' choices (default: random)")
 	flags.IntVar(&o.FaultCount, "faults", len(verify.ListFaultKinds()), "faults to inject into a local cluster")
 	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", verify.ListFaultKinds(), "faults to draw from")
+	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time")
 	flags.IntVar(&o.MinInvocationCount, "invocations", 0, "go on until this many invocations were made")
 	flags.DurationVar(&o.MinDuration, "duration", 30*time.Second, "go on for at least this long")
 	flags.IntVar(&o.ClientCount, "clients", 64, "concurrent clients")
@@ -60,6 +62,11 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	options.Seed, options.Progress = chooseSeed(options.Seed), os.Stderr
 	if err := options.Validate(); err != nil {
 		return err
+	}
+	if r.upgrades {
+		if options.UpgradeBinary, err = os.Executable(); err != nil {
+			return err
+		}
 	}
 	// With all hosts the load fits; with one missing, some of it may be refused.
 	if cluster := &r.target.options; cluster.Slots == 0 {

@@ -87,6 +87,9 @@ func (c *Cluster) DataDirectory(name string) string { return filepath.Join(c.dir
 // LogPath returns the file that receives a node's output.
 func (c *Cluster) LogPath(name string) string { return filepath.Join(c.directory, name, "node.log") }
 
+// ListNodes returns the nodes as they were when the handle was created. GetNode has current process IDs.
+func (c *Cluster) ListNodes() []Node { return slices.Clone(c.initial.Nodes) }
+
 // NodeNames returns the names of the nodes that have a role.
 func (c *Cluster) NodeNames(role string) []string {
 	var names []string

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,18 @@ func (c *Cluster) Kill(_ context.Context, name string) error {
 		return err
 	}
 	return killNodes([]Node{node})
+}
+
+// Stop sends SIGTERM to a node, as a supervisor does, and waits until it has exited.
+func (c *Cluster) Stop(_ context.Context, name string) error {
+	node, err := c.getRunningNode(name)
+	if err != nil {
+		return err
+	}
+	if err := signalProcesses(syscall.SIGTERM, node.PID); err != nil {
+		return err
+	}
+	return waitForExit([]Node{node})
 }
 
 // Pause stops a node and its sandboxes.
@@ -49,10 +62,16 @@ func (c *Cluster) Resume(_ context.Context, name string) error {
 // Restart kills a node if it is running, starts it again, and waits until it answers HTTP. The node
 // may still be catching up then, or waiting for other nodes to return.
 func (c *Cluster) Restart(ctx context.Context, name string) error {
+	return c.RestartWithBinary(ctx, name, "")
+}
+
+// RestartWithBinary is Restart with another burst executable, which later restarts keep. An empty
+// binary means the node's current one.
+func (c *Cluster) RestartWithBinary(ctx context.Context, name, binary string) error {
 	if err := c.Kill(ctx, name); err != nil {
 		return err
 	}
-	node, err := c.startAgain(name)
+	node, err := c.startAgain(name, binary)
 	if err != nil {
 		return err
 	}
@@ -61,7 +80,7 @@ func (c *Cluster) Restart(ctx context.Context, name string) error {
 	return c.waitForNode(ctx, node, func(int) bool { return true })
 }
 
-func (c *Cluster) startAgain(name string) (Node, error) {
+func (c *Cluster) startAgain(name, binary string) (Node, error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return Node{}, err
@@ -78,6 +97,7 @@ func (c *Cluster) startAgain(name string) (Node, error) {
 	if node.IsRunning() {
 		return *node, nil // a concurrent restart came first
 	}
+	node.Command[0] = cmp.Or(binary, node.Command[0])
 	if err := c.startProcess(node); err != nil {
 		return Node{}, err
 	}

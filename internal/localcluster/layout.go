@@ -41,6 +41,9 @@ type Options struct {
 	Binary string
 
 	Hosts, Gateways, Schedulers, Stores int
+	// CombineRoles makes each store a scheduler and a gateway too, in one process named core-N.
+	// Gateways and Schedulers are then ignored.
+	CombineRoles bool
 
 	// Slots and CacheBytes apply to each host, and LinkMbit to every node.
 	Slots      int
@@ -53,17 +56,26 @@ type Options struct {
 	Detach bool
 }
 
+// nodeGroup is a set of nodes with the same roles, named NAME-0 and up.
+type nodeGroup struct {
+	name  string
+	roles []string
+	count int
+}
+
+func (o Options) listNodeGroups() []nodeGroup {
+	newGroup := func(role string, count int) nodeGroup { return nodeGroup{role, []string{role}, count} }
+	stores, hosts := newGroup(api.RoleStore, cmp.Or(o.Stores, DefaultStores)), newGroup(api.RoleHost, cmp.Or(o.Hosts, DefaultHosts))
+	if o.CombineRoles {
+		return []nodeGroup{{"core", []string{api.RoleStore, api.RoleScheduler, api.RoleGateway}, stores.count}, hosts}
+	}
+	return []nodeGroup{
+		stores, newGroup(api.RoleScheduler, cmp.Or(o.Schedulers, DefaultSchedulers)), newGroup(api.RoleGateway, cmp.Or(o.Gateways, DefaultGateways)), hosts,
+	}
+}
+
 // planNodes names the nodes and fixes their addresses and commands.
 func (c *Cluster) planNodes(options Options) (Description, error) {
-	counts := []struct {
-		role  string
-		count int
-	}{
-		{api.RoleStore, cmp.Or(options.Stores, DefaultStores)},
-		{api.RoleScheduler, cmp.Or(options.Schedulers, DefaultSchedulers)},
-		{api.RoleGateway, cmp.Or(options.Gateways, DefaultGateways)},
-		{api.RoleHost, cmp.Or(options.Hosts, DefaultHosts)},
-	}
 	if options.Stores == 2 {
 		return Description{}, errors.New("store count 2 must be 1, or at least 3: a quorum of two stores cannot lose either")
 	}
@@ -71,32 +83,33 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 	// A loopback address of its own keeps a stopped node's ports free from other clusters.
 	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
 	var stores []string
-	for _, group := range counts {
+	for _, group := range options.listNodeGroups() {
 		if group.count < 1 || group.count > maxNodeCount-len(description.Nodes) {
-			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.role, group.count, maxNodeCount)
+			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.name, group.count, maxNodeCount)
 		}
 		for index := range group.count {
 			port := uint16(firstPort + 2*len(description.Nodes))
 			address := netip.AddrPortFrom(ip, port).String()
 			node := Node{
-				Name:        fmt.Sprintf("%s-%d", group.role, index),
-				Roles:       []string{group.role},
+				Name:        fmt.Sprintf("%s-%d", group.name, index),
+				Roles:       group.roles,
 				HTTPAddress: netip.AddrPortFrom(ip, port+1).String(),
 			}
 			node.MetricsURL = "http://" + node.HTTPAddress + "/metrics"
 			node.Command = []string{
-				options.Binary, "node", "--name", node.Name, "--roles", group.role,
+				options.Binary, "node", "--name", node.Name, "--roles", strings.Join(group.roles, ","),
 				"--listen", address, "--http-listen", node.HTTPAddress,
 				"--data-dir", c.DataDirectory(node.Name), "--cert-dir", c.certificateDirectory(node.Name),
 				"--allow-fault-injection",
 			}
-			switch group.role {
-			case api.RoleStore:
+			if node.HasRole(api.RoleStore) {
 				stores = append(stores, node.Name+"="+address)
-			case api.RoleGateway:
+			}
+			if node.HasRole(api.RoleGateway) {
 				node.URL = "http://" + node.HTTPAddress
 				description.Gateways = append(description.Gateways, node.URL)
-			case api.RoleHost:
+			}
+			if node.HasRole(api.RoleHost) {
 				threadCount := min(runtime.NumCPU(), max(minThreadsPerNode, oversubscription*runtime.NumCPU()/group.count))
 				node.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
 			}

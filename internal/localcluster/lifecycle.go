@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -24,10 +25,8 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if c.directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
-	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	if options.Binary, err = FindBinary(options.Binary); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return nil, err
@@ -45,6 +44,18 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 		err = errors.Join(err, c.discard())
 	}
 	return nil, err
+}
+
+// FindBinary returns the absolute path of the executable name, or of this process's if name is empty.
+func FindBinary(name string) (string, error) {
+	if name == "" {
+		return os.Executable()
+	}
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
 
 // startNodes leaves no node running if it fails. isNew reports that it has planned a new cluster.

@@ -15,7 +15,7 @@ const (
 	startTimeout = 3 * time.Minute
 	pollInterval = 20 * time.Millisecond
 	probeTimeout = 2 * time.Second
-	logTailBytes = 2000
+	logTailBytes = 3000
 )
 
 // probeClient ignores proxy settings, since nodes listen on loopback.
@@ -94,6 +94,15 @@ func pollUntil(ctx context.Context, check func() (done bool, err error)) error {
 			return errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+// FormatLogTails returns the end of every node's log.
+func (c *Cluster) FormatLogTails() string {
+	var text strings.Builder
+	for _, node := range c.initial.Nodes {
+		fmt.Fprintf(&text, "log of %s:\n%s\n", node.Name, c.readLogTail(node))
+	}
+	return text.String()
 }
 
 func (c *Cluster) readLogTail(node Node) string {

@@ -166,6 +166,10 @@ func killNodes(nodes []Node) error {
 			return err
 		}
 	}
+	return waitForExit(nodes)
+}
+
+func waitForExit(nodes []Node) error {
 	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
 	defer cancel()
 	for _, node := range nodes {

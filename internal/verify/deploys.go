@@ -85,6 +85,7 @@ func (l *deployLoop) deployNext(ctx context.Context) error {
 		deploy.Error = err.Error()
 	}
 	l.deploys = append(l.deploys, deploy)
+	l.finishedDeployCount.Add(1)
 	return err
 }
 

@@ -54,15 +54,17 @@ type plannedFault struct {
 }
 
 // planFaults draws faultCount faults. Every kind occurs once before any occurs again.
-func planFaults(seed uint64, faultCount int, kinds []string, listNodes func(role string) []string) []plannedFault {
+func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluster.Node) []plannedFault {
 	random := rand.New(rand.NewPCG(seed, 0))
 	var plan []plannedFault
 	for len(plan) < faultCount {
 		for _, index := range random.Perm(len(kinds)) {
 			fault := plannedFault{duration: time.Duration(random.Int64N(int64(maxShortFault))) + time.Duration(random.IntN(2))*minLongFault}
 			fault.Role, fault.Action, _ = strings.Cut(kinds[index], ":")
-			if nodes := listNodes(fault.Role); len(nodes) > 0 {
-				fault.Node = nodes[random.IntN(len(nodes))]
+			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node localcluster.Node) bool { return !node.HasRole(fault.Role) })
+			if len(candidates) > 0 {
+				node := candidates[random.IntN(len(candidates))]
+				fault.Node, fault.NodeRoles = node.Name, node.Roles
 			}
 			plan = append(plan, fault)
 		}
@@ -115,16 +117,13 @@ func (s *session) injectFault(ctx context.Context, fault plannedFault) error {
 		history.ActionIsolate: {cluster.Isolate, wait, cluster.Heal},
 		history.ActionWipe:    {cluster.Kill, cluster.Wipe, wait, cluster.Restart},
 		history.ActionCorrupt: {cluster.Kill, cluster.Corrupt, wait, cluster.Restart},
+		history.ActionUpgrade: s.listUpgradeSteps(fault),
 		history.ActionRollback: {
 			cluster.Kill, s.saveDisk, cluster.Restart, waitForRecovery, wait,
 			cluster.Kill, s.restoreDisk, cluster.Restart,
 		},
 	}[fault.Action]
-	description, err := cluster.Describe()
-	if err != nil {
-		return err
-	}
-	nodes := slices.DeleteFunc(description.Nodes, func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
+	nodes := slices.DeleteFunc(cluster.ListNodes(), func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
 	for _, step := range steps {
 		var group errgroup.Group
 		for _, node := range nodes {

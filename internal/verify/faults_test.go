@@ -4,14 +4,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
 func TestPlanFaultsIsSeededAndCoversEveryKind(t *testing.T) {
 	kinds := ListFaultKinds()
-	listNodes := func(role string) []string { return []string{role + "-0", role + "-1"} }
-	plan := planFaults(7, len(kinds), kinds, listNodes)
-	require.Equal(t, plan, planFaults(7, len(kinds), kinds, listNodes))
-	require.NotEqual(t, plan, planFaults(8, len(kinds), kinds, listNodes))
+	nodes := []localcluster.Node{{Name: "store-0", Roles: []string{"store"}}, {Name: "store-1", Roles: []string{"store"}}}
+	plan := planFaults(7, len(kinds), kinds, nodes)
+	require.Equal(t, plan, planFaults(7, len(kinds), kinds, nodes))
+	require.NotEqual(t, plan, planFaults(8, len(kinds), kinds, nodes))
 
 	var actual []string
 	for _, fault := range plan {

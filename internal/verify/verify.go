@@ -6,6 +6,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -29,7 +30,9 @@ type Options struct {
 	ClientConfig client.Config
 	// Cluster receives the faults. It is nil for a remote cluster, whose faults come from outside.
 	Cluster *localcluster.Cluster
-	Seed    uint64
+	// UpgradeBinary, if set, replaces the executable of each node of Cluster in turn, before the faults.
+	UpgradeBinary string
+	Seed          uint64
 	// FaultKinds is a subset of ListFaultKinds.
 	FaultKinds         []string
 	FaultCount         int
@@ -70,14 +73,18 @@ type session struct {
 	pool      *probe.Pool
 	functions []workload.Function
 
-	invocationCount atomic.Int64
-	hasFinalTimeout atomic.Bool
+	invocationCount     atomic.Int64
+	finishedDeployCount atomic.Int64
+	hasFinalTimeout     atomic.Bool
 }
 
 func (s *session) getElapsed() time.Duration { return time.Since(s.origin) }
 
 // Run returns the history of one run. An error means that the run could not take place.
 func Run(ctx context.Context, options Options) (_ *history.History, err error) {
+	if options.UpgradeBinary != "" && options.Cluster == nil {
+		return nil, errors.New("--upgrade needs a local cluster; unset BURST_ENDPOINT or pass --dir")
+	}
 	s := &session{options: options, origin: time.Now()}
 	s.runName = strconv.FormatInt(s.origin.UnixMilli(), 36)
 	if s.cluster, err = client.New(options.ClientConfig); err != nil {
@@ -171,7 +178,11 @@ func (s *session) listLimits(ctx context.Context) (history.Limits, error) {
 func (s *session) runUntilDone(ctx context.Context) (faults []history.Fault) {
 	end := time.Now().Add(s.options.MinDuration)
 	if cluster := s.options.Cluster; cluster != nil {
-		faults = s.injectFaults(ctx, planFaults(s.options.Seed, s.options.FaultCount, s.options.FaultKinds, cluster.NodeNames))
+		plan := planFaults(s.options.Seed, s.options.FaultCount, s.options.FaultKinds, cluster.ListNodes())
+		if s.options.UpgradeBinary != "" {
+			plan = append(planUpgrade(s.options.Seed, cluster.ListNodes()), plan...)
+		}
+		faults = s.injectFaults(ctx, plan)
 	}
 	if len(faults) > 0 && faults[len(faults)-1].Error != "" {
 		return faults

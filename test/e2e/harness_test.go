@@ -29,7 +29,6 @@ const (
 	waitTimeout     = 2 * time.Minute
 	pollInterval    = 50 * time.Millisecond
 	coresPerCluster = 6
-	logTailBytes    = 3000
 )
 
 var (
@@ -82,14 +81,8 @@ func adoptCluster(t *testing.T, cluster *localcluster.Cluster) *testCluster {
 	t.Cleanup(func() {
 		gateways.Close()
 		assert.NoError(t, cluster.Down())
-		if !t.Failed() {
-			return
-		}
-		description, err := cluster.Describe()
-		assert.NoError(t, err)
-		for _, node := range description.Nodes {
-			content, _ := os.ReadFile(cluster.LogPath(node.Name))
-			t.Logf("log of %s:\n%s", node.Name, content[max(0, len(content)-logTailBytes):])
+		if t.Failed() {
+			t.Log(cluster.FormatLogTails())
 		}
 	})
 	return &testCluster{Cluster: cluster, client: gateways}

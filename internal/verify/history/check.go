@@ -173,7 +173,7 @@ func (c *checker) hasFault(from, to time.Duration, matches func(Fault) bool) boo
 
 // hasPause reports whether a node with the role may have been paused between from and to.
 func (c *checker) hasPause(role string, from, to time.Duration) bool {
-	return c.hasFault(from, to, func(fault Fault) bool { return fault.Role == role && fault.Action == ActionPause })
+	return c.hasFault(from, to, func(fault Fault) bool { return fault.hasRole(role) && fault.Action == ActionPause })
 }
 
 func (c *checker) checkDecided(s *subject) error {

@@ -102,19 +102,24 @@ const (
 	ActionWipe     = "wipe"
 	ActionCorrupt  = "corrupt"
 	ActionRollback = "rollback"
+	ActionUpgrade  = "upgrade"
 )
 
 // Fault is one injected fault. Faults do not overlap and are listed in order.
 type Fault struct {
-	Role   string        `json:"role"`
-	Action string        `json:"action"`
-	Node   string        `json:"node,omitempty"`
-	Began  time.Duration `json:"began_ns"`
+	Role   string `json:"role"`
+	Action string `json:"action"`
+	Node   string `json:"node,omitempty"`
+	// NodeRoles are all roles of Node. The fault affects each of them.
+	NodeRoles []string      `json:"node_roles,omitempty"`
+	Began     time.Duration `json:"began_ns"`
 	// Recovered is the time at which the cluster could lose another node again.
 	Recovered time.Duration `json:"recovered_ns"`
 	// Error is set if the cluster did not recover, or a node exited by itself.
 	Error string `json:"error,omitempty"`
 }
+
+func (f Fault) hasRole(role string) bool { return f.Role == role || slices.Contains(f.NodeRoles, role) }
 
 // Limits holds the most handlers that may run at once. Zero means no limit.
 type Limits struct {

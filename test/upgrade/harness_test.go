@@ -1,0 +1,169 @@
+//go:build upgrade
+
+// Package upgrade tests this checkout against the last release, which it builds from the git history.
+package upgrade
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+const (
+	releasedCommit = "5f5ce0b"
+	// waitTimeout bounds every wait. It is long because no test here measures speed.
+	waitTimeout = 2 * time.Minute
+	stateMB     = 2
+)
+
+// build is one commit's executable and the directory of its example packages.
+type build struct{ binary, exampleDirectory string }
+
+var released, current build
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "burst-upgrade-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	const checkout = "../.."
+	archivePath, releasedSource := filepath.Join(directory, "source.tar"), filepath.Join(directory, "source")
+	mustRun(checkout, "git", "archive", "--prefix", "source/", "--output", archivePath, releasedCommit)
+	mustRun(directory, "tar", "-xf", archivePath)
+	released, current = mustBuild("released", releasedSource, directory), mustBuild("current", checkout, directory)
+	m.Run()
+}
+
+func mustRun(directory string, arguments ...string) {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%s: %v\n%s", command, err, output))
+	}
+}
+
+func mustBuild(name, sourceDirectory, outputDirectory string) build {
+	b := build{filepath.Join(outputDirectory, name, "burst"), filepath.Join(outputDirectory, name, "examples")}
+	// With -trimpath, the build cache serves a source tree that is in a new directory in each run.
+	mustRun(sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-o", b.binary, "./cmd/burst")
+	mustRun(sourceDirectory, "cp", "-rT", "examples", b.exampleDirectory)
+	mustRun(sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-o", filepath.Join(b.exampleDirectory, "payment", "bootstrap"), "./examples/payment")
+	return b
+}
+
+// run returns the standard output of a burst command that must succeed.
+func (b build) run(t *testing.T, environment []string, arguments ...string) []byte {
+	t.Helper()
+	output, err := b.execute(t.Context(), environment, arguments...)
+	require.NoError(t, err)
+	return output
+}
+
+func (b build) execute(ctx context.Context, environment []string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, b.binary, arguments...)
+	var stderr bytes.Buffer
+	command.Env, command.Stderr = append(os.Environ(), environment...), &stderr
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w\n%s\n%s", command, err, output, &stderr)
+	}
+	return output, err
+}
+
+// testCluster is a local cluster with a client of this checkout.
+type testCluster struct {
+	*localcluster.Cluster
+	client *client.Client
+	// environment points the command line at the cluster.
+	environment []string
+}
+
+// startCluster runs `burst cluster up` on directory. The cluster stops when the test ends.
+func (b build) startCluster(t *testing.T, directory string, flags ...string) *testCluster {
+	t.Helper()
+	b.run(t, []string{"XDG_CACHE_HOME=" + t.TempDir()}, append([]string{"cluster", "up", "--detach", "--dir", directory}, flags...)...)
+	cluster, err := localcluster.Open(directory)
+	require.NoError(t, err)
+	return adoptCluster(t, cluster)
+}
+
+// adoptCluster stops cluster when the test ends, and prints its logs after a failure.
+func adoptCluster(t *testing.T, cluster *localcluster.Cluster) *testCluster {
+	config := cluster.ClientConfig()
+	gateways, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		gateways.Close()
+		assert.NoError(t, cluster.Down())
+		if t.Failed() {
+			t.Log(cluster.FormatLogTails())
+		}
+	})
+	return &testCluster{cluster, gateways, []string{"BURST_ENDPOINT=" + strings.Join(config.Endpoints, ","), "BURST_TOKEN=" + config.Token}}
+}
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// deployment is a version of an example, with the seed of its state.
+type deployment struct {
+	api.Version
+	seed uint64
+}
+
+// deployExample deploys with b's command line, so the bundle has b's language bootstrap.
+func (c *testCluster) deployExample(t *testing.T, b build, example examples.Example, seed uint64, flags ...string) deployment {
+	t.Helper()
+	arguments := []string{
+		"deploy", example.Name, filepath.Join(b.exampleDirectory, example.Name), "--json", "--runtime", example.Runtime, "--handler", example.Handler,
+		"--timeout", "5m", "--env", "STATE_SEED=" + strconv.FormatUint(seed, 10), "--env", "STATE_MB=" + strconv.Itoa(stateMB),
+	}
+	return deployment{decodeJSON[api.Version](t, b.run(t, c.environment, append(arguments, flags...)...)), seed}
+}
+
+// invoke retries refusals until the request has a result.
+func (c *testCluster) invoke(t *testing.T, request client.Request) *client.Invocation {
+	t.Helper()
+	invocation, err := c.client.Invoke(newContext(t), request)
+	require.NoError(t, err, "invoke %s with ID %s", request.Function, request.ID)
+	return invocation
+}
+
+func (d deployment) newRequest(id string, event workload.Event, eventBytes int) client.Request {
+	return client.Request{Function: d.Function, ID: id, Event: workload.EncodeEvent(event, eventBytes)}
+}
+
+// checkAnswer requires that invocation is the answer of d to event.
+func (d deployment) checkAnswer(t *testing.T, id string, event workload.Event, invocation *client.Invocation) {
+	t.Helper()
+	require.Empty(t, invocation.FunctionError, "%s on %s: %s", d.Function, invocation.Host, invocation.Body)
+	require.Equal(t, d.Version.Version, invocation.Version)
+	require.NoError(t, workload.NewOracle(d.seed, stateMB).Check(id, event, decodeJSON[workload.Answer](t, invocation.Body)))
+}
+
+func decodeJSON[T any](t *testing.T, content []byte) (document T) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal(content, &document), "%s", content)
+	return document
+}

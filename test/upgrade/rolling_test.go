@@ -1,0 +1,80 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+// `burst verify --upgrade` replaces the nodes under its own load and deploys, and checks the history.
+// Meanwhile both command lines deploy every runtime, and the released snapshots keep answering.
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	// The seed selects the order of the nodes.
+	for name, test := range map[string]struct {
+		combinesRoles bool
+		seed          string
+	}{"separate roles": {false, "1"}, "combined roles": {true, "2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, err := localcluster.Up(t.Context(), localcluster.Options{
+				Directory: t.TempDir(), Binary: released.binary, Hosts: 3, Slots: 16, CombineRoles: test.combinesRoles,
+			})
+			require.NoError(t, err)
+			c := adoptCluster(t, cluster)
+			var deployments []deployment
+			for _, example := range examples.All {
+				deployments = append(deployments, c.deployExample(t, released, example, 1, "--no-reuse"))
+			}
+
+			var output []byte
+			var verifyErr error
+			verified := make(chan struct{})
+			t.Cleanup(func() { <-verified }) // The end of the test's context kills the verifier.
+			go func() {
+				defer close(verified)
+				output, verifyErr = current.execute(t.Context(), nil, append(strings.Fields(
+					"verify --upgrade --faults 0 --duration 0 --clients 8 --rate 40 --state-mb 2 --deploy-interval 500ms --ignore-timing --json"),
+					"--dir", c.Directory(), "--seed", test.seed)...)
+			}()
+			for round := 0; !isClosed(verified); round++ {
+				index := round % len(examples.All)
+				deployments[index] = c.deployExample(t, []build{current, released}[round%2], examples.All[index], uint64(round)+2, "--no-reuse")
+				for _, d := range deployments {
+					c.checkCurrent(t, d)
+				}
+			}
+			require.NoError(t, verifyErr)
+
+			summary := decodeJSON[history.Summary](t, output)
+			t.Logf("%d invocations and %d deploys in %.0f s", summary.InvocationCount, summary.DeployCount, summary.DurationSeconds)
+			require.Equal(t, len(c.ListNodes()), summary.FaultCount)
+			require.Zero(t, summary.FailedDeployCount, "%s", output)
+			description, err := c.Describe()
+			require.NoError(t, err)
+			for _, node := range description.Nodes {
+				require.Equal(t, current.binary, node.Command[0])
+			}
+			require.NoError(t, c.DropCaches(t.Context()))
+			for _, d := range deployments {
+				c.checkCurrent(t, d)
+			}
+		})
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

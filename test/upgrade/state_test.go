@@ -1,0 +1,158 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/bench/workload"
+)
+
+// outcomeSource returns or raises another value in every run, so an equal result proves that it was saved.
+const outcomeSource = `
+import os
+
+def handler(event, context):
+    value = os.urandom(event["bytes"] // 2).hex()
+    print("value", value[:32])
+    if event.get("raises"):
+        raise ValueError(value)
+    return value
+`
+
+// savedResult is a finished invocation as the released cluster returned it.
+type savedResult struct {
+	request    client.Request
+	invocation *client.Invocation
+}
+
+// releasedState is what the released cluster acknowledged.
+type releasedState struct {
+	// previous and current hold the two versions of each example.
+	previous, current []deployment
+	versions          map[string][]api.Version
+	results           []savedResult
+	log               []byte
+}
+
+// unfinishedEvent holds its sandbox until after the backup and the cluster's stop.
+var unfinishedEvent = workload.Event{Key: 7, HoldMs: 5000}
+
+// checkCurrent runs new invocations, which read the whole state, and requires answers from d.
+func (c *testCluster) checkCurrent(t *testing.T, d deployment) (results []savedResult) {
+	t.Helper()
+	for key := range uint64(4) {
+		event := workload.Event{Key: key, ScanPages: stateMB << 8}
+		request := d.newRequest(rand.Text(), event, 0)
+		invocation := c.invoke(t, request)
+		d.checkAnswer(t, request.ID, event, invocation)
+		results = append(results, savedResult{request, invocation})
+	}
+	return results
+}
+
+func (c *testCluster) writeReleasedState(t *testing.T) releasedState {
+	state := releasedState{versions: map[string][]api.Version{}}
+	warmupPath := filepath.Join(t.TempDir(), "event.json")
+	require.NoError(t, os.WriteFile(warmupPath, []byte("{}"), 0o644))
+	for _, example := range examples.All {
+		previous := c.deployExample(t, released, example, 1, "--warmup-event", warmupPath)
+		state.results = append(state.results, c.checkCurrent(t, previous)...)
+		latest := c.deployExample(t, released, example, 2, "--no-reuse", "--no-preseed")
+		state.results = append(state.results, c.checkCurrent(t, latest)...)
+		state.previous, state.current = append(state.previous, previous), append(state.current, latest)
+	}
+
+	packageDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(packageDirectory, "app.py"), []byte(outcomeSource), 0o644))
+	for _, function := range []string{"outcome", "deleted"} {
+		released.run(t, c.environment, "deploy", function, packageDirectory, "--runtime", "python", "--handler", "app.handler")
+		events := append(slices.Repeat([]string{`{"bytes": 32}`}, 100), `{"bytes": 32, "raises": true}`, `{"bytes": 100000}`, `{"bytes": 2000000}`)
+		for index, event := range events {
+			request := client.Request{Function: function, ID: fmt.Sprint("id-", index), Event: []byte(event)}
+			state.results = append(state.results, savedResult{request, c.invoke(t, request)})
+		}
+	}
+	released.run(t, c.environment, "delete", "deleted")
+	state.log = released.run(t, c.environment, "logs", "outcome", "id-0")
+	require.Contains(t, string(state.log), "value")
+
+	for _, function := range decodeJSON[[]api.Version](t, released.run(t, c.environment, "functions", "--json")) {
+		versions, err := c.client.ListVersions(newContext(t), function.Function)
+		require.NoError(t, err)
+		state.versions[function.Function] = versions
+	}
+	for _, d := range state.current {
+		_, err := c.client.Enqueue(newContext(t), d.newRequest("unfinished", unfinishedEvent, 0))
+		require.NoError(t, err)
+	}
+	return state
+}
+
+func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
+	for _, result := range state.results {
+		expected := result.invocation
+		read, err := c.client.Get(newContext(t), result.request.Function, result.request.ID, time.Minute)
+		require.NoError(t, err, "read %s/%s", result.request.Function, result.request.ID)
+		for _, actual := range []*client.Invocation{read, c.invoke(t, result.request)} {
+			require.Equal(t,
+				[]any{expected.Version, expected.FunctionError, expected.Host, expected.Attempt, expected.Body},
+				[]any{actual.Version, actual.FunctionError, actual.Host, actual.Attempt, actual.Body})
+		}
+	}
+	require.Equal(t, string(state.log), string(current.run(t, c.environment, "logs", "outcome", "id-0")))
+
+	functions, err := c.client.ListFunctions(newContext(t))
+	require.NoError(t, err)
+	require.Len(t, functions, len(state.versions))
+	for function, expected := range state.versions {
+		actual, err := c.client.ListVersions(newContext(t), function)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+
+	for index, example := range examples.All {
+		d := state.current[index]
+		c.checkCurrent(t, d)
+		d.checkAnswer(t, "unfinished", unfinishedEvent, c.invoke(t, d.newRequest("unfinished", unfinishedEvent, 0)))
+		released.run(t, c.environment, "rollback", d.Function)
+		c.checkCurrent(t, state.previous[index])
+		// The released command line still deploys, and new versions share chunks with old ones.
+		c.checkCurrent(t, c.deployExample(t, released, example, 3))
+		c.checkCurrent(t, c.deployExample(t, current, example, 1))
+	}
+}
+
+func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
+	t.Parallel()
+	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
+	state := c.writeReleasedState(t)
+	backupPath := filepath.Join(t.TempDir(), "cluster.backup")
+	released.run(t, c.environment, "backup", backupPath)
+	released.run(t, nil, "cluster", "down", "--dir", c.Directory())
+
+	t.Run("directory", func(t *testing.T) {
+		current.startCluster(t, c.Directory()).checkReleasedState(t, state)
+	})
+	t.Run("backup", func(t *testing.T) {
+		for _, node := range c.ListNodes() {
+			require.NoError(t, c.Wipe(t.Context(), node.Name))
+			if node.HasRole(api.RoleStore) {
+				stores := node.Command[slices.Index(node.Command, "--stores")+1]
+				current.run(t, nil, "restore", backupPath, "--name", node.Name, "--data-dir", c.DataDirectory(node.Name), "--stores", stores)
+			}
+		}
+		current.startCluster(t, c.Directory()).checkReleasedState(t, state)
+	})
+}
