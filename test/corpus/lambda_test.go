@@ -98,10 +98,10 @@ func TestHandlerErrors(t *testing.T) {
 		"node rejects":            {".js", `exports.handler = async () => null.property;`, "TypeError"},
 		"node callback":           {".js", `exports.handler = (e, c, callback) => callback("text");`, "string"},
 		"node exits":              {".js", `exports.handler = async () => process.exit(3);`, runtimeapi.ErrorTypeExit},
-		"node unencodable":        {".js", `exports.handler = async () => 1n;`, "Runtime.MarshalError"},
+		"node unencodable":        {".js", `exports.handler = async () => 1n;`, "Error"},
 		"node oversized":          {".js", `exports.handler = async () => "x".repeat(7 << 20);`, runtimeapi.ErrorTypeResponseTooLarge},
 		"node uncaught":           {".js", `exports.handler = (e, c, callback) => setTimeout(() => { throw new RangeError(); });`, "RangeError"},
-		"node unhandled":          {".js", `exports.handler = async () => { Promise.reject(1); };`, "Runtime.UnhandledPromiseRejection"},
+		"node unhandled":          {".js", `exports.handler = async () => { Promise.reject(1); await new Promise(setImmediate); };`, "Runtime.UnhandledPromiseRejection"},
 		"node hook":               {".js", `require("snapshot-restore").registerAfterRestore(async () => null.x); exports.handler = () => 1;`, "Runtime.AfterRestoreError"},
 	}, func(t *testing.T, f *function, expected string) {
 		result := f.takeSnapshot()().invoke("{}")

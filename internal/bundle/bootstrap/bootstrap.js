@@ -9,8 +9,10 @@ const fs = require("node:fs");
 const { getHeapCodeStatistics } = require("node:v8");
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
 const { runDry } = require("./dry-run.js");
-const { configureLogging, Invocation, reportError } = require("./invocation.js");
-const { createPlatformError, loadHandler } = require("./loader.js");
+const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
+const { Invocation } = require("./invocation.js");
+const { loadHandler } = require("./loader.js");
+const { configureLogging, REQUEST_ID } = require("./logging.js");
 const { reseed } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
@@ -26,21 +28,41 @@ let dryHandler;
 let invocation;
 let startErrorPath = "/init/error";
 
-/** Reports an error that no invocation can survive. */
+/** Reports a failure to start. The server answers by closing the connection. */
 function exitWithError(error, errorType) {
   try {
-    client.send(invocation?.formatErrorRequest(error) ?? formatPost(startErrorPath, reportError(error, errorType)));
+    console.error(error);
+    const errorObject = describeError(error);
+    client.send(formatPost(startErrorPath, JSON.stringify({ ...errorObject, errorType: errorType ?? errorObject.errorType })));
     client.receiveReply();
   } finally {
     process.exit(1);
   }
 }
 
-/** Receives one event. The handler's result goes to onSettled. */
-function startInvocation(connection, handler, onSettled) {
-  const { head, body } = connection.receiveReply();
-  invocation = new Invocation(head, onSettled);
-  invocation.start(head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, body);
+/** Ends the process at the process event eventName. An invocation that has its result keeps it. */
+function exitOnEvent(eventName, heading, exitCode, convertToError) {
+  process.on(eventName, (thrown) => {
+    if (HAS_NODE_24_RULES && process.listenerCount(eventName) > 1) {
+      return; // the function handles it
+    }
+    if (invocation === undefined) {
+      exitWithError(convertToError(thrown));
+    }
+    try {
+      invocation.fail(convertToError(thrown), heading);
+      client.receiveReply();
+    } finally {
+      process.exit(exitCode);
+    }
+  });
+}
+
+/** Receives one event and returns the function that calls the handler. Its result goes to onSettled. */
+function receiveInvocation(connection, handler, onSettled) {
+  const reply = connection.receiveReply();
+  invocation = new Invocation(reply, onSettled);
+  return () => invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler);
 }
 
 /**
@@ -53,13 +75,13 @@ async function warmUp() {
   const descriptor = fs.openSync(path, "r+");
   const cannedClient = new Client(descriptor);
   for (let index = 0; index < WARM_UP_COUNT; index++) {
-    const request = await new Promise((resolve) => startInvocation(cannedClient, async (event) => event, resolve));
+    const request = await new Promise((resolve) => receiveInvocation(cannedClient, async (event) => event, resolve)());
     await new Promise(setImmediate);
     cannedClient.send(request);
     reseed();
     Math.random();
   }
-  invocation = undefined;
+  invocation = globalThis[REQUEST_ID] = undefined;
   fs.closeSync(descriptor);
   fs.unlinkSync(path);
 }
@@ -75,16 +97,21 @@ async function runHooks(list, errorType) {
 }
 
 function serve(handler) {
-  // The result is sent from the event loop, not from a microtask: otherwise a
-  // handler that never waits would keep the loop from ever running.
-  const onSettled = (request) => setImmediate(sendResult, request);
+  // The result is sent at once, since the process may exit next. The next event is requested from the
+  // event loop, not from a microtask: otherwise a handler that never waits would keep the loop from running.
   const sendResult = (request) => {
-    client.send(request + INVOCATION_NEXT);
+    client.send(request);
+    setImmediate(serveNext);
+  };
+  const serveNext = () => {
+    client.send(INVOCATION_NEXT);
     client.receiveReply();
-    startInvocation(client, handler, onSettled);
+    // Connection pools first see which peers have closed their connections since the last invocation.
+    const start = receiveInvocation(client, handler, sendResult);
+    runPendingCallbacks().then(start);
   };
   client.send(INVOCATION_NEXT);
-  startInvocation(client, handler, onSettled);
+  receiveInvocation(client, handler, sendResult)();
 }
 
 /** Reports whether the function has a socket open besides the Runtime API's. */
@@ -144,10 +171,15 @@ async function waitForRestore() {
 async function main() {
   client = await connect(process.env.AWS_LAMBDA_RUNTIME_API);
   configureLogging();
+  if (process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs") {
+    process.env.AWS_EXECUTION_ENV += `${parseInt(process.versions.node)}.x`; // a host does not know the version
+  }
   const { log } = console;
   dryHandler = (event, context) => runDry(event, context, log);
-  process.on("uncaughtException", (error) => exitWithError(error));
-  process.on("unhandledRejection", (reason) => exitWithError(createPlatformError("Runtime.UnhandledPromiseRejection", reason)));
+  exitOnEvent("uncaughtException", "Uncaught Exception", 129, (error) => error);
+  exitOnEvent("unhandledRejection", "Unhandled Promise Rejection", 128, (reason) =>
+    createPlatformError("Runtime.UnhandledPromiseRejection", reason),
+  );
   process.on("beforeExit", () => invocation?.finish());
 
   await warmUp();

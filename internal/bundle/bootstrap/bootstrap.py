@@ -8,13 +8,9 @@ from __future__ import annotations
 
 import gc
 import importlib
-import io
-import json
-import logging
 import os
 import socket
 import sys
-import time
 import traceback
 from collections.abc import Callable
 from typing import Any, NoReturn
@@ -23,6 +19,8 @@ import snapshot_restore_py
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, format_post, get_header
 from burst_context import LambdaContext
 from burst_dry_run import run_dry
+from burst_json import decode_json, encode_json
+from burst_logging import configure_logging, flush_output, log_error
 from burst_reseed import find_reseeders
 
 Handler = Callable[[Any, LambdaContext], Any]
@@ -44,45 +42,20 @@ class PlatformError(Exception):
         self.error_type = error_type
 
 
-def convert_decimal(value: object) -> float:
-    """Encode a Decimal as a number, as Lambda does, and refuse other types."""
-    decimal = sys.modules.get("decimal")
-    if decimal is not None and isinstance(value, decimal.Decimal):
-        return float(value)
-    raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
-
-
-_format_json = json.JSONEncoder(ensure_ascii=False, default=convert_decimal).encode
-
-
-def encode_json(value: object) -> bytes:
-    """Return value as UTF-8 JSON, with any lone surrogate as an escape."""
-    return _format_json(value).encode("utf-8", "backslashreplace")
-
-
 def report_error(error: BaseException, default_type: str = "") -> bytes:
     """Log error and return it as a Lambda error object."""
     is_platform_error = isinstance(error, PlatformError)
     error_type = error.error_type if isinstance(error, PlatformError) else default_type or type(error).__name__
     origin = (error.__cause__ if is_platform_error else None) or error
     frames = [
-        frame
+        tuple(frame)  # without column numbers, which format_list would mark in another line
         for frame in traceback.extract_tb(origin.__traceback__)
-        if frame.filename != __file__ and "importlib" not in frame.filename
+        if frame.filename != __file__ and not (is_platform_error and "importlib" in frame.filename)
     ]
     stack = traceback.format_list(frames)
-    heading = "Traceback (most recent call last):\n" if stack else ""
-    sys.stderr.write(f"[ERROR] {error_type}: {error}\n{heading}{''.join(stack)}")
     fields = {"errorMessage": str(error), "errorType": error_type, "requestId": _request_id, "stackTrace": stack}
+    log_error(fields)
     return encode_json(fields)
-
-
-def flush_output() -> None:
-    """Flush sys.stdout, unless the function has closed or removed it."""
-    try:  # noqa: SIM105 (contextlib.suppress would add page faults to every start)
-        sys.stdout.flush()
-    except (AttributeError, OSError, ValueError):
-        pass
 
 
 def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoReturn:
@@ -93,28 +66,6 @@ def exit_with_error(client: Client, path: bytes, error_object: bytes) -> NoRetur
         client.receive_reply()
     finally:
         os._exit(1)
-
-
-def add_request_id(record: logging.LogRecord) -> bool:
-    """Give a log record the current invocation ID."""
-    record.aws_request_id = _request_id
-    return True
-
-
-def configure_logging() -> None:
-    """Install Lambda's root log handler, and lose no line when the process is killed."""
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(line_buffering=True, errors="backslashreplace")
-    formatter = logging.Formatter(
-        "[%(levelname)s]\t%(asctime)s.%(msecs)03dZ\t%(aws_request_id)s\t%(message)s", "%Y-%m-%dT%H:%M:%S"
-    )
-    formatter.converter = time.gmtime
-    handler = logging.StreamHandler(sys.stdout)
-    handler.setFormatter(formatter)
-    handler.addFilter(add_request_id)
-    logging.getLogger().addHandler(handler)
-    if level := os.environ.get("AWS_LAMBDA_LOG_LEVEL"):
-        logging.getLogger().setLevel(level.upper())
 
 
 def load_handler(name: str) -> Handler:
@@ -137,16 +88,16 @@ def load_handler(name: str) -> Handler:
 def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
     """Return the encoded result of the handler for one event."""
     try:
-        event = json.loads(body) if body else {}
+        event = decode_json(body) if body else {}
         context = LambdaContext(_request_id, head)
-    except (ValueError, AttributeError) as error:
+    except (ValueError, AttributeError, RecursionError) as error:
         raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
     result = run_dry(handler, event, context) if b"\r\nBurst-Dry-Run: " in head else handler(event, context)
     if isinstance(result, bytes):
         return result
     try:
         return encode_json(result)
-    except (TypeError, ValueError) as error:
+    except Exception as error:
         raise PlatformError("Runtime.MarshalError", f"Unable to marshal response: {error}") from None
 
 
@@ -218,7 +169,9 @@ def main() -> NoReturn:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.connect((host.encode(), int(port)))
     client = Client(connection)
-    configure_logging()
+    configure_logging(lambda: _request_id)
+    if os.environ.get("AWS_EXECUTION_ENV") == "AWS_Lambda_python":  # a host does not know the version
+        os.environ["AWS_EXECUTION_ENV"] += f"3.{sys.version_info.minor}"
     warm_up()
     sys.path.insert(0, os.environ["LAMBDA_TASK_ROOT"])
     try:

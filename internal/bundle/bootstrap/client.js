@@ -45,7 +45,7 @@ class Client {
     }
   }
 
-  /** Returns the head, with its last line break, and the body of the next reply. */
+  /** Returns the head, with its last line break, and the body of the next reply, and whether both are UTF-8. */
   receiveReply() {
     let buffer = this.#buffer;
     let filledBytes = this.#pendingBytes;
@@ -62,11 +62,14 @@ class Client {
       filledBytes += this.#read(buffer, filledBytes);
     }
     const body = buffer.utf8Slice(headBytes + 4, replyBytes);
+    // Decoding replaces an invalid sequence by U+FFFD, which valid text may contain too.
+    const isValidUTF8 =
+      !(head.includes("\ufffd") || body.includes("\ufffd")) || Buffer.from(`${head}\r\n${body}`).equals(buffer.subarray(0, replyBytes));
     this.#pendingBytes = filledBytes - replyBytes;
     if (this.#pendingBytes > 0) {
       buffer.copyWithin(0, replyBytes, filledBytes);
     }
-    return { head, body };
+    return { head, body, isValidUTF8 };
   }
 
   #read(buffer, offset) {

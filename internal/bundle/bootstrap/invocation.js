@@ -1,12 +1,10 @@
 // Calls a handler with AWS Lambda's context object and completion rules.
 "use strict";
 
-const { format } = require("node:util");
-
 const { formatPost, getHeader } = require("./client.js");
-const { createPlatformError } = require("./loader.js");
-
-const LOG_LEVELS = { log: "INFO", info: "INFO", debug: "DEBUG", warn: "WARN", error: "ERROR", trace: "TRACE" };
+const { createPlatformError, createStringifyError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
+const { logError, REQUEST_ID } = require("./logging.js");
+const { waitUntilUnreachable } = require("./reachability.js");
 
 const functionName = process.env.AWS_LAMBDA_FUNCTION_NAME;
 const functionVersion = process.env.AWS_LAMBDA_FUNCTION_VERSION;
@@ -14,28 +12,7 @@ const memoryLimitInMB = process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE;
 const logGroupName = process.env.AWS_LAMBDA_LOG_GROUP_NAME;
 const logStreamName = process.env.AWS_LAMBDA_LOG_STREAM_NAME;
 
-let currentRequestId;
-
-/** Gives console output Lambda's prefix, and loses no line when the process is killed. */
-function configureLogging() {
-  process.stdout._handle?.setBlocking(true);
-  for (const [method, level] of Object.entries(LOG_LEVELS)) {
-    console[method] = (...args) => {
-      process.stdout.write(`${new Date().toISOString()}\t${currentRequestId}\t${level}\t${format(...args)}\n`);
-    };
-  }
-}
-
-/** Logs a thrown value and returns it as a Lambda error object. */
-function reportError(thrown, errorType) {
-  console.error(thrown);
-  const isError = thrown instanceof Error;
-  return JSON.stringify({
-    errorType: errorType ?? (isError ? String(thrown.name) : typeof thrown),
-    errorMessage: isError ? String(thrown.message) : format("%s", thrown),
-    trace: isError ? String(thrown.stack).split("\n") : [],
-  });
-}
+const HANDLER_RECEIVER = {}; // `this` in a handler is an object on Lambda
 
 function parseJSON(text) {
   try {
@@ -45,94 +22,135 @@ function parseJSON(text) {
   }
 }
 
+/** Reports whether value is a timer, server, socket, request or stream, which is never a result. */
+const isHandle = (value) => typeof value?.on === "function" || typeof value?.unref === "function";
+
+/** The closure shares no scope with the functions that complete an invocation. */
+const createCountdown = (deadline) => () => deadline - Date.now();
+
 /** One event. The first outcome, from whichever source, is its result. */
 class Invocation {
-  #head;
+  #reply;
   #id;
   #onSettled;
+  #hasOutcome = false;
   #isSettled = false;
-  #callbackResult = null;
+  #resultAtDrain = null;
+  #cancelWait;
 
-  /** onSettled receives the request that posts the result. */
-  constructor(head, onSettled) {
-    this.#head = head;
-    this.#id = getHeader(head, "\r\nLambda-Runtime-Aws-Request-Id: ");
+  /** reply carries the event. onSettled receives the request that posts the result. */
+  constructor(reply, onSettled) {
+    this.#reply = reply;
+    this.#id = getHeader(reply.head, "\r\nLambda-Runtime-Aws-Request-Id: ");
     this.#onSettled = onSettled;
-    currentRequestId = this.#id;
+    globalThis[REQUEST_ID] = this.#id;
   }
 
-  start(handler, body) {
+  start(handler) {
+    // The callback and the context's methods all refer to this function, and nothing else may.
+    const complete = (error, value, waitsForDrain) => this.#complete(error, value, waitsForDrain);
     try {
-      const context = this.#createContext();
-      const result = handler(body === "" ? {} : parseJSON(body), context, (error, value) => {
-        if (error !== undefined && error !== null) {
-          this.fail(error);
-        } else if (context.callbackWaitsForEmptyEventLoop) {
-          this.#callbackResult = value;
-        } else {
-          this.#succeed(value);
-        }
-      });
+      const { body, isValidUTF8 } = this.#reply;
+      if (!isValidUTF8) {
+        throw createPlatformError("Runtime.UnmarshalError", "the event or the client context is not valid UTF-8");
+      }
+      const context = this.#createContext(complete);
+      const callback = (error, value) => complete(error, value, context.callbackWaitsForEmptyEventLoop);
+      const result = handler.call(HANDLER_RECEIVER, body === "" ? {} : parseJSON(body), context, callback);
       if (typeof result?.then === "function") {
-        result.then(context.succeed, context.fail);
-      } else if (result !== undefined && handler.length < 3) {
-        this.#succeed(result);
+        result.then(context.succeed, HAS_NODE_24_RULES ? (error) => this.#throw(error) : context.fail);
+      } else if (handler.length < 3 && !isHandle(result) && (result !== undefined || HAS_NODE_24_RULES)) {
+        this.#acceptReturnValue(result, new WeakSet().add(complete));
       }
     } catch (error) {
-      this.fail(error);
+      this.#throw(error);
     }
   }
 
   /** Ends the invocation because the event loop has nothing left to run. */
   finish() {
-    this.#succeed(this.#callbackResult);
+    this.#succeed(this.#resultAtDrain);
   }
 
-  fail(error) {
-    if (!this.#isSettled) {
-      this.#settle("error", reportError(error));
+  fail(error, heading = "Invoke Error") {
+    logError(heading, error);
+    this.#settle("error", JSON.stringify(describeError(error)));
+  }
+
+  /**
+   * A returned value may be incidental, as in `(...args) => queue.push(args)`. It is the result only
+   * once no other can come: the event loop is empty, or the function in completions is unreachable.
+   */
+  #acceptReturnValue(value, completions) {
+    if (!this.#hasOutcome) {
+      this.#resultAtDrain = value;
+      this.#cancelWait = waitUntilUnreachable(completions, () => this.finish());
     }
   }
 
-  formatErrorRequest(error) {
-    return formatPost(`/invocation/${this.#id}/error`, reportError(error));
+  #throw(error) {
+    if (HAS_NODE_24_RULES && !this.#hasOutcome) {
+      this.fail(error); // even null
+    } else {
+      this.#complete(error, undefined, true);
+    }
+  }
+
+  #complete(error, value, waitsForDrain) {
+    if (this.#hasOutcome) {
+      return;
+    }
+    this.#hasOutcome = true;
+    this.#cancelWait?.();
+    if (error !== undefined && error !== null) {
+      this.fail(error);
+    } else if (waitsForDrain) {
+      this.#resultAtDrain = value;
+    } else {
+      this.#succeed(value);
+    }
   }
 
   #succeed(value) {
+    let body;
     try {
-      if (!this.#isSettled) {
-        this.#settle("response", JSON.stringify(value) ?? "null");
-      }
+      body = JSON.stringify(value) ?? "null";
     } catch (error) {
-      this.fail(createPlatformError("Runtime.MarshalError", error));
+      this.fail(createStringifyError(error));
+      return;
     }
+    this.#settle("response", body);
   }
 
   #settle(action, body) {
-    this.#isSettled = true;
-    this.#onSettled(formatPost(`/invocation/${this.#id}/${action}`, body));
+    if (!this.#isSettled) {
+      this.#isSettled = this.#hasOutcome = true;
+      this.#cancelWait?.();
+      this.#onSettled(formatPost(`/invocation/${this.#id}/${action}`, body));
+    }
   }
 
-  #createContext() {
-    const deadline = Number(getHeader(this.#head, "\r\nLambda-Runtime-Deadline-Ms: "));
-    const clientContext = getHeader(this.#head, "\r\nLambda-Runtime-Client-Context: ");
+  #createContext(complete) {
+    const { head } = this.#reply;
+    const clientContext = getHeader(head, "\r\nLambda-Runtime-Client-Context: ");
     return {
-      awsRequestId: this.#id,
-      invokedFunctionArn: getHeader(this.#head, "\r\nLambda-Runtime-Invoked-Function-Arn: "),
-      clientContext: clientContext && parseJSON(clientContext),
-      identity: undefined,
-      functionName,
+      callbackWaitsForEmptyEventLoop: true,
+      succeed: (value) => complete(null, value, false),
+      fail: (error) => complete(error ?? "handled"),
+      done: (error, value) => complete(error, value, false),
       functionVersion,
+      functionName,
       memoryLimitInMB,
       logGroupName,
       logStreamName,
-      callbackWaitsForEmptyEventLoop: true,
-      getRemainingTimeInMillis: () => deadline - Date.now(),
-      succeed: (value) => this.#succeed(value),
-      fail: (error) => this.fail(error ?? "handled"),
-      done: (error, value) => (error === undefined || error === null ? this.#succeed(value) : this.fail(error)),
+      clientContext: clientContext && parseJSON(clientContext),
+      identity: undefined,
+      invokedFunctionArn: getHeader(head, "\r\nLambda-Runtime-Invoked-Function-Arn: "),
+      awsRequestId: this.#id,
+      tenantId: undefined,
+      getRemainingTimeInMillis: createCountdown(Number(getHeader(head, "\r\nLambda-Runtime-Deadline-Ms: "))),
     };
   }
 }
 
-module.exports = { configureLogging, Invocation, reportError };
+module.exports = { Invocation };

@@ -6,12 +6,18 @@ const { createRequire } = require("node:module");
 const path = require("node:path");
 const { pathToFileURL } = require("node:url");
 
-/** Returns an error that is reported under one of Lambda's Runtime.* types. */
-function createPlatformError(name, cause) {
-  const error = new Error(String(cause));
-  error.name = name;
-  error.stack = cause?.stack ?? `${name}: ${cause}`;
-  return error;
+const { createPlatformError } = require("./errors.js");
+
+const STREAMING = Symbol.for("aws.lambda.runtime.handler.streaming");
+
+/** Defines the awslambda global, so that a module loads although another of its exports streams. */
+function defineLambdaGlobal() {
+  if (!["1", "true"].includes(process.env.AWS_LAMBDA_NODEJS_NO_GLOBAL_AWSLAMBDA)) {
+    globalThis.awslambda = {
+      streamifyResponse: (handler) => Object.assign(handler, { [STREAMING]: "response" }),
+      HttpResponseStream: class {},
+    };
+  }
 }
 
 /** Reports whether the package.json nearest to directory declares ES modules. */
@@ -29,13 +35,22 @@ async function loadModule(taskRoot, moduleName) {
   const isFile = (candidate) => fs.statSync(candidate, { throwIfNoEntry: false })?.isFile();
   const file = [stem, `${stem}.js`, `${stem}.mjs`, `${stem}.cjs`].find(isFile) ?? requireFromTask.resolve(moduleName);
   const isESModule = file.endsWith(".mjs") || (file.endsWith(".js") && isModuleScope(path.dirname(file)));
-  // import() starts the thread pool, which every copy would have to restore.
-  return { exports: isESModule ? await import(pathToFileURL(file).href) : requireFromTask(file) };
+  try {
+    if (!isESModule) {
+      return requireFromTask(file); // import() starts the thread pool, which every copy would have to restore
+    }
+  } catch (error) {
+    if (error?.code !== "ERR_REQUIRE_ASYNC_MODULE") {
+      throw error;
+    }
+  }
+  return import(pathToFileURL(file).href);
 }
 
 /** Returns the function that name, [DIRECTORY/]MODULE.EXPORT[.PROPERTY...], refers to. */
 async function loadHandler(taskRoot, name) {
   const [moduleName, ...properties] = path.basename(name).split(".");
+  defineLambdaGlobal();
   let loaded;
   try {
     loaded = await loadModule(taskRoot, path.join(path.dirname(name), moduleName));
@@ -48,11 +63,16 @@ async function loadHandler(taskRoot, name) {
     }
     throw error;
   }
-  const handler = properties.reduce((owner, property) => owner?.[property], loaded.exports);
+  const findHandler = (root) => properties.reduce((owner, property) => owner?.[property], root);
+  const handler = findHandler(loaded) ?? findHandler(loaded?.default);
   if (typeof handler !== "function") {
     throw createPlatformError("Runtime.HandlerNotFound", `${name} is not an exported function`);
+  }
+  if (handler[STREAMING]) {
+    const message = `${name} uses awslambda.streamifyResponse, and response streaming is unsupported; return the whole result`;
+    throw createPlatformError("Runtime.StreamingUnsupported", message);
   }
   return handler;
 }
 
-module.exports = { createPlatformError, loadHandler };
+module.exports = { loadHandler };
