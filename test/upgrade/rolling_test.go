@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/localcluster"
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/verify/history"
 )
 
@@ -62,6 +63,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			for _, node := range description.Nodes {
 				require.Equal(t, current.binary, node.Command[0])
 			}
+			status, err := c.client.GetStatus(newContext(t))
+			require.NoError(t, err)
+			require.EqualValues(t, clusterversion.Latest, status.ClusterVersion)
 			require.NoError(t, c.DropCaches(t.Context()))
 			for _, d := range deployments {
 				c.checkCurrent(t, d)
