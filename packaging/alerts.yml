@@ -78,6 +78,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Invocations are being refused, with the cause {{ $labels.cause }}.
+      - alert: BurstResultSpaceLow
+        # Fires at zero, and earlier if the last hour's trend reaches zero within four hours.
+        expr: |
+          burst_ledger_available_bytes == 0
+            or (predict_linear(burst_ledger_available_bytes[1h], 4 * 60 * 60) < 0 and burst_ledger_available_bytes offset 1h)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Store {{ $labels.instance }} is running out of room for results. Without it, new invocations get 429.
       - alert: BurstCertificateExpiring
         expr: burst_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 60 * 60
         labels: {severity: warning}

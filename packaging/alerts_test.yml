@@ -15,6 +15,7 @@ tests:
       - {series: 'burst_origin_requests_total{verdict="second_read"}', values: 0+1x40}
       - {series: 'burst_raft_recovering_replicas{instance="store-0"}', values: 3x4 0x35}
       - {series: 'up{job="burst", instance="host-0"}', values: 0x40}
+      - {series: burst_ledger_available_bytes, values: 9000000-1000x40}
       - {series: burst_certificate_expiry_timestamp_seconds, values: 31536000x40}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
@@ -36,8 +37,9 @@ tests:
       - {series: 'burst_raft_disk_stalled{instance="store-0"}', values: 1x40}
       - {series: 'burst_raft_led_groups{instance="store-1"}', values: 4 4 stale}
       - {series: 'up{job="burst", instance="store-1"}', values: 1 1 0x38}
+      - {series: burst_ledger_available_bytes, values: 0x40}
       - {series: burst_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 9m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]

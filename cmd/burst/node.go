@@ -70,6 +70,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.IntVar(&config.CellSize, "cell-size", 0, "store: hosts in each assigned cell (default 64)")
 	flags.StringVar(&config.Origin, "origin", "", "store: s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
 	flags.DurationVar(&config.ResultRetention, "result-retention", 0, "store: how long results are kept (default 24h)")
+	flags.Var((*byteSize)(&config.ResultQuotaBytes), "result-quota", "store: size of its results at which new invocations are refused (default: what the disk allows)")
 	flags.DurationVar(&config.FailureTimeout, "failure-timeout", 0, "store: silence after which a leader is replaced (default 140ms)")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "store: vote without hearing from every peer; see docs/store.md")
 

@@ -32,7 +32,7 @@ func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) (err 
 		return describeUnconfirmed(w, request.ID, err)
 	}
 	w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(outcome.AcceptLatency))
-	return writeState(w, request.Function, request.ID, outcome.InvocationState)
+	return g.writeState(w, r, request.Function, request.ID, outcome.InvocationState)
 }
 
 func (g *Gateway) getInvocation(w http.ResponseWriter, r *http.Request) error {
@@ -40,7 +40,7 @@ func (g *Gateway) getInvocation(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeState(w, r.PathValue("function"), r.PathValue("id"), state)
+	return g.writeState(w, r, r.PathValue("function"), r.PathValue("id"), state)
 }
 
 func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
@@ -55,7 +55,9 @@ func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
 		return problem.New(http.StatusConflict, "invocation %q has not finished; its logs are saved with its result", r.PathValue("id"))
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	writeUserContent(w, state.Result.LogTail)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(state.Result.LogTail)))
+	_, _ = w.Write(state.Result.LogTail) // fails only when the client has gone
 	return nil
 }
 
@@ -116,7 +118,7 @@ func checkAccepted(w http.ResponseWriter, function, id string, state *wire.Invoc
 	}
 }
 
-func writeState(w http.ResponseWriter, function, id string, state *wire.InvocationState) error {
+func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, id string, state *wire.InvocationState) error {
 	if err := checkAccepted(w, function, id, state); err != nil {
 		return err
 	}
@@ -128,6 +130,7 @@ func writeState(w http.ResponseWriter, function, id string, state *wire.Invocati
 		return writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
 	}
 
+	header = http.Header{} // only for a 200
 	start := api.StartRestore
 	if result.Reused {
 		start = api.StartReuse
@@ -141,16 +144,7 @@ func writeState(w http.ResponseWriter, function, id string, state *wire.Invocati
 		// The function chose this text. Escaping leaves type names such as Runtime.ExitError as they are.
 		header.Set(api.HeaderFunctionError, url.PathEscape(result.FunctionError))
 	}
-	header.Set("Content-Type", "application/json")
-	writeUserContent(w, result.Body)
-	return nil
-}
-
-// writeUserContent sends bytes that a function produced, which a browser must not interpret.
-func writeUserContent(w http.ResponseWriter, content []byte) {
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
-	_, _ = w.Write(content) // fails only when the client has gone
+	return describeUnconfirmed(w, id, g.invoker.WriteResult(r.Context(), w, header, function, id, state))
 }
 
 func formatMilliseconds(duration time.Duration) string {

@@ -183,6 +183,9 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) error {
 	s.update(func() {
 		s.status.UnfinishedCount += backlog.GetUnfinishedCount()
 		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
+		if line := "new invocations are refused: " + backlog.GetSpaceShortage(); backlog.GetSpaceShortage() != "" && !slices.Contains(s.status.Problems, line) {
+			s.status.Problems = append(s.status.Problems, line)
+		}
 	})
 	return err
 }

@@ -45,12 +45,13 @@ type Config struct {
 	Placement policy.Options
 
 	// Stores.
-	ShardCount      int
-	CellSize        int
-	Origin          string
-	ResultRetention time.Duration
-	FailureTimeout  time.Duration
-	TrustDisk       bool
+	ShardCount       int
+	CellSize         int
+	Origin           string
+	ResultRetention  time.Duration
+	ResultQuotaBytes int64
+	FailureTimeout   time.Duration
+	TrustDisk        bool
 
 	// Hosts.
 	Slots       int

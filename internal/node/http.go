@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/transport/pki"
@@ -24,8 +26,13 @@ import (
 
 const (
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 10 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	// transferTimeout bounds the arrival of a request, and each step of a response. A deploy's upload
+	// has its own limit.
+	transferTimeout = 30 * time.Second
+	// maxUnsentBytes bounds what the kernel buffers for a client that does not read. The default is 4 MiB.
+	maxUnsentBytes = 128 << 10
+	idleTimeout    = 10 * time.Minute
+	maxHeaderBytes = 64 << 10
 	// A request that waits for its result holds a stream for the whole run.
 	maxConcurrentStreams = 100_000
 	receiveBufferBytes   = 4<<20 - 1 // the most that net/http allows
@@ -37,13 +44,16 @@ func (n *node) addHTTPServer() error {
 		return err
 	}
 	server := &http.Server{
-		Handler:           n.mux,
+		Handler:           gateway.LimitWriteTime(n.mux, transferTimeout),
+		ReadTimeout:       transferTimeout,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveBufferBytes},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveBufferBytes, WriteByteTimeout: transferTimeout,
+		},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -65,7 +75,9 @@ func (n *node) addHTTPServer() error {
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
-		listener, err := net.Listen("tcp", n.config.HTTPListenAddress)
+		listenConfig := net.ListenConfig{Control: limitUnsentBytes}
+		listenConfig.SetMultipathTCP(false)
+		listener, err := listenConfig.Listen(ctx, "tcp", n.config.HTTPListenAddress)
 		if err != nil {
 			return fmt.Errorf("listen for HTTP: %w", err)
 		}
@@ -76,6 +88,13 @@ func (n *node) addHTTPServer() error {
 		return nil
 	})
 	return nil
+}
+
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+	return errors.Join(controlErr, err)
 }
 
 func (n *node) addRoutes() {

@@ -104,8 +104,10 @@ type SubmitRequest struct {
 	OfferedEventHash []byte `protobuf:"bytes,9,opt,name=offered_event_hash,json=offeredEventHash,proto3" json:"offered_event_hash,omitempty"`
 	// The size of an offered event.
 	OfferedEventBytes uint32 `protobuf:"varint,10,opt,name=offered_event_bytes,json=offeredEventBytes,proto3" json:"offered_event_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller reads a large result's body with ReadResultPart.
+	AcceptsBodyReference bool `protobuf:"varint,11,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -208,14 +210,22 @@ func (x *SubmitRequest) GetOfferedEventBytes() uint32 {
 	return 0
 }
 
+func (x *SubmitRequest) GetAcceptsBodyReference() bool {
+	if x != nil {
+		return x.AcceptsBodyReference
+	}
+	return false
+}
+
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId  string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function             string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId         string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	WaitMs               uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	AcceptsBodyReference bool                   `protobuf:"varint,5,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -276,6 +286,267 @@ func (x *GetRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *GetRequest) GetAcceptsBodyReference() bool {
+	if x != nil {
+		return x.AcceptsBodyReference
+	}
+	return false
+}
+
+// BodyReference stands for the body of a large result.
+type BodyReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ID is used again only after its bucket has expired, so this tells its results apart.
+	BucketId      uint64 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	ByteCount     uint32 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BodyReference) Reset() {
+	*x = BodyReference{}
+	mi := &file_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BodyReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BodyReference) ProtoMessage() {}
+
+func (x *BodyReference) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BodyReference.ProtoReflect.Descriptor instead.
+func (*BodyReference) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BodyReference) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *BodyReference) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+type ReadResultPartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId  string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	BucketId      uint64                 `protobuf:"varint,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	PartIndex     uint32                 `protobuf:"varint,5,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadResultPartRequest) Reset() {
+	*x = ReadResultPartRequest{}
+	mi := &file_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadResultPartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadResultPartRequest) ProtoMessage() {}
+
+func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadResultPartRequest.ProtoReflect.Descriptor instead.
+func (*ReadResultPartRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadResultPartRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadResultPartRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *ReadResultPartRequest) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *ReadResultPartRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *ReadResultPartRequest) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+type ResultPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultPart) Reset() {
+	*x = ResultPart{}
+	mi := &file_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultPart) ProtoMessage() {}
+
+func (x *ResultPart) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultPart.ProtoReflect.Descriptor instead.
+func (*ResultPart) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResultPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// StoreSpace is a store's room for results.
+type StoreSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Free space of the file system, and the part of it that is kept for compactions and logs.
+	FreeBytes    int64 `protobuf:"varint,1,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	ReserveBytes int64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// The results in all of the store's replicas, and their limit. A quota of zero is no limit.
+	ResultBytes int64 `protobuf:"varint,3,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	QuotaBytes  int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// The large results that are expected from the unfinished invocations of the shards that it leads.
+	ExpectedBytes int64 `protobuf:"varint,5,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreSpace) Reset() {
+	*x = StoreSpace{}
+	mi := &file_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreSpace) ProtoMessage() {}
+
+func (x *StoreSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
+func (*StoreSpace) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreSpace) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetResultBytes() int64 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetExpectedBytes() int64 {
+	if x != nil {
+		return x.ExpectedBytes
+	}
+	return 0
+}
+
 type InvocationState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status InvocationStatus       `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.InvocationStatus" json:"status,omitempty"`
@@ -287,13 +558,15 @@ type InvocationState struct {
 	RetryAfterMs   uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	RefusalReason  string `protobuf:"bytes,6,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	Generation     uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in place of result.body.
+	BodyReference *BodyReference `protobuf:"bytes,8,opt,name=body_reference,json=bodyReference,proto3" json:"body_reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +578,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +591,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -370,6 +643,13 @@ func (x *InvocationState) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *InvocationState) GetBodyReference() *BodyReference {
+	if x != nil {
+		return x.BodyReference
+	}
+	return nil
+}
+
 type CompleteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Run       *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -384,7 +664,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +676,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +689,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompleteRequest) GetRun() *RunID {
@@ -451,7 +731,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +743,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +756,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -509,7 +789,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +801,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +814,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -556,13 +836,15 @@ type ShardStatus struct {
 	CompletedCount uint64 `protobuf:"varint,6,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
 	// Functions without an unfinished invocation are absent.
 	UnfinishedCounts map[string]uint32 `protobuf:"bytes,7,rep,name=unfinished_counts,json=unfinishedCounts,proto3" json:"unfinished_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the shard refuses new invocations for lack of space: the cause and the remedy.
+	SpaceShortage string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +856,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +869,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -639,6 +921,13 @@ func (x *ShardStatus) GetUnfinishedCounts() map[string]uint32 {
 	return nil
 }
 
+func (x *ShardStatus) GetSpaceShortage() string {
+	if x != nil {
+		return x.SpaceShortage
+	}
+	return ""
+}
+
 // TokenHolding is the most invocations of a function that a shard may have unfinished.
 type TokenHolding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +942,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +954,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +967,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -724,7 +1013,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +1025,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +1038,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -797,7 +1086,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1098,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1111,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -842,7 +1131,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1143,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1156,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -896,7 +1185,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1197,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1210,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -967,7 +1256,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1268,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1281,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -1083,7 +1372,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1384,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1397,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -1136,7 +1425,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1437,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1450,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -1188,7 +1477,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1489,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1502,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -1234,6 +1523,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_SetFunction
 	//	*LedgerCommand_GrantTokens_
 	//	*LedgerCommand_AdvanceTime_
+	//	*LedgerCommand_SplitResult_
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1241,7 +1531,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1543,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1556,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -1330,6 +1620,15 @@ func (x *LedgerCommand) GetAdvanceTime() *LedgerCommand_AdvanceTime {
 	return nil
 }
 
+func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_SplitResult_); ok {
+			return x.SplitResult
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -1358,6 +1657,10 @@ type LedgerCommand_AdvanceTime_ struct {
 	AdvanceTime *LedgerCommand_AdvanceTime `protobuf:"bytes,6,opt,name=advance_time,json=advanceTime,proto3,oneof"`
 }
 
+type LedgerCommand_SplitResult_ struct {
+	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -1370,19 +1673,23 @@ func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
+func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
+
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Time since the bucket was opened if it is the last, or else since it was closed.
-	AgeNs         int64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
-	HasResults    bool  `protobuf:"varint,3,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	AgeNs      int64 `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	HasResults bool  `protobuf:"varint,3,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	// Keys and values of the results that were saved with use_parts.
+	ByteCount     int64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1701,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1714,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -1431,6 +1738,13 @@ func (x *LedgerMetadata_Bucket) GetHasResults() bool {
 	return false
 }
 
+func (x *LedgerMetadata_Bucket) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type LedgerCommand_Accept struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without version, assignment and attempt.
@@ -1444,7 +1758,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1770,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1783,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -1507,7 +1821,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1833,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1846,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -1564,16 +1878,18 @@ func (x *LedgerCommand_Move) GetStartedUnixNs() int64 {
 }
 
 type LedgerCommand_Complete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// Store a large body in parts, and count the result's bytes. Since cluster version 2.
+	UseParts      bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1901,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1914,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -1615,6 +1931,66 @@ func (x *LedgerCommand_Complete) GetResult() *Result {
 	return nil
 }
 
+func (x *LedgerCommand_Complete) GetUseParts() bool {
+	if x != nil {
+		return x.UseParts
+	}
+	return false
+}
+
+// SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
+type LedgerCommand_SplitResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId  string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_SplitResult) Reset() {
+	*x = LedgerCommand_SplitResult{}
+	mi := &file_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_SplitResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_SplitResult) ProtoMessage() {}
+
+func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{20, 3}
+}
+
+func (x *LedgerCommand_SplitResult) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *LedgerCommand_SplitResult) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
 type LedgerCommand_GrantTokens struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *AcquireTokensRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1625,7 +2001,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +2013,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +2026,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -1678,7 +2054,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +2066,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +2079,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -1724,7 +2100,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xed\x02\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa3\x03\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -1736,13 +2112,38 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\x12,\n" +
 	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\x12.\n" +
 	"\x13offered_event_bytes\x18\n" +
-	" \x01(\rR\x11offeredEventBytes\"|\n" +
+	" \x01(\rR\x11offeredEventBytes\x124\n" +
+	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\"\xb2\x01\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xa2\x02\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x124\n" +
+	"\x16accepts_body_reference\x18\x05 \x01(\bR\x14acceptsBodyReference\"K\n" +
+	"\rBodyReference\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\rR\tbyteCount\"\xaa\x01\n" +
+	"\x15ReadResultPartRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1b\n" +
+	"\tbucket_id\x18\x04 \x01(\x04R\bbucketId\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x05 \x01(\rR\tpartIndex\" \n" +
+	"\n" +
+	"ResultPart\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xbb\x01\n" +
+	"\n" +
+	"StoreSpace\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x02 \x01(\x03R\freserveBytes\x12!\n" +
+	"\fresult_bytes\x18\x03 \x01(\x03R\vresultBytes\x12\x1f\n" +
+	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
+	"quotaBytes\x12%\n" +
+	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\"\xe2\x02\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -1752,7 +2153,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0erefusal_reason\x18\x06 \x01(\tR\rrefusalReason\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xa4\x01\n" +
+	"generation\x12>\n" +
+	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"\xa4\x01\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -1764,7 +2166,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xab\x03\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd2\x03\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
@@ -1772,7 +2174,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eaccepted_count\x18\x04 \x01(\x04R\racceptedCount\x12#\n" +
 	"\rrefused_count\x18\x05 \x01(\x04R\frefusedCount\x12'\n" +
 	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\x12X\n" +
-	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x1aC\n" +
+	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x12%\n" +
+	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
@@ -1820,24 +2223,27 @@ const file_ledger_proto_rawDesc = "" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xc4\x01\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xe3\x01\n" +
 	"\x0eLedgerMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
-	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x1aP\n" +
+	"\abuckets\x18\x02 \x03(\v2\x1f.burst.v1.LedgerMetadata.BucketR\abuckets\x1ao\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x1f\n" +
 	"\vhas_results\x18\x03 \x01(\bR\n" +
-	"hasResults\"H\n" +
+	"hasResults\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xd0\a\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x87\t\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
 	"\bcomplete\x18\x03 \x01(\v2 .burst.v1.LedgerCommand.CompleteH\x00R\bcomplete\x12A\n" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
-	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x1aw\n" +
+	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1aw\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -1846,10 +2252,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1aW\n" +
+	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1at\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
-	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x1a{\n" +
+	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
+	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x1aN\n" +
+	"\vSplitResult\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
 	"\vGrantTokens\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.burst.v1.AcquireTokensRequestR\arequest\x122\n" +
 	"\brecalled\x18\x02 \x03(\v2\x16.burst.v1.TokenHoldingR\brecalled\x1aO\n" +
@@ -1866,10 +2276,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
 	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
-	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcb\x03\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcc\x04\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
-	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x126\n" +
+	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12G\n" +
+	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x126\n" +
+	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x126\n" +
 	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
@@ -1889,83 +2301,94 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ledger_proto_goTypes = []any{
 	(InvocationStatus)(0),             // 0: burst.v1.InvocationStatus
 	(*SubmitRequest)(nil),             // 1: burst.v1.SubmitRequest
 	(*GetRequest)(nil),                // 2: burst.v1.GetRequest
-	(*InvocationState)(nil),           // 3: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 4: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 5: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 6: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 7: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 8: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 9: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 10: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 11: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 12: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 13: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 14: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 15: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 16: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 17: burst.v1.LedgerCommand
-	nil,                               // 18: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 19: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 20: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 21: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 22: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_GrantTokens)(nil), // 23: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 24: burst.v1.LedgerCommand.AdvanceTime
-	(*Result)(nil),                    // 25: burst.v1.Result
-	(*RunID)(nil),                     // 26: burst.v1.RunID
-	(*Version)(nil),                   // 27: burst.v1.Version
-	(*Empty)(nil),                     // 28: burst.v1.Empty
+	(*BodyReference)(nil),             // 3: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),     // 4: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),                // 5: burst.v1.ResultPart
+	(*StoreSpace)(nil),                // 6: burst.v1.StoreSpace
+	(*InvocationState)(nil),           // 7: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 8: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 9: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 10: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 11: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 12: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 13: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 14: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 15: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 16: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 17: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 18: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 19: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 20: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 21: burst.v1.LedgerCommand
+	nil,                               // 22: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 23: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 24: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 25: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 26: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 27: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 28: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 29: burst.v1.LedgerCommand.AdvanceTime
+	(*Result)(nil),                    // 30: burst.v1.Result
+	(*RunID)(nil),                     // 31: burst.v1.RunID
+	(*Version)(nil),                   // 32: burst.v1.Version
+	(*Empty)(nil),                     // 33: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	25, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	26, // 2: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	25, // 3: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	27, // 4: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	18, // 5: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	8,  // 6: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	27, // 7: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	12, // 8: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	3,  // 9: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	19, // 10: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	8,  // 11: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	20, // 12: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	21, // 13: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	22, // 14: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	5,  // 15: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	23, // 16: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	24, // 17: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	13, // 18: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	26, // 19: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	12, // 20: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	26, // 21: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	25, // 22: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	9,  // 23: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	8,  // 24: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	1,  // 25: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	2,  // 26: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	4,  // 27: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	5,  // 28: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	6,  // 29: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	9,  // 30: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	11, // 31: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	3,  // 32: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	3,  // 33: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	28, // 34: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	28, // 35: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	7,  // 36: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	10, // 37: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	8,  // 38: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	30, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	3,  // 2: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	31, // 3: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	30, // 4: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	32, // 5: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	22, // 6: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	12, // 7: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	32, // 8: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	16, // 9: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	7,  // 10: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	23, // 11: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	12, // 12: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	24, // 13: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	25, // 14: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	26, // 15: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	9,  // 16: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	28, // 17: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	29, // 18: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	27, // 19: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	17, // 20: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	31, // 21: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	16, // 22: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	31, // 23: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	30, // 24: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	13, // 25: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	12, // 26: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	1,  // 27: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	2,  // 28: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	4,  // 29: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	33, // 30: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	8,  // 31: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	9,  // 32: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	10, // 33: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	13, // 34: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	15, // 35: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	7,  // 36: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	7,  // 37: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	5,  // 38: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	6,  // 39: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	33, // 40: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	33, // 41: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	11, // 42: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	14, // 43: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	12, // 44: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	36, // [36:45] is the sub-list for method output_type
+	27, // [27:36] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1974,13 +2397,14 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[16].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[20].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
 		(*LedgerCommand_SetFunction)(nil),
 		(*LedgerCommand_GrantTokens_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
+		(*LedgerCommand_SplitResult_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1988,7 +2412,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

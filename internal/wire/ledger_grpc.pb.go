@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Ledger_Submit_FullMethodName         = "/burst.v1.Ledger/Submit"
 	Ledger_Get_FullMethodName            = "/burst.v1.Ledger/Get"
+	Ledger_ReadResultPart_FullMethodName = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_GetStoreSpace_FullMethodName  = "/burst.v1.Ledger/GetStoreSpace"
 	Ledger_Complete_FullMethodName       = "/burst.v1.Ledger/Complete"
 	Ledger_SetFunction_FullMethodName    = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName = "/burst.v1.Ledger/GetShardStatus"
@@ -40,6 +42,10 @@ type LedgerClient interface {
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InvocationState], error)
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error)
+	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
+	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
+	// GetStoreSpace is served by every store, about itself.
+	GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error)
 	// Complete returns once the outcome is committed or the run is superseded.
 	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -83,6 +89,26 @@ func (c *ledgerClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InvocationState)
 	err := c.cc.Invoke(ctx, Ledger_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResultPart)
+	err := c.cc.Invoke(ctx, Ledger_ReadResultPart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreSpace)
+	err := c.cc.Invoke(ctx, Ledger_GetStoreSpace_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +177,10 @@ type LedgerServer interface {
 	Submit(*SubmitRequest, grpc.ServerStreamingServer[InvocationState]) error
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(context.Context, *GetRequest) (*InvocationState, error)
+	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
+	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)
+	// GetStoreSpace is served by every store, about itself.
+	GetStoreSpace(context.Context, *Empty) (*StoreSpace, error)
 	// Complete returns once the outcome is committed or the run is superseded.
 	Complete(context.Context, *CompleteRequest) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -176,6 +206,12 @@ func (UnimplementedLedgerServer) Submit(*SubmitRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedLedgerServer) Get(context.Context, *GetRequest) (*InvocationState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedLedgerServer) ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadResultPart not implemented")
+}
+func (UnimplementedLedgerServer) GetStoreSpace(context.Context, *Empty) (*StoreSpace, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStoreSpace not implemented")
 }
 func (UnimplementedLedgerServer) Complete(context.Context, *CompleteRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Complete not implemented")
@@ -238,6 +274,42 @@ func _Ledger_Get_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Get(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ReadResultPart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadResultPartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReadResultPart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReadResultPart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReadResultPart(ctx, req.(*ReadResultPartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetStoreSpace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetStoreSpace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetStoreSpace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetStoreSpace(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -342,6 +414,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Get",
 			Handler:    _Ledger_Get_Handler,
+		},
+		{
+			MethodName: "ReadResultPart",
+			Handler:    _Ledger_ReadResultPart_Handler,
+		},
+		{
+			MethodName: "GetStoreSpace",
+			Handler:    _Ledger_GetStoreSpace_Handler,
 		},
 		{
 			MethodName: "Complete",

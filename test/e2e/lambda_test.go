@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -177,6 +178,34 @@ func newGoLambdaClient(endpoint, secretAccessKey string, maxAttempts int) *lambd
 			return aws.Credentials{AccessKeyID: "burst", SecretAccessKey: secretAccessKey}, nil
 		}),
 	})
+}
+
+func TestLambdaAPIReportsPlatformErrorsAsLambdaDoes(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2})
+	deployment := newPythonDeployment(t, "failing", `
+import os, time
+
+def handler(event, context):
+    time.sleep(event.get("sleep", 0))
+    if event.get("exit"):
+        os._exit(event["exit"])
+    return "x" * event["bytes"]
+`)
+	deployment.TimeoutMs = 3000
+	c.deploy(t, deployment)
+	for event, expected := range map[string]string{
+		`{"sleep": 600}`:     `{"errorType": "Sandbox.Timedout", "errorMessage": "RequestId: ID Error: Task timed out after 3.00 seconds"}`,
+		`{"exit": 3}`:        `{"errorType": "Runtime.ExitError", "errorMessage": "RequestId: ID Error: Runtime exited with error: exit status 3"}`,
+		`{"bytes": 7000000}`: `{"errorType": "Function.ResponseSizeTooLarge", "errorMessage": "Response payload size exceeded maximum allowed payload size (6291556 bytes)."}`,
+	} {
+		config := c.ClientConfig()
+		output, err := newGoLambdaClient(config.Endpoints[0], config.Token, sdkMaxAttempts).Invoke(newContext(t),
+			&lambda.InvokeInput{FunctionName: new("failing"), Payload: []byte(event)})
+		require.NoError(t, err)
+		require.Equal(t, new("Unhandled"), output.FunctionError)
+		id, _ := awsmiddleware.GetRequestIDMetadata(output.ResultMetadata)
+		require.JSONEq(t, expected, strings.ReplaceAll(string(output.Payload), id, "ID"))
+	}
 }
 
 func TestLambdaAPIWithGoSDK(t *testing.T) {

@@ -1,13 +1,12 @@
 package invoker
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"hash"
 	"io"
 	"net/http"
-	"sync"
+	"os"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -19,11 +18,12 @@ const (
 	eventBudgetBytes = 128 << 20
 	// An event up to smallEventBytes costs no more than its request does, and is not counted.
 	smallEventBytes = 16 << 10
-	// eventReadTimeout keeps a stalled client from holding a part of the budget.
-	eventReadTimeout = 30 * time.Second
 )
 
-var errBudgetExhausted = errors.New("the gateway holds too many undecided events")
+var (
+	errBudgetExhausted = errors.New("the gateway holds too many undecided events")
+	errUploadEvicted   = errors.New("the event arrived slowly, and the gateway needed its memory for other events")
+)
 
 // Event is a request body, counted against the gateway's memory budget until Release.
 type Event struct {
@@ -32,10 +32,7 @@ type Event struct {
 	hasher        hash.Hash
 	arrivalUnixNs int64
 	receivedAt    time.Time
-
-	budget        *memoryBudget
-	function      string
-	reservedBytes int64
+	lease         *lease
 }
 
 // ReadEvent reads the body of a request for function. The error is an *UnconfirmedError when the
@@ -44,24 +41,29 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function str
 	if r.ContentLength > api.MaxEventBytes {
 		return nil, &http.MaxBytesError{Limit: api.MaxEventBytes}
 	}
-	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), budget: i.budget, function: function}
+	// Setting the deadline fails only for a ResponseWriter that is not a server's.
+	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
+	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead)}
 	var body io.Reader = http.MaxBytesReader(w, r.Body, api.MaxEventBytes)
 	if r.ContentLength < 0 || r.ContentLength > smallEventBytes {
 		event.hasher = sha256.New()
 		body = io.TeeReader(body, event.hasher)
-		controller := http.NewResponseController(w)
-		// These fail only for a ResponseWriter that is not a server's.
-		_ = controller.SetReadDeadline(time.Now().Add(eventReadTimeout))
-		defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // as above
 	}
-	if err := event.read(body, r.ContentLength); err != nil {
+	err := event.read(body, r.ContentLength)
+	if !event.lease.endTransfer() {
+		err = errUploadEvicted
+	}
+	if err != nil {
 		event.Release()
-		if errors.Is(err, errBudgetExhausted) {
+		if errors.Is(err, errBudgetExhausted) || errors.Is(err, errUploadEvicted) {
 			i.metrics.recordDecision(decisionUnconfirmed, 0)
 			return nil, newUnconfirmedError(err)
 		}
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 			return nil, err
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, problem.New(http.StatusRequestTimeout, "the event did not arrive within the gateway's read timeout")
 		}
 		return nil, problem.New(http.StatusBadRequest, "read the event: %v", err)
 	}
@@ -69,39 +71,34 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function str
 	return event, nil
 }
 
-// read takes a length of -1 for an unknown one.
+// read takes a length of -1 for an unknown one. The buffer doubles as the body arrives, so a client
+// holds at most twice what it has sent.
 func (e *Event) read(body io.Reader, length int64) error {
+	// With a spare byte, the last read finds the end of the body or exceeds its limit.
+	maxCapacity := api.MaxEventBytes + 1
 	if length >= 0 {
-		if err := e.reserve(length); err != nil {
-			return err
-		}
-		e.data = make([]byte, length)
-		_, err := io.ReadFull(body, e.data)
-		return err
+		maxCapacity = int(length)
 	}
-	var buffer bytes.Buffer
-	for limit := int64(smallEventBytes); ; limit *= 2 {
-		if err := e.reserve(limit); err != nil {
-			return err
+	for len(e.data) < maxCapacity {
+		if len(e.data) == cap(e.data) {
+			capacity := min(max(2*len(e.data), smallEventBytes), maxCapacity)
+			if capacity > smallEventBytes && !e.lease.grow(int64(capacity)) {
+				return errBudgetExhausted
+			}
+			e.data = append(make([]byte, 0, capacity), e.data...)
 		}
-		if _, err := io.CopyN(&buffer, body, limit-int64(buffer.Len())); errors.Is(err, io.EOF) {
-			e.data = buffer.Bytes()
-			return nil
+		byteCount, err := body.Read(e.data[len(e.data):cap(e.data)])
+		e.data = e.data[:len(e.data)+byteCount]
+		e.lease.recordProgress(byteCount)
+		if errors.Is(err, io.EOF) {
+			break
 		} else if err != nil {
 			return err
 		}
 	}
-}
-
-// reserve raises the event's part of the budget to byteCount.
-func (e *Event) reserve(byteCount int64) error {
-	if byteCount <= smallEventBytes {
-		return nil
+	if int64(len(e.data)) < length {
+		return io.ErrUnexpectedEOF
 	}
-	if !e.budget.acquire(e.function, byteCount-e.reservedBytes) {
-		return errBudgetExhausted
-	}
-	e.reservedBytes = byteCount
 	return nil
 }
 
@@ -110,39 +107,6 @@ func (e *Event) Bytes() []byte { return e.data }
 
 // Release returns the event's memory to the budget. Further calls do nothing.
 func (e *Event) Release() {
-	if e.reservedBytes > 0 {
-		e.budget.release(e.function, e.reservedBytes)
-	}
-	e.data, e.reservedBytes = nil, 0
-}
-
-// memoryBudget lets a function hold no more bytes than remain free, so none can take them all.
-type memoryBudget struct {
-	mu              sync.Mutex
-	freeBytes       int64
-	bytesByFunction map[string]int64
-}
-
-func newMemoryBudget(byteCount int64) *memoryBudget {
-	return &memoryBudget{freeBytes: byteCount, bytesByFunction: map[string]int64{}}
-}
-
-func (b *memoryBudget) acquire(function string, byteCount int64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.bytesByFunction[function]+byteCount > b.freeBytes {
-		return false
-	}
-	b.freeBytes -= byteCount
-	b.bytesByFunction[function] += byteCount
-	return true
-}
-
-func (b *memoryBudget) release(function string, byteCount int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.freeBytes += byteCount
-	if b.bytesByFunction[function] -= byteCount; b.bytesByFunction[function] == 0 {
-		delete(b.bytesByFunction, function)
-	}
+	e.lease.release()
+	e.data = nil
 }

@@ -40,6 +40,7 @@ type ShardRouter interface {
 	ShardCount() int
 	ShardFor(function, invocationID string) uint32
 	Call(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) error) error
+	CallBulk(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) (byteCount int, err error)) error
 }
 
 // Invoker is safe for concurrent use.
@@ -52,6 +53,8 @@ type Invoker struct {
 	refusalTimes sync.Map
 	// probes maps a shard to the context.Context of its unanswered probe.
 	probes sync.Map
+	// partWindows maps a shard to the *semaphore.Weighted that counts its parts in flight.
+	partWindows sync.Map
 }
 
 // New returns an Invoker.
@@ -146,7 +149,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 				Shard: shard, Function: request.Function, InvocationId: request.ID, Event: data, OfferedEventHash: offeredHash,
 				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
 				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
-				OfferedEventBytes: uint32(len(event.data) - len(data)),
+				OfferedEventBytes: uint32(len(event.data) - len(data)), AcceptsBodyReference: true,
 			})
 			if err == nil {
 				outcome.InvocationState, err = stream.Recv()
@@ -217,7 +220,9 @@ func (i *Invoker) readState(ctx context.Context, function, id string, waitEnd ti
 	shard := i.router.ShardFor(function, id)
 	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		waitMs := uint32(max(time.Until(waitEnd).Milliseconds(), 0))
-		state, err = wire.NewLedgerClient(conn).Get(ctx, &wire.GetRequest{Shard: shard, Function: function, InvocationId: id, WaitMs: waitMs})
+		state, err = wire.NewLedgerClient(conn).Get(ctx, &wire.GetRequest{
+			Shard: shard, Function: function, InvocationId: id, WaitMs: waitMs, AcceptsBodyReference: true,
+		})
 		return err
 	})
 	return state, err

@@ -32,6 +32,7 @@ var (
 
 // scriptedShard answers each read with the next reply, a state or an error, and then stays silent.
 type scriptedShard struct {
+	ShardRouter
 	grpc.ClientStream
 	ctx     context.Context
 	replies []any
@@ -131,7 +132,7 @@ func TestOneFunctionCannotTakeTheWholeBudget(t *testing.T) {
 		event.Release()
 	}
 	require.EqualValues(t, eventBudgetBytes, i.budget.freeBytes)
-	require.Empty(t, i.budget.bytesByFunction)
+	require.Empty(t, i.budget.bytesByAccount)
 }
 
 func TestEventOfUnknownLengthIsReadWholeOrRefused(t *testing.T) {

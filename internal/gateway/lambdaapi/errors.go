@@ -13,7 +13,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// errorKind is one of Lambda's error shapes. SDKs retry only kindTooManyRequests and kindService.
+// errorKind is one of Lambda's error shapes. SDKs retry kindTooManyRequests, kindService and
+// kindRequestTimeout.
 type errorKind struct {
 	status int
 	name   string
@@ -22,6 +23,9 @@ type errorKind struct {
 var (
 	kindInvalidContent      = errorKind{http.StatusBadRequest, "InvalidRequestContentException"}
 	kindInvalidParameter    = errorKind{http.StatusBadRequest, "InvalidParameterValueException"}
+	kindSnapStart           = errorKind{http.StatusBadRequest, "SnapStartException"}
+	kindSnapStartTimeout    = errorKind{http.StatusRequestTimeout, "SnapStartTimeoutException"}
+	kindRequestTimeout      = errorKind{http.StatusRequestTimeout, "RequestTimeoutException"}
 	kindIncompleteSignature = errorKind{http.StatusForbidden, "IncompleteSignatureException"}
 	kindInvalidSignature    = errorKind{http.StatusForbidden, "InvalidSignatureException"}
 	kindAccessDenied        = errorKind{http.StatusForbidden, "AccessDeniedException"}
@@ -36,6 +40,7 @@ var (
 // kindByStatus translates the errors that this API shares with the native one.
 var kindByStatus = map[int]errorKind{
 	http.StatusBadRequest:            kindInvalidContent,
+	http.StatusRequestTimeout:        kindRequestTimeout,
 	http.StatusNotFound:              kindNotFound,
 	http.StatusRequestEntityTooLarge: kindTooLarge,
 }

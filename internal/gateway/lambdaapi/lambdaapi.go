@@ -1,8 +1,9 @@
 // Package lambdaapi serves AWS Lambda's Invoke operation, so that the AWS CLI and SDKs can call
 // burst functions unmodified.
 //
-// An SDK sends the same amz-sdk-invocation-id with every retry of a call. That header, or the
-// caller's own X-Amz-Durable-Execution-Name, is the invocation ID, so a retry joins the first run.
+// An SDK sends the same amz-sdk-invocation-id or aws-sdk-invocation-id with every retry of a call. That
+// header, or the caller's own X-Amz-Durable-Execution-Name, is the invocation ID, so a retry joins the
+// first run.
 package lambdaapi
 
 import (
@@ -14,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -155,8 +155,7 @@ func (h *handler) copyEvent(w http.ResponseWriter, r *http.Request, payload []by
 }
 
 func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) (err error) {
-	header := w.Header()
-	header.Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
+	w.Header().Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
 	if request.invocationType == typeEvent {
 		w.WriteHeader(http.StatusAccepted)
 		return nil
@@ -170,15 +169,15 @@ func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, reque
 	if result == nil {
 		return newError(kindService, "invocation %q has not finished after %v; a retry with the same ID waits for it again", request.id, api.MaxWait)
 	}
-	header.Set("X-Amz-Executed-Version", latestQualifier)
+	header := http.Header{"X-Amz-Executed-Version": {latestQualifier}}
 	if result.FunctionError != "" {
+		if err := translateFunctionError(result); err != nil {
+			return err
+		}
 		header.Set("X-Amz-Function-Error", "Unhandled")
 	}
 	if request.includeLogTail {
 		header.Set("X-Amz-Log-Result", base64.StdEncoding.EncodeToString(result.LogTail[max(0, len(result.LogTail)-maxLogTailBytes):]))
 	}
-	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(result.Body)))
-	_, _ = w.Write(result.Body) // fails only when the client has gone
-	return nil
+	return h.Invoker.WriteResult(ctx, w, header, request.function, request.id, state)
 }

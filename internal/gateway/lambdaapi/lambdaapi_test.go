@@ -39,6 +39,7 @@ const (
 // fakeShard is a router, a connection and a ledger whose functions return their event at once.
 // The function's name selects any other behaviour.
 type fakeShard struct {
+	invoker.ShardRouter
 	mu       sync.Mutex
 	accepted map[string]*wire.SubmitRequest
 }
@@ -195,6 +196,21 @@ func TestRepeatedSDKIDWithAnotherPayloadIsAnotherInvocation(t *testing.T) {
 	}
 	require.Len(t, shard.accepted, 2)
 	require.Equal(t, "1", string(shard.getAccepted("repeated").Event))
+}
+
+func TestRetryWithEitherSDKHeaderJoinsTheFirstCall(t *testing.T) {
+	for _, name := range []string{"Amz-Sdk-Invocation-Id", "Aws-Sdk-Invocation-Id"} {
+		client, shard := startAPI(t)
+		for range 2 {
+			_, err := client.Invoke(t.Context(), &lambda.InvokeInput{FunctionName: new("echo")}, withChange(func(r *http.Request) {
+				r.Header.Set("Authorization", "Bearer "+invokeToken)
+				r.Header.Del("Amz-Sdk-Invocation-Id")
+				r.Header.Set(name, "4858a3486bb69e1d9b0445101d3c2b8c")
+			}))
+			require.NoError(t, err)
+		}
+		require.Len(t, shard.accepted, 1, name)
+	}
 }
 
 func TestRefusalCarriesBothDelayHeaders(t *testing.T) {

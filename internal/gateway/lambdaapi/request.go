@@ -101,12 +101,13 @@ func parseInvocationID(header http.Header) (id string, isNamed bool, err error) 
 		}
 		return name, true, nil
 	}
-	id = header.Get("Amz-Sdk-Invocation-Id")
+	// The PHP and Android SDKs send the second name.
+	id = cmp.Or(header.Get("Amz-Sdk-Invocation-Id"), header.Get("Aws-Sdk-Invocation-Id"))
 	if id == "" {
 		return uuid.NewString(), false, nil
 	}
 	if err := api.ValidateInvocationID(id); err != nil {
-		return "", false, newError(kindInvalidParameter, "amz-sdk-invocation-id: %v", err)
+		return "", false, newError(kindInvalidParameter, "amz-sdk-invocation-id or aws-sdk-invocation-id: %v", err)
 	}
 	return id, false, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/placer"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
@@ -57,10 +58,18 @@ type fixture struct {
 }
 
 func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32) *fixture {
+	return startFixtureWithOldStore(tb, retention, maxConcurrency, false)
+}
+
+// startFixtureWithOldStore limits store 0 to the initial cluster version until its restart, if hasOldStore is set.
+func startFixtureWithOldStore(tb testing.TB, retention time.Duration, maxConcurrency uint32, hasOldStore bool) *fixture {
 	f := &fixture{tb: tb, members: membership.NewStaticWatcher(nil), gate: make(chan struct{})}
 	f.cluster = replicationtest.StartCluster(tb, replicationtest.Config{
 		ShardCount: 4,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
+			if store.Index == 0 && hasOldStore {
+				store.Config.SupportedVersion, hasOldStore = clusterversion.Initial, false
+			}
 			service, err := dispatch.New(dispatch.Config{
 				Endpoint: store.Endpoint, Router: store.Router, Members: f.members, Placer: f, ResultRetention: retention,
 			})

@@ -47,6 +47,12 @@ func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
 				return nil
 			}
 			defer l.service.committingResultBytes.Release(weight)
+			if !l.service.waitForResultSpace(l.ctx) {
+				return nil
+			}
+		}
+		if complete := command.GetComplete(); complete != nil {
+			complete.UseParts = l.supportsParts()
 		}
 		outcome, err := l.commitCommand(command)
 		if errors.Is(err, errTermEnded) {
@@ -84,6 +90,8 @@ func (l *leader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 func (l *leader) readState(read func(kv.Reader)) bool {
 	return l.retryInTerm(func() error { return l.group.Read(read) })
 }
+
+func (l *leader) GetSpaceShortage() string { return l.service.getSpaceVerdict().shortage }
 
 func (l *leader) ReserveBytes(function string, eventBytes, resultBytes int) func(isUsed bool) {
 	release := l.service.byteBudget.Reserve(time.Now(), function, eventBytes, resultBytes)

@@ -69,3 +69,17 @@ func (s *Service) registerBacklogMetrics() {
 			return max(oldest, s.config.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs)).Seconds())
 		})
 }
+
+func (s *Service) registerSpaceMetrics() {
+	factory := promauto.With(s.config.Metrics)
+	registerGauge := func(name, help string, getBytes func(*wire.StoreSpace) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			space, _ := s.measureSpace() // a failure reads as zero
+			return float64(getBytes(space))
+		})
+	}
+	registerGauge("burst_ledger_result_bytes", "Size of the results in this store's replicas.", (*wire.StoreSpace).GetResultBytes)
+	registerGauge("burst_ledger_available_bytes", "Room on this store before new invocations are refused.", func(space *wire.StoreSpace) int64 {
+		return max(0, min(countAvailableDiskBytes(space), countAvailableQuotaBytes(space)))
+	})
+}

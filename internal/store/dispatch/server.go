@@ -93,6 +93,9 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 		if err != nil {
 			return err
 		}
+		if state, err = l.selectBodyForm(replies.Key, state, request.AcceptsBodyReference); err != nil {
+			return err
+		}
 		if err := stream.Send(state); err != nil {
 			return err
 		}
@@ -109,16 +112,18 @@ func (s *server) Get(ctx context.Context, request *wire.GetRequest) (*wire.Invoc
 	defer replies.close()
 	l.startStep(func() { l.coordinator.Get(&replies.Caller) })
 	state, err := replies.receiveState(ctx)
-	if err != nil || replies.isFinal {
-		return state, err
+	if err == nil && !replies.isFinal {
+		waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
+		defer cancel()
+		pending := state
+		if state, err = replies.receiveState(waitCtx); status.Code(err) == codes.DeadlineExceeded {
+			return pending, nil
+		}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
-	defer cancel()
-	result, err := replies.receiveState(waitCtx)
-	if status.Code(err) == codes.DeadlineExceeded {
-		return state, nil
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	return l.selectBodyForm(replies.Key, state, request.AcceptsBodyReference)
 }
 
 func (s *server) Complete(ctx context.Context, request *wire.CompleteRequest) (*wire.Empty, error) {
@@ -154,6 +159,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 		return nil, err
 	}
 	shardStatus := l.describeBacklog()
+	shardStatus.SpaceShortage = s.service.getSpaceVerdict().shortage
 	l.startStep(func() { l.coordinator.CopyTotals(shardStatus) })
 	return shardStatus, nil
 }

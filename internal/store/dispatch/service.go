@@ -13,10 +13,12 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -60,6 +62,10 @@ type Config struct {
 
 	// LinkBitsPerSecond is the rate of the node's link, and zero if that is unknown.
 	LinkBitsPerSecond int64
+	// DataDirectory is on the disk whose free space limits admission. If it is empty, nothing does.
+	DataDirectory string
+	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
+	ResultQuotaBytes int64
 	// Clock only dates the backlog for its metric.
 	Clock           *clock.Clock
 	ResultRetention time.Duration
@@ -81,6 +87,13 @@ type Service struct {
 
 	// leaders maps a shard's group ID to its *leader while this node leads it.
 	leaders sync.Map
+	// shards maps every shard's group ID to its *shard.
+	shards sync.Map
+
+	// lastSpaces maps a store's name to its datedSpace.
+	lastSpaces   sync.Map
+	spaceVerdict atomic.Pointer[spaceVerdict]
+	shortageLog  rate.Sometimes
 }
 
 // New registers the Ledger service on the endpoint.
@@ -104,19 +117,27 @@ func New(config Config) (*Service, error) {
 		hosts:                 membership.NewHostConnections(config.Endpoint, config.Router),
 		relay:                 relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}),
 	}
+	s.spaceVerdict.Store(&spaceVerdict{})
+	s.shortageLog.Interval = time.Minute
 	s.registerBacklogMetrics()
+	s.registerSpaceMetrics()
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
 	return s, nil
 }
 
 // NewStateMachine returns the state machine of the shard with groupID.
 func (s *Service) NewStateMachine(groupID uint32) replication.StateMachine {
-	return &shard{service: s, groupID: groupID, ledger: ledger.New()}
+	replica := &shard{service: s, groupID: groupID, ledger: ledger.New()}
+	s.shards.Store(groupID, replica)
+	return replica
 }
 
 // Run keeps a connection open to every host until ctx ends, so that no release waits for a
-// handshake, not even the first one after this node has become a leader.
+// handshake, not even the first one after this node has become a leader. It also polls the stores' space.
 func (s *Service) Run(ctx context.Context) error {
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	poller.Go(func() { s.pollSpace(ctx) })
 	s.config.Members.Follow(ctx, func(view *membership.View) {
 		for _, host := range view.Hosts() {
 			s.hosts.Connect(host.Address)

@@ -2,10 +2,7 @@ package dispatch
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -34,11 +31,11 @@ func (s *shard) Load(state kv.Reader) error {
 	return s.ledger.Load(state)
 }
 
-// Apply returns a ledger.Outcome.
+// Apply returns a ledger.Outcome, or a kv.UnknownCommand.
 func (s *shard) Apply(state kv.ReadWriter, encoded []byte) any {
-	command := &wire.LedgerCommand{}
-	if err := proto.Unmarshal(encoded, command); err != nil {
-		panic(fmt.Sprintf("shard %d: decode committed command: %v", s.groupID, err))
+	command, err := ledger.DecodeCommand(encoded)
+	if err != nil {
+		return kv.UnknownCommand{Cause: err}
 	}
 	return s.ledger.Apply(state, command)
 }

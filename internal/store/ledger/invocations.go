@@ -91,7 +91,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	if started := cmp.Or(record.FirstStartedUnixNs, complete.Result.GetStartedUnixNs()); started != 0 {
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
-	l.saveResult(state, key, result)
+	l.saveResult(state, key, result, complete.UseParts)
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
 	l.mu.Lock()

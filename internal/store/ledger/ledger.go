@@ -98,8 +98,7 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	return scanTable(state, tableRecords, func(_ string, record *wire.LedgerRecord) { l.records[GetRecordKey(record)] = record })
 }
 
-// Apply executes one committed command. It panics on a command that this build does not know,
-// because skipping it would make the replicas diverge.
+// Apply executes one committed command that DecodeCommand has accepted. It may modify command.
 func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
 	switch kind := command.Kind.(type) {
 	case *wire.LedgerCommand_Accept_:
@@ -114,8 +113,10 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 		l.applySetFunction(state, kind.SetFunction)
 	case *wire.LedgerCommand_AdvanceTime_:
 		l.applyAdvanceTime(state, kind.AdvanceTime)
+	case *wire.LedgerCommand_SplitResult_:
+		l.applySplitResult(state, kind.SplitResult)
 	default:
-		panic(fmt.Sprintf("ledger: unknown command %v: a newer release wrote this log", command))
+		panic(fmt.Sprintf("ledger: command %v has no kind", command))
 	}
 	return Outcome{}
 }

@@ -14,8 +14,9 @@ import (
 // a new invocation ID is looked up in up to n + 1 buckets.
 const bucketsPerRetention = 2
 
-// FindResult returns an invocation's result, or nil if it has none. It panics on a value that does
-// not decode, because treating that as absent would run the invocation again.
+// FindResult returns an invocation's result, or nil if it has none. A large result has a body
+// reference, and has its body too unless that is stored in parts. FindResult panics on a value that
+// does not decode, because treating that as absent would run the invocation again.
 func (l *Ledger) FindResult(state kv.Reader, key Key) *wire.LedgerResult {
 	for _, bucket := range slices.Backward(l.getBuckets()) {
 		if !bucket.HasResults {
@@ -26,6 +27,7 @@ func (l *Ledger) FindResult(state kv.Reader, key Key) *wire.LedgerResult {
 			if err := proto.Unmarshal(value, result); err != nil {
 				panic(fmt.Sprintf("ledger: decode result of %+v: %v", key, err))
 			}
+			addBodyReference(result, bucket.Id)
 			return result
 		}
 	}
@@ -43,14 +45,35 @@ func (l *Ledger) getBuckets() []*wire.LedgerMetadata_Bucket {
 	return l.metadata.Buckets
 }
 
-func (l *Ledger) saveResult(state kv.ReadWriter, key Key, result *wire.LedgerResult) {
-	openIndex := len(l.metadata.Buckets) - 1
-	if !l.metadata.Buckets[openIndex].HasResults {
-		metadata := proto.CloneOf(l.metadata)
-		metadata.Buckets[openIndex].HasResults = true
-		l.saveMetadata(state, metadata)
+// CountResultBytes returns the size of the keys and values of the results that were saved with UseParts.
+func (l *Ledger) CountResultBytes() (byteCount int64) {
+	for _, bucket := range l.getBuckets() {
+		byteCount += bucket.ByteCount
 	}
-	state.Set(encodeResultKey(l.metadata.Buckets[openIndex].Id, key), encodeMessage(result))
+	return byteCount
+}
+
+// saveResult leaves result as FindResult would return it.
+func (l *Ledger) saveResult(state kv.ReadWriter, key Key, result *wire.LedgerResult, useParts bool) {
+	open := l.metadata.Buckets[len(l.metadata.Buckets)-1]
+	if useParts {
+		addBodyReference(result, open.Id)
+		l.saveInParts(state, open.Id, key, result)
+		return
+	}
+	if !open.HasResults {
+		l.addToBucket(state, open.Id, 0)
+	}
+	state.Set(encodeResultKey(open.Id, key), encodeMessage(result))
+	addBodyReference(result, open.Id)
+}
+
+func (l *Ledger) addToBucket(state kv.ReadWriter, bucketID uint64, byteCount int) {
+	metadata := proto.CloneOf(l.metadata)
+	bucket := metadata.Buckets[bucketID-metadata.Buckets[0].Id]
+	bucket.HasResults = true
+	bucket.ByteCount += int64(byteCount)
+	l.saveMetadata(state, metadata)
 }
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,

@@ -23,6 +23,10 @@ const (
 	tableResults   byte = 'r' // bucket ID, invocation -> LedgerResult
 )
 
+// A part of a large result's body is in the result's bucket, so that one range deletion expires both. Its
+// key continues with partMarker, which is the length of no function name, the invocation and the part's index.
+const partMarker = 0
+
 const bucketPrefixBytes = 1 + 8
 
 func encodeFunctionKey(table byte, function string) []byte {
@@ -35,6 +39,11 @@ func encodeInvocationKey(table byte, key Key) []byte {
 
 func encodeResultKey(bucketID uint64, key Key) []byte {
 	return appendInvocation(appendBucketPrefix(allocateKey(key), bucketID), key)
+}
+
+func encodePartKey(bucketID uint64, key Key, partIndex uint32) []byte {
+	prefix := append(appendBucketPrefix(allocateKey(key), bucketID), partMarker)
+	return binary.BigEndian.AppendUint32(appendInvocation(prefix, key), partIndex)
 }
 
 func allocateKey(key Key) []byte {
@@ -51,8 +60,9 @@ func appendInvocation(buffer []byte, key Key) []byte {
 }
 
 // encodeMessage panics on failure: every stored field was decoded from a command, so it is valid.
+// Replicas compare checksums of the bytes, so the order of map entries is fixed.
 func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("ledger: encode %T: %v", message, err))
 	}

@@ -116,13 +116,31 @@ func (r *Router) ShardFor(function, invocationID string) uint32 {
 // idempotent. Streams that call opens end when it returns. When ctx ends between tries, the error
 // wraps ctx.Err() and has the matching gRPC code.
 func (r *Router) Call(ctx context.Context, groupID uint32, call func(ctx context.Context, conn grpc.ClientConnInterface) error) error {
+	return r.callOnClass(ctx, groupID, transport.ClassControl, call)
+}
+
+// CallBulk is Call on the bulk connection, for a payload that the caller passes on. It returns once the
+// link has had time for the byteCount that call reports, so that such payloads leave room for control traffic.
+func (r *Router) CallBulk(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) (byteCount int, err error)) error {
+	var byteCount int
+	err := r.callOnClass(ctx, groupID, transport.ClassBulk, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		byteCount, err = call(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, byteCount)
+}
+
+func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) error {
 	lastErr := errNoLeader
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		current := r.table.Load()
 		var retry <-chan time.Time
 		if leader := current.routes[groupID]; leader != nil {
 			var isFinal bool
-			if isFinal, lastErr = r.callLeader(ctx, leader, call); isFinal {
+			if isFinal, lastErr = r.callLeader(ctx, leader, class, call); isFinal {
 				return lastErr
 			}
 			retry = time.After(delay)
@@ -138,11 +156,11 @@ func (r *Router) Call(ctx context.Context, groupID uint32, call func(ctx context
 	}
 }
 
-func (r *Router) callLeader(ctx context.Context, leader *route, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
+func (r *Router) callLeader(ctx context.Context, leader *route, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leader.current, cancel)()
-	err = call(callContext, r.config.Endpoint.Conn(leader.address, transport.ClassControl))
+	err = call(callContext, r.config.Endpoint.Conn(leader.address, class))
 	if err == nil {
 		return true, nil
 	}

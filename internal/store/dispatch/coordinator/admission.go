@@ -23,6 +23,8 @@ const (
 	defaultDecisionTimeout = 50 * time.Millisecond
 	// A refusal that no scheduler has estimated asks for a retry after one to two times this delay.
 	baseRetryAfterMs = 100
+	// spaceRetryAfterMs is longer, because space returns only when results expire.
+	spaceRetryAfterMs = 1000
 )
 
 // refusalCause is a metric label and the default reason that the caller sees.
@@ -31,6 +33,7 @@ type refusalCause struct{ label, reason string }
 var (
 	causeMemory      = refusalCause{"memory", "the shard has too many event bytes in flight"}
 	causeBandwidth   = refusalCause{"bandwidth", "the function's events or results exceed its share of the store's bandwidth"}
+	causeSpace       = refusalCause{"space", "a store has no room for more results"}
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
 	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
@@ -145,7 +148,7 @@ func (c *Coordinator) cacheEvent(inv *invocation, event []byte) bool {
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
-	switch {
+	switch shortage := c.env.GetSpaceShortage(); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
@@ -153,6 +156,8 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.removeInvocation(inv)
 	case state.version == nil:
 		c.announceRefusal(inv, stateUnknownFunction)
+	case shortage != "":
+		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isOverBudget:
 		c.refuseInvocation(inv, causeMemory, nil)
 	case c.isWaitingForCapacity(state.version):
@@ -228,6 +233,10 @@ func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, resp
 	c.announceRefusal(inv, &wire.InvocationState{
 		Status:        wire.InvocationStatus_INVOCATION_STATUS_REFUSED,
 		RefusalReason: cmp.Or(response.GetRefusalReason(), cause.reason),
-		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), uint32(baseRetryAfterMs+c.env.DrawRandom()%baseRetryAfterMs)),
+		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), c.drawRetryAfterMs(baseRetryAfterMs)),
 	})
+}
+
+func (c *Coordinator) drawRetryAfterMs(minimumMs uint64) uint32 {
+	return uint32(minimumMs + c.env.DrawRandom()%minimumMs)
 }

@@ -36,6 +36,23 @@ func (c *Coordinator) reserveBytes(inv *invocation) bool {
 	return state.releaseBytes != nil
 }
 
+// EstimateResultBytes returns the size of the large results that accepted invocations have reported, or
+// are expected to report, and that have not committed.
+func (c *Coordinator) EstimateResultBytes() (byteCount int64) {
+	for _, pendingBytes := range c.pendingResultBytes {
+		byteCount += int64(pendingBytes)
+	}
+	if len(c.resultSizes) == 0 {
+		return byteCount
+	}
+	for key, inv := range c.invocations {
+		if inv.record != nil && c.largeResultReports[inv.record] == nil {
+			byteCount += int64(c.resultSizes[key.Function].expectedBytes)
+		}
+	}
+	return byteCount
+}
+
 // endReservation releases the bytes of reserveBytes, if there are any. They were used if the event
 // was proposed.
 func (state *admission) endReservation() {

@@ -42,6 +42,8 @@ type Environment interface {
 	// FindResult passes nil to done if the invocation has no result.
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))
 
+	// GetSpaceShortage returns why the stores have no room for more results, or "" if they have.
+	GetSpaceShortage() string
 	// ReserveBytes is bytebudget.Budget.Reserve on the store's budget. The end of the term releases
 	// what the coordinator has not.
 	ReserveBytes(function string, eventBytes, resultBytes int) (release func(isUsed bool))

@@ -201,6 +201,8 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.schedule(l.world.drawLatency(), func() { done(result) })
 }
 
+func (*simLeader) GetSpaceShortage() string { return "" }
+
 func (l *simLeader) ReserveBytes(function string, eventBytes, resultBytes int) func(bool) {
 	if l.world.linkBitsPerSecond == 0 {
 		return func(bool) {}

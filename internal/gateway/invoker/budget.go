@@ -1,0 +1,128 @@
+package invoker
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A transfer is slow once it has waited slowTransferTime for its next progressStepBytes: below 640 kB/s.
+const (
+	progressStepBytes = 64 << 10
+	slowTransferTime  = 100 * time.Millisecond
+)
+
+// memoryBudget lets an account hold no more bytes than remain free, so none can take them all. When a
+// lease does not fit, slow transfers are aborted to make room, so they delay nobody.
+type memoryBudget struct {
+	mu             sync.Mutex // guards the fields below
+	freeBytes      int64
+	bytesByAccount map[string]int64
+	// transfers are the leases that hold bytes and still wait for their client.
+	transfers map[*lease]struct{}
+}
+
+func newMemoryBudget(byteCount int64) *memoryBudget {
+	return &memoryBudget{freeBytes: byteCount, bytesByAccount: map[string]int64{}, transfers: map[*lease]struct{}{}}
+}
+
+// lease is one transfer's part of a memoryBudget. One goroutine calls its methods.
+type lease struct {
+	budget  *memoryBudget
+	account string
+	// abort ends the transfer without blocking. It is never called after endTransfer.
+	abort func()
+	// hasGrown is false for a lease that the budget does not know, which therefore needs no lock.
+	hasGrown         bool
+	transferredBytes int
+	// stepTime is when the transfer last completed a step.
+	stepTime atomic.Pointer[time.Time]
+
+	// byteCount and isEvicted are guarded by budget.mu.
+	byteCount int64
+	isEvicted bool
+}
+
+func (b *memoryBudget) newLease(account string, abort func()) *lease {
+	return &lease{budget: b, account: account, abort: abort}
+}
+
+// grow raises the lease to byteCount, and reports whether that fits.
+func (l *lease) grow(byteCount int64) bool {
+	b := l.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !l.hasGrown {
+		l.hasGrown = true
+		l.stepTime.Store(new(time.Now()))
+	}
+	if l.isEvicted {
+		return false
+	}
+	for b.bytesByAccount[l.account]+byteCount-l.byteCount > b.freeBytes {
+		slowest := b.findSlowestLocked(l)
+		if slowest == nil {
+			return false
+		}
+		slowest.isEvicted = true
+		slowest.resizeLocked(0)
+		slowest.abort()
+	}
+	l.resizeLocked(byteCount)
+	return true
+}
+
+// findSlowestLocked returns the slow transfer that has waited longest, or nil. It skips accounts that hold
+// less than the requester's, so that one function's overload aborts no transfer of a smaller one.
+func (b *memoryBudget) findSlowestLocked(requester *lease) (slowest *lease) {
+	oldestTime := time.Now().Add(-slowTransferTime)
+	for other := range b.transfers {
+		stepTime := *other.stepTime.Load()
+		if other != requester && stepTime.Before(oldestTime) && b.bytesByAccount[other.account] >= b.bytesByAccount[requester.account] {
+			slowest, oldestTime = other, stepTime
+		}
+	}
+	return slowest
+}
+
+func (l *lease) resizeLocked(byteCount int64) {
+	b := l.budget
+	b.freeBytes -= byteCount - l.byteCount
+	b.bytesByAccount[l.account] += byteCount - l.byteCount
+	l.byteCount = byteCount
+	if b.bytesByAccount[l.account] == 0 {
+		delete(b.bytesByAccount, l.account)
+	}
+	if byteCount == 0 {
+		delete(b.transfers, l)
+	} else {
+		b.transfers[l] = struct{}{}
+	}
+}
+
+func (l *lease) recordProgress(byteCount int) {
+	if (l.transferredBytes+byteCount)/progressStepBytes > l.transferredBytes/progressStepBytes {
+		l.stepTime.Store(new(time.Now()))
+	}
+	l.transferredBytes += byteCount
+}
+
+// endTransfer protects the lease from eviction until release. It returns false if it was evicted.
+func (l *lease) endTransfer() bool {
+	if !l.hasGrown {
+		return true
+	}
+	l.budget.mu.Lock()
+	defer l.budget.mu.Unlock()
+	delete(l.budget.transfers, l)
+	return !l.isEvicted
+}
+
+// release returns the lease's bytes. Further calls do nothing.
+func (l *lease) release() {
+	if l.hasGrown {
+		l.budget.mu.Lock()
+		defer l.budget.mu.Unlock()
+		l.resizeLocked(0)
+	}
+}

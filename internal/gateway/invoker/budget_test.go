@@ -1,0 +1,40 @@
+package invoker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlySlowTransfersOfLargerAccountsAreEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget(100)
+		var aborted []string
+		startTransfer := func(account, name string, byteCount int64) *lease {
+			l := budget.newLease(account, func() { aborted = append(aborted, name) })
+			require.True(t, l.grow(byteCount), name)
+			time.Sleep(time.Millisecond)
+			return l
+		}
+		startTransfer("small", "slow, of a smaller account", 4)
+		require.True(t, startTransfer("f", "complete", 10).endTransfer())
+		fast, slowest := startTransfer("f", "fast", 10), startTransfer("f", "slowest", 10)
+		startTransfer("f", "slow", 10)
+		requester := budget.newLease("f", nil)
+		require.False(t, requester.grow(20), "no transfer is slow yet")
+
+		time.Sleep(slowTransferTime)
+		fast.recordProgress(progressStepBytes)
+		slowest.recordProgress(progressStepBytes - 1)
+		require.True(t, requester.grow(20))
+		require.Equal(t, []string{"slowest"}, aborted)
+		require.False(t, slowest.grow(11))
+		require.False(t, slowest.endTransfer())
+		slowest.release()
+		require.False(t, requester.grow(60))
+		require.Equal(t, []string{"slowest", "slow"}, aborted)
+		require.EqualValues(t, 100-4-10-10-20, budget.freeBytes)
+	})
+}

@@ -1,0 +1,141 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Every store polls the free space of every store. New invocations are refused below two reserves, which
+// leaves one for the results of accepted ones. Large results wait below one reserve, which leaves that for
+// compactions and for the commits that expire results. journal/result-space.md has the reasons.
+const (
+	spacePollInterval = 100 * time.Millisecond
+	// spacePollTimeout is how long a silent store delays a poll.
+	spacePollTimeout = 250 * time.Millisecond
+	// lastSpaceLifetime outlasts a busy store's delay. After it, the others go on without a silent store.
+	lastSpaceLifetime = 5 * time.Second
+
+	// The reserve is baseReserveBytes, or 1/diskReserveDivisor of a disk that is too small for that. It grows
+	// to 1/resultReserveDivisor of the results, because compactions grow with the database.
+	baseReserveBytes     = 1 << 30
+	diskReserveDivisor   = 4
+	resultReserveDivisor = 20
+)
+
+// spaceVerdict is what the stores' space allows. The zero value allows everything.
+type spaceVerdict struct {
+	// shortage is the reason to refuse new invocations, or empty.
+	shortage string
+	// isReserveReached makes large results wait.
+	isReserveReached bool
+}
+
+func countAvailableDiskBytes(space *wire.StoreSpace) int64 {
+	return space.GetFreeBytes() - 2*space.GetReserveBytes()
+}
+
+func countAvailableQuotaBytes(space *wire.StoreSpace) int64 {
+	return cmp.Or(space.GetQuotaBytes(), math.MaxInt64) - space.GetResultBytes()
+}
+
+// evaluateSpace takes the space of each of stores, which is nil for one that did not answer.
+func evaluateSpace(stores []*wire.Store, spaces []*wire.StoreSpace) (verdict spaceVerdict) {
+	var expectedBytes int64
+	for _, space := range spaces {
+		expectedBytes += space.GetExpectedBytes()
+	}
+	for index, space := range spaces {
+		switch {
+		case space == nil:
+		case countAvailableDiskBytes(space) <= expectedBytes:
+			verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
+			verdict.shortage = fmt.Sprintf("the disk of store %s has less than %s free for new results; add space or lower --result-retention",
+				stores[index].Name, humanize.IBytes(uint64(2*space.ReserveBytes)))
+		case countAvailableQuotaBytes(space) <= expectedBytes:
+			verdict.shortage = fmt.Sprintf("store %s has reached its --result-quota of %s; raise it or lower --result-retention",
+				stores[index].Name, humanize.IBytes(uint64(space.QuotaBytes)))
+		}
+	}
+	return verdict
+}
+
+func (s *Service) getSpaceVerdict() spaceVerdict { return *s.spaceVerdict.Load() }
+
+// waitForResultSpace returns false if ctx ends first.
+func (s *Service) waitForResultSpace(ctx context.Context) bool {
+	for s.getSpaceVerdict().isReserveReached {
+		if !clock.Sleep(ctx, spacePollInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// pollSpace updates the verdict until ctx ends.
+func (s *Service) pollSpace(ctx context.Context) {
+	for clock.Sleep(ctx, spacePollInterval) {
+		stores := s.config.Router.Stores()
+		verdict := evaluateSpace(stores, s.querySpaces(ctx, stores))
+		if previous := s.spaceVerdict.Swap(&verdict); previous.shortage == "" && verdict.shortage != "" {
+			s.shortageLog.Do(func() { s.config.Logger.Warn("refusing new invocations", "reason", verdict.shortage) })
+		}
+	}
+}
+
+// querySpaces returns each store's last answer, or nil after lastSpaceLifetime.
+func (s *Service) querySpaces(ctx context.Context, stores []*wire.Store) []*wire.StoreSpace {
+	ctx, cancel := context.WithTimeout(ctx, spacePollTimeout)
+	defer cancel()
+	spaces := make([]*wire.StoreSpace, len(stores))
+	var calls sync.WaitGroup
+	for index, store := range stores {
+		calls.Go(func() {
+			client := wire.NewLedgerClient(s.config.Endpoint.Conn(store.Address, transport.ClassControl))
+			if space, err := client.GetStoreSpace(ctx, &wire.Empty{}); err == nil {
+				s.lastSpaces.Store(store.Name, datedSpace{space, time.Now()})
+			}
+			if last, found := s.lastSpaces.Load(store.Name); found && time.Since(last.(datedSpace).receivedAt) < lastSpaceLifetime {
+				spaces[index] = last.(datedSpace).space
+			}
+		})
+	}
+	calls.Wait()
+	return spaces
+}
+
+type datedSpace struct {
+	space      *wire.StoreSpace
+	receivedAt time.Time
+}
+
+func (s *server) GetStoreSpace(context.Context, *wire.Empty) (*wire.StoreSpace, error) {
+	return s.service.measureSpace()
+}
+
+func (s *Service) measureSpace() (*wire.StoreSpace, error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(s.config.DataDirectory, &disk); err != nil {
+		return nil, fmt.Errorf("read the free space of %q: %w", s.config.DataDirectory, err)
+	}
+	space := &wire.StoreSpace{FreeBytes: int64(disk.Bavail) * disk.Frsize, QuotaBytes: s.config.ResultQuotaBytes}
+	for _, value := range s.shards.Range {
+		space.ResultBytes += value.(*shard).ledger.CountResultBytes()
+	}
+	space.ReserveBytes = max(min(baseReserveBytes, int64(disk.Blocks)*disk.Frsize/diskReserveDivisor), space.ResultBytes/resultReserveDivisor)
+	for _, value := range s.leaders.Range {
+		l := value.(*leader)
+		l.startStep(func() { space.ExpectedBytes += l.coordinator.EstimateResultBytes() })
+	}
+	return space, nil
+}

@@ -1,0 +1,31 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestSpaceVerdict(t *testing.T) {
+	stores := []*wire.Store{{Name: "a"}, {Name: "b"}, {Name: "silent"}}
+	for name, test := range map[string]struct {
+		space                    *wire.StoreSpace
+		expectedBytesOfOther     int64
+		expectedShortage         string
+		expectedIsReserveReached bool
+	}{
+		"room":                      {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10, ResultBytes: 5, QuotaBytes: 20}, 9, "", false},
+		"room is promised":          {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10}, 10, "disk of store a", false},
+		"room for accepted work":    {&wire.StoreSpace{FreeBytes: 10, ReserveBytes: 10}, 0, "disk of store a", false},
+		"room for compactions only": {&wire.StoreSpace{FreeBytes: 9, ReserveBytes: 10}, 0, "disk of store a", true},
+		"quota is promised":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 5, QuotaBytes: 20}, 15, "store a has reached", false},
+		"quota is exceeded":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 50, QuotaBytes: 20}, 0, "store a has reached", false},
+	} {
+		verdict := evaluateSpace(stores, []*wire.StoreSpace{test.space, {FreeBytes: 1000, ExpectedBytes: test.expectedBytesOfOther}, nil})
+		require.Equal(t, test.expectedShortage == "", verdict.shortage == "", name)
+		require.Contains(t, verdict.shortage, test.expectedShortage, name)
+		require.Equal(t, test.expectedIsReserveReached, verdict.isReserveReached, name)
+	}
+}
