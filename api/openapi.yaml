@@ -71,6 +71,8 @@ paths:
     delete:
       operationId: deleteFunction
       summary: Delete a function
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
       responses:
         "204": {description: No new invocation is accepted.}
         "4XX": {$ref: "#/components/responses/Problem"}
@@ -86,6 +88,8 @@ paths:
     post:
       operationId: deploy
       summary: Snapshot a bundle and make it the current version
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content:
@@ -119,6 +123,8 @@ paths:
     post:
       operationId: rollBack
       summary: Make a retained version current, by default the previous one
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content:
@@ -136,6 +142,8 @@ paths:
     post:
       operationId: prewarm
       summary: Restore idle sandboxes ahead of a known burst
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content:
@@ -158,6 +166,20 @@ paths:
                   scheduled: {type: boolean}
                   sandboxes: {type: integer}
                   hosts: {type: integer}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    post:
+      operationId: beginChange
+      summary: Issue the ID for all tries of one administrative change
+      responses:
+        "201":
+          description: An ID above all earlier ones, or 0 below cluster version 2.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: {type: integer}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/backup:
     get:
@@ -200,6 +222,7 @@ paths:
       summary: Start or stop moving work away from a node
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/ChangeID"
       requestBody:
         required: true
         content:
@@ -221,6 +244,11 @@ components:
   parameters:
     Function: {name: function, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/InvocationID"}}
+    ChangeID:
+      name: Burst-Change-Id
+      in: header
+      description: From beginChange. A repeat changes nothing, and a change that a later one has superseded gets 409.
+      schema: {type: integer, minimum: 1}
     Wait:
       name: wait
       in: query

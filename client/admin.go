@@ -35,7 +35,7 @@ func (c *Client) GetVersion(ctx context.Context, function, versionID string) (ve
 // Rollback makes a retained version current. An empty versionID means the previous one.
 func (c *Client) Rollback(ctx context.Context, function, versionID string) (version api.Version, err error) {
 	if versionID == "" {
-		// Naming the version makes the request safe to repeat on another gateway.
+		// Naming the version makes the request safe to repeat on a cluster that issues no change IDs.
 		versions, err := c.ListVersions(ctx, function)
 		if err != nil {
 			return version, err

@@ -99,8 +99,8 @@ func (c *Client) newRotation() (next func() string) {
 	}
 }
 
-func (c *Client) send(ctx context.Context, method, requestURL string, header http.Header, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, requestURL, body)
+func (c *Client) send(ctx context.Context, method, endpoint, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -112,15 +112,19 @@ func (c *Client) send(ctx context.Context, method, requestURL string, header htt
 }
 
 // sendIdempotent tries each endpoint at most once, until one responds with anything but a temporary
-// failure.
+// failure. Every request but a GET is an administrative change.
 func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
+	send := c.send
+	if method != http.MethodGet {
+		send = (&change{client: c}).send
+	}
 	nextEndpoint := c.newRotation()
 	for range c.endpoints {
 		if response != nil {
 			response.Body.Close()
 		}
-		response, err = c.send(ctx, method, nextEndpoint()+path, nil, bytes.NewReader(body))
-		isTemporary := isNetworkError(err) || err == nil && isTemporaryStatus(response.StatusCode)
+		response, err = send(ctx, method, nextEndpoint(), path, nil, bytes.NewReader(body))
+		isTemporary := isTemporaryError(err) || err == nil && isTemporaryStatus(response.StatusCode)
 		if !isTemporary || ctx.Err() != nil {
 			break
 		}

@@ -35,13 +35,14 @@ type Deployment struct {
 
 // Deploy uploads a package, with this machine's interpreter if the runtime has one, and returns when
 // new invocations start only on the new version. It waits while the gateways' deploy queues are full.
+// It fails with status 409 if a deploy, rollback or deletion that began later has taken effect first.
 func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api.Version, err error) {
 	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
 		return version, err
 	}
-	nextEndpoint := c.newRotation()
+	nextEndpoint, tries := c.newRotation(), &change{client: c.withOwnConnection()}
 	for remainingCount := max(deployAttemptCount, len(c.endpoints)); ; {
-		version, err = c.deployOnce(ctx, nextEndpoint(), deployment)
+		version, err = c.deployOnce(ctx, tries, nextEndpoint(), deployment)
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		if isProblem && problem.Status == http.StatusTooManyRequests {
 			select {
@@ -57,7 +58,7 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	}
 }
 
-// withOwnConnection returns a client for one request. On a shared HTTP/2 connection, the unread bundles of
+// withOwnConnection returns a client that shares no connection between requests. On a shared HTTP/2 connection, the unread bundles of
 // waiting deploys would fill the flow control window and stop every other request.
 func (c *Client) withOwnConnection() *Client {
 	httpClient := *c.httpClient
@@ -69,7 +70,7 @@ func (c *Client) withOwnConnection() *Client {
 	return &Client{authorization: c.authorization, httpClient: &httpClient}
 }
 
-func (c *Client) deployOnce(ctx context.Context, endpoint string, deployment Deployment) (version api.Version, err error) {
+func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint string, deployment Deployment) (version api.Version, err error) {
 	body, bodyWriter := io.Pipe()
 	parts := multipart.NewWriter(bodyWriter)
 	writeResult := make(chan error, 1)
@@ -80,7 +81,7 @@ func (c *Client) deployOnce(ctx context.Context, endpoint string, deployment Dep
 	}()
 
 	header := http.Header{"Content-Type": {parts.FormDataContentType()}}
-	response, err := c.withOwnConnection().send(ctx, http.MethodPost, endpoint+formatFunctionPath(deployment.Function)+"/versions", header, body)
+	response, err := tries.send(ctx, http.MethodPost, endpoint, formatFunctionPath(deployment.Function)+"/versions", header, body)
 	if err == nil {
 		err = decodeResponse(response, &version)
 	}

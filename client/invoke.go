@@ -81,7 +81,7 @@ func (c *Client) submitOnce(ctx context.Context, endpoint string, request Reques
 		header.Set(api.HeaderIdempotencyKey, request.ID)
 	}
 	path := formatFunctionPath(request.Function) + "/invocations" + formatWait(wait)
-	return readInvocation(c.send(ctx, http.MethodPost, endpoint+path, header, bytes.NewReader(request.Event)))
+	return readInvocation(c.send(ctx, http.MethodPost, endpoint, path, header, bytes.NewReader(request.Event)))
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -36,6 +37,10 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	if intent.DeployedVersion != nil {
+		problem.DiscardBody(w, r)
+		return writeDeployed(w, intent.DeployedVersion, &wire.BuildResponse{})
+	}
 	defer func() {
 		if err != nil {
 			// An open intent delays collection. One that cannot be aborted expires.
@@ -53,9 +58,13 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	g.Logger.Info("deployed", "function", version.Function, "version", hex.EncodeToString(version.Manifest))
+	return writeDeployed(w, version, built)
+}
+
+func writeDeployed(w http.ResponseWriter, version *wire.Version, built *wire.BuildResponse) error {
 	description := describeVersion(version)
 	description.NewBytes = &built.NewBytes
-	g.Logger.Info("deployed", "function", description.Function, "version", description.Version)
 	return writeJSON(w, http.StatusCreated, description)
 }
 

@@ -5,9 +5,14 @@ import (
 	"net/http"
 	"slices"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -19,25 +24,33 @@ func (g *Gateway) setDraining(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("node")
 	isStore := slices.ContainsFunc(g.Router.Stores(), func(store *wire.Store) bool { return store.Name == name })
 	if isStore {
-		if !request.Draining {
-			return problem.New(http.StatusConflict, "draining store %s cannot be undone; start it again with an empty data directory", name)
-		}
-		if err := g.removeStore(r.Context(), name); err != nil {
+		if err := g.setStoreDraining(r.Context(), name, request.Draining); err != nil {
 			return err
 		}
 	}
-	if !isStore || g.Members.View().Member(name) != nil {
-		_, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: name, Draining: request.Draining})
-		if err != nil {
-			return err
-		}
+	_, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: name, Draining: request.Draining})
+	// The catalog does not know a node whose only role is store.
+	if err != nil && (!isStore || status.Code(err) != codes.NotFound) {
+		return err
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
 
-func (g *Gateway) removeStore(ctx context.Context, name string) error {
+// setStoreDraining removes a store, or else checks that it is not being removed.
+func (g *Gateway) setStoreDraining(ctx context.Context, name string, isDraining bool) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	return replication.RemoveStore(ctx, g.Router, name)
+	if isDraining {
+		return replication.RemoveStore(ctx, g.Router, name)
+	}
+	return g.Router.Call(ctx, router.DirectoryGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		cluster, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
+		for _, store := range cluster.GetStores() {
+			if store.Entry.Name == name && store.Entry.State == wire.StoreState_STORE_STATE_DRAINING {
+				return problem.New(http.StatusConflict, "draining store %s cannot be undone; start it again with an empty data directory", name)
+			}
+		}
+		return err
+	})
 }

@@ -93,8 +93,8 @@ func (g *Gateway) rollBack(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if key.Manifest == nil {
-		// The router repeats a call after a change of leader, and a repeat that names no version undoes the first.
+	if key.Manifest == nil && w.Header().Get(api.HeaderChangeID) == "" {
+		// The router repeats a call after a change of leader. Without an ID or a version, a repeat undoes the first.
 		list, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.ListVersions, key)
 		if err != nil {
 			return err

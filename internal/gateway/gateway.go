@@ -59,16 +59,17 @@ func Mount(mux *http.ServeMux, config Config) {
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.Administer, g.getLogs},
 		{"GET /v1/functions", auth.Administer, g.listVersions},
-		{"DELETE /v1/functions/{function}", auth.Administer, g.deleteFunction},
-		{"POST /v1/functions/{function}/rollback", auth.Administer, g.rollBack},
-		{"POST /v1/functions/{function}/prewarm", auth.Administer, g.prewarm},
-		{"POST /v1/functions/{function}/versions", auth.Administer, g.deploy},
+		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(g.deleteFunction)},
+		{"POST /v1/functions/{function}/rollback", auth.Administer, g.withChangeID(g.rollBack)},
+		{"POST /v1/functions/{function}/prewarm", auth.Administer, g.withChangeID(g.prewarm)},
+		{"POST /v1/functions/{function}/versions", auth.Administer, g.withChangeID(g.deploy)},
 		{"GET /v1/functions/{function}/versions", auth.Administer, g.listVersions},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Administer, g.getVersion},
+		{"POST /v1/changes", auth.Administer, g.beginChange},
 		{"GET /v1/backup", auth.Administer, g.getBackup},
 		{"GET /v1/status", auth.Administer, g.getStatus},
 		{"GET /v1/overview", auth.Administer, g.getOverview},
-		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.setDraining},
+		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.withChangeID(g.setDraining)},
 	}
 	for _, route := range routes {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))

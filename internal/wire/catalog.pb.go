@@ -21,6 +21,50 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_catalog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Change) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type BeginDeployRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -30,7 +74,7 @@ type BeginDeployRequest struct {
 
 func (x *BeginDeployRequest) Reset() {
 	*x = BeginDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +86,7 @@ func (x *BeginDeployRequest) String() string {
 func (*BeginDeployRequest) ProtoMessage() {}
 
 func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[0]
+	mi := &file_catalog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +99,7 @@ func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDeployRequest.ProtoReflect.Descriptor instead.
 func (*BeginDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{0}
+	return file_catalog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BeginDeployRequest) GetFunction() string {
@@ -66,15 +110,17 @@ func (x *BeginDeployRequest) GetFunction() string {
 }
 
 type DeployIntent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set instead of id if an earlier try of the change has deployed this version.
+	DeployedVersion *Version `protobuf:"bytes,2,opt,name=deployed_version,json=deployedVersion,proto3" json:"deployed_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeployIntent) Reset() {
 	*x = DeployIntent{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +132,7 @@ func (x *DeployIntent) String() string {
 func (*DeployIntent) ProtoMessage() {}
 
 func (x *DeployIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +145,7 @@ func (x *DeployIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployIntent.ProtoReflect.Descriptor instead.
 func (*DeployIntent) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeployIntent) GetId() uint64 {
@@ -107,6 +153,13 @@ func (x *DeployIntent) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *DeployIntent) GetDeployedVersion() *Version {
+	if x != nil {
+		return x.DeployedVersion
+	}
+	return nil
 }
 
 type CommitDeployRequest struct {
@@ -119,7 +172,7 @@ type CommitDeployRequest struct {
 
 func (x *CommitDeployRequest) Reset() {
 	*x = CommitDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +184,7 @@ func (x *CommitDeployRequest) String() string {
 func (*CommitDeployRequest) ProtoMessage() {}
 
 func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +197,7 @@ func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitDeployRequest.ProtoReflect.Descriptor instead.
 func (*CommitDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitDeployRequest) GetIntentId() uint64 {
@@ -171,7 +224,7 @@ type VersionKey struct {
 
 func (x *VersionKey) Reset() {
 	*x = VersionKey{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +236,7 @@ func (x *VersionKey) String() string {
 func (*VersionKey) ProtoMessage() {}
 
 func (x *VersionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +249,7 @@ func (x *VersionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionKey.ProtoReflect.Descriptor instead.
 func (*VersionKey) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionKey) GetFunction() string {
@@ -222,7 +275,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +287,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +300,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionList) GetVersions() []*Version {
@@ -270,7 +323,7 @@ type AddWorkingSetRequest struct {
 
 func (x *AddWorkingSetRequest) Reset() {
 	*x = AddWorkingSetRequest{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +335,7 @@ func (x *AddWorkingSetRequest) String() string {
 func (*AddWorkingSetRequest) ProtoMessage() {}
 
 func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +348,7 @@ func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkingSetRequest.ProtoReflect.Descriptor instead.
 func (*AddWorkingSetRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddWorkingSetRequest) GetKey() *VersionKey {
@@ -338,7 +391,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +403,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +416,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roots) GetVersions() []*Version {
@@ -390,7 +443,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +455,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +468,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetDrainingRequest) GetName() string {
@@ -447,7 +500,7 @@ type PrewarmRequest struct {
 
 func (x *PrewarmRequest) Reset() {
 	*x = PrewarmRequest{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +512,7 @@ func (x *PrewarmRequest) String() string {
 func (*PrewarmRequest) ProtoMessage() {}
 
 func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +525,7 @@ func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrewarmRequest) GetFunction() string {
@@ -515,7 +568,7 @@ type PrewarmResponse struct {
 
 func (x *PrewarmResponse) Reset() {
 	*x = PrewarmResponse{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +580,7 @@ func (x *PrewarmResponse) String() string {
 func (*PrewarmResponse) ProtoMessage() {}
 
 func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +593,7 @@ func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmResponse) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrewarmResponse) GetScheduled() bool {
@@ -568,11 +621,14 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"0\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"\x18\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"0\n" +
 	"\x12BeginDeployRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"\x1e\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"_\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
+	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"_\n" +
 	"\x13CommitDeployRequest\x12\x1b\n" +
 	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\"D\n" +
@@ -605,8 +661,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\x99\x05\n" +
-	"\aCatalog\x12C\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xcc\x05\n" +
+	"\aCatalog\x121\n" +
+	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x12C\n" +
 	"\vBeginDeploy\x12\x1c.burst.v1.BeginDeployRequest\x1a\x16.burst.v1.DeployIntent\x12@\n" +
 	"\fCommitDeploy\x12\x1d.burst.v1.CommitDeployRequest\x1a\x11.burst.v1.Version\x126\n" +
 	"\vAbortDeploy\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x123\n" +
@@ -632,53 +689,57 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_catalog_proto_goTypes = []any{
-	(*BeginDeployRequest)(nil),   // 0: burst.v1.BeginDeployRequest
-	(*DeployIntent)(nil),         // 1: burst.v1.DeployIntent
-	(*CommitDeployRequest)(nil),  // 2: burst.v1.CommitDeployRequest
-	(*VersionKey)(nil),           // 3: burst.v1.VersionKey
-	(*VersionList)(nil),          // 4: burst.v1.VersionList
-	(*AddWorkingSetRequest)(nil), // 5: burst.v1.AddWorkingSetRequest
-	(*Roots)(nil),                // 6: burst.v1.Roots
-	(*SetDrainingRequest)(nil),   // 7: burst.v1.SetDrainingRequest
-	(*PrewarmRequest)(nil),       // 8: burst.v1.PrewarmRequest
-	(*PrewarmResponse)(nil),      // 9: burst.v1.PrewarmResponse
-	(*Version)(nil),              // 10: burst.v1.Version
-	(*Empty)(nil),                // 11: burst.v1.Empty
+	(*Change)(nil),               // 0: burst.v1.Change
+	(*BeginDeployRequest)(nil),   // 1: burst.v1.BeginDeployRequest
+	(*DeployIntent)(nil),         // 2: burst.v1.DeployIntent
+	(*CommitDeployRequest)(nil),  // 3: burst.v1.CommitDeployRequest
+	(*VersionKey)(nil),           // 4: burst.v1.VersionKey
+	(*VersionList)(nil),          // 5: burst.v1.VersionList
+	(*AddWorkingSetRequest)(nil), // 6: burst.v1.AddWorkingSetRequest
+	(*Roots)(nil),                // 7: burst.v1.Roots
+	(*SetDrainingRequest)(nil),   // 8: burst.v1.SetDrainingRequest
+	(*PrewarmRequest)(nil),       // 9: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 10: burst.v1.PrewarmResponse
+	(*Version)(nil),              // 11: burst.v1.Version
+	(*Empty)(nil),                // 12: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	10, // 0: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	10, // 1: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	3,  // 2: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	10, // 3: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	0,  // 4: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	2,  // 5: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	1,  // 6: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	3,  // 7: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	3,  // 8: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	3,  // 9: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	3,  // 10: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	5,  // 11: burst.v1.Catalog.AddWorkingSet:input_type -> burst.v1.AddWorkingSetRequest
-	11, // 12: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	7,  // 13: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	8,  // 14: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	1,  // 15: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	10, // 16: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	11, // 17: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	10, // 18: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	11, // 19: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	10, // 20: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	4,  // 21: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	11, // 22: burst.v1.Catalog.AddWorkingSet:output_type -> burst.v1.Empty
-	6,  // 23: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	11, // 24: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	9,  // 25: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	15, // [15:26] is the sub-list for method output_type
-	4,  // [4:15] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	11, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	11, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	4,  // 3: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	11, // 4: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	0,  // 5: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	1,  // 6: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	3,  // 7: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	2,  // 8: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	4,  // 9: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	4,  // 10: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	4,  // 11: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	4,  // 12: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	6,  // 13: burst.v1.Catalog.AddWorkingSet:input_type -> burst.v1.AddWorkingSetRequest
+	12, // 14: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	8,  // 15: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	9,  // 16: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 17: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	2,  // 18: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	11, // 19: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	12, // 20: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	11, // 21: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	12, // 22: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	11, // 23: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	5,  // 24: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	12, // 25: burst.v1.Catalog.AddWorkingSet:output_type -> burst.v1.Empty
+	7,  // 26: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	12, // 27: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	10, // 28: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -693,7 +754,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

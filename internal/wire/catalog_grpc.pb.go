@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Catalog_BeginChange_FullMethodName    = "/burst.v1.Catalog/BeginChange"
 	Catalog_BeginDeploy_FullMethodName    = "/burst.v1.Catalog/BeginDeploy"
 	Catalog_CommitDeploy_FullMethodName   = "/burst.v1.Catalog/CommitDeploy"
 	Catalog_AbortDeploy_FullMethodName    = "/burst.v1.Catalog/AbortDeploy"
@@ -37,14 +38,21 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Catalog is served by the leader of the catalog group. An unknown function or version is NotFound.
+//
+// BeginDeploy, Rollback, DeleteFunction, SetDraining and Prewarm are administrative changes, with the ID
+// of package change. A call without one gets a new ID. A repeat gets the first call's answer. A change is
+// Aborted if one with a higher ID has taken effect on its subject.
 type CatalogClient interface {
+	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
+	// version is below 2.
+	BeginChange(ctx context.Context, in *Change, opts ...grpc.CallOption) (*Change, error)
 	// BeginDeploy commits an intent, which protects the chunks uploaded from now on.
 	BeginDeploy(ctx context.Context, in *BeginDeployRequest, opts ...grpc.CallOption) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(ctx context.Context, in *CommitDeployRequest, opts ...grpc.CallOption) (*Version, error)
 	AbortDeploy(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
-	// Only the form with a manifest is idempotent.
+	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -68,6 +76,16 @@ type catalogClient struct {
 
 func NewCatalogClient(cc grpc.ClientConnInterface) CatalogClient {
 	return &catalogClient{cc}
+}
+
+func (c *catalogClient) BeginChange(ctx context.Context, in *Change, opts ...grpc.CallOption) (*Change, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Change)
+	err := c.cc.Invoke(ctx, Catalog_BeginChange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *catalogClient) BeginDeploy(ctx context.Context, in *BeginDeployRequest, opts ...grpc.CallOption) (*DeployIntent, error) {
@@ -185,14 +203,21 @@ func (c *catalogClient) Prewarm(ctx context.Context, in *PrewarmRequest, opts ..
 // for forward compatibility.
 //
 // Catalog is served by the leader of the catalog group. An unknown function or version is NotFound.
+//
+// BeginDeploy, Rollback, DeleteFunction, SetDraining and Prewarm are administrative changes, with the ID
+// of package change. A call without one gets a new ID. A repeat gets the first call's answer. A change is
+// Aborted if one with a higher ID has taken effect on its subject.
 type CatalogServer interface {
+	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
+	// version is below 2.
+	BeginChange(context.Context, *Change) (*Change, error)
 	// BeginDeploy commits an intent, which protects the chunks uploaded from now on.
 	BeginDeploy(context.Context, *BeginDeployRequest) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(context.Context, *CommitDeployRequest) (*Version, error)
 	AbortDeploy(context.Context, *DeployIntent) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
-	// Only the form with a manifest is idempotent.
+	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -218,6 +243,9 @@ type CatalogServer interface {
 // pointer dereference when methods are called.
 type UnimplementedCatalogServer struct{}
 
+func (UnimplementedCatalogServer) BeginChange(context.Context, *Change) (*Change, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginChange not implemented")
+}
 func (UnimplementedCatalogServer) BeginDeploy(context.Context, *BeginDeployRequest) (*DeployIntent, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginDeploy not implemented")
 }
@@ -270,6 +298,24 @@ func RegisterCatalogServer(s grpc.ServiceRegistrar, srv CatalogServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Catalog_ServiceDesc, srv)
+}
+
+func _Catalog_BeginChange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Change)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).BeginChange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_BeginChange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).BeginChange(ctx, req.(*Change))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Catalog_BeginDeploy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -477,6 +523,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.Catalog",
 	HandlerType: (*CatalogServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "BeginChange",
+			Handler:    _Catalog_BeginChange_Handler,
+		},
 		{
 			MethodName: "BeginDeploy",
 			Handler:    _Catalog_BeginDeploy_Handler,

@@ -26,6 +26,8 @@ type CatalogCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The proposer's wall clock.
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The administrative change that the operation belongs to. Cluster version 2.
+	ChangeId uint64 `protobuf:"varint,15,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*CatalogCommand_Register_
@@ -41,6 +43,8 @@ type CatalogCommand struct {
 	//	*CatalogCommand_ForgetRetired_
 	//	*CatalogCommand_SchedulePrewarm
 	//	*CatalogCommand_FinishPrewarm
+	//	*CatalogCommand_BeginChange
+	//	*CatalogCommand_StartPrewarm
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -79,6 +83,13 @@ func (*CatalogCommand) Descriptor() ([]byte, []int) {
 func (x *CatalogCommand) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
 	}
 	return 0
 }
@@ -207,6 +218,24 @@ func (x *CatalogCommand) GetFinishPrewarm() *PrewarmRequest {
 	return nil
 }
 
+func (x *CatalogCommand) GetBeginChange() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_BeginChange); ok {
+			return x.BeginChange
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetStartPrewarm() *PrewarmRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_StartPrewarm); ok {
+			return x.StartPrewarm
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -264,6 +293,16 @@ type CatalogCommand_FinishPrewarm struct {
 	FinishPrewarm *PrewarmRequest `protobuf:"bytes,14,opt,name=finish_prewarm,json=finishPrewarm,proto3,oneof"`
 }
 
+type CatalogCommand_BeginChange struct {
+	// Cluster version 2.
+	BeginChange *Empty `protobuf:"bytes,16,opt,name=begin_change,json=beginChange,proto3,oneof"`
+}
+
+type CatalogCommand_StartPrewarm struct {
+	// Orders a request that runs at once among the function's other requests. Cluster version 2.
+	StartPrewarm *PrewarmRequest `protobuf:"bytes,17,opt,name=start_prewarm,json=startPrewarm,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -290,6 +329,10 @@ func (*CatalogCommand_SchedulePrewarm) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_FinishPrewarm) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_BeginChange) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_StartPrewarm) isCatalogCommand_Operation() {}
+
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -299,6 +342,7 @@ type CatalogCounters struct {
 	// Counts changes to the functions. Generations are drawn from it.
 	LastSequence  uint64 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	LastIntentId  uint64 `protobuf:"varint,5,opt,name=last_intent_id,json=lastIntentId,proto3" json:"last_intent_id,omitempty"`
+	LastChangeId  uint64 `protobuf:"varint,6,opt,name=last_change_id,json=lastChangeId,proto3" json:"last_change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +408,13 @@ func (x *CatalogCounters) GetLastSequence() uint64 {
 func (x *CatalogCounters) GetLastIntentId() uint64 {
 	if x != nil {
 		return x.LastIntentId
+	}
+	return 0
+}
+
+func (x *CatalogCounters) GetLastChangeId() uint64 {
+	if x != nil {
+		return x.LastChangeId
 	}
 	return 0
 }
@@ -498,6 +549,7 @@ type CatalogIntent struct {
 	CreatedUnixMs int64                  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// Set by the commit, and kept so that a repeated commit gets the same answer.
 	CommittedVersion *Version `protobuf:"bytes,3,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
+	ChangeId         uint64   `protobuf:"varint,4,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -553,6 +605,101 @@ func (x *CatalogIntent) GetCommittedVersion() *Version {
 	return nil
 }
 
+func (x *CatalogIntent) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+// CatalogChange is an administrative change that has been applied or refused, with its answer.
+type CatalogChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request in words. It is equal for all tries.
+	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	// The subjects on which no change with a lower ID may take effect any more.
+	FencedSubjects []string `protobuf:"bytes,2,rep,name=fenced_subjects,json=fencedSubjects,proto3" json:"fenced_subjects,omitempty"`
+	// A gRPC code. The message is left out, because its text may differ between replicas.
+	ErrorCode     uint32   `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	Version       *Version `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence      uint64   `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsScheduled   bool     `protobuf:"varint,6,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogChange) Reset() {
+	*x = CatalogChange{}
+	mi := &file_catalog_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogChange) ProtoMessage() {}
+
+func (x *CatalogChange) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
+func (*CatalogChange) Descriptor() ([]byte, []int) {
+	return file_catalog_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CatalogChange) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *CatalogChange) GetFencedSubjects() []string {
+	if x != nil {
+		return x.FencedSubjects
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetIsScheduled() bool {
+	if x != nil {
+		return x.IsScheduled
+	}
+	return false
+}
+
 type CatalogCommand_Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *RegisterRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -563,7 +710,7 @@ type CatalogCommand_Register struct {
 
 func (x *CatalogCommand_Register) Reset() {
 	*x = CatalogCommand_Register{}
-	mi := &file_catalog_state_proto_msgTypes[5]
+	mi := &file_catalog_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +722,7 @@ func (x *CatalogCommand_Register) String() string {
 func (*CatalogCommand_Register) ProtoMessage() {}
 
 func (x *CatalogCommand_Register) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[5]
+	mi := &file_catalog_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +761,7 @@ type CatalogCommand_EndEpochs struct {
 
 func (x *CatalogCommand_EndEpochs) Reset() {
 	*x = CatalogCommand_EndEpochs{}
-	mi := &file_catalog_state_proto_msgTypes[6]
+	mi := &file_catalog_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +773,7 @@ func (x *CatalogCommand_EndEpochs) String() string {
 func (*CatalogCommand_EndEpochs) ProtoMessage() {}
 
 func (x *CatalogCommand_EndEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[6]
+	mi := &file_catalog_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +806,7 @@ type CatalogCommand_MarkPropagated struct {
 
 func (x *CatalogCommand_MarkPropagated) Reset() {
 	*x = CatalogCommand_MarkPropagated{}
-	mi := &file_catalog_state_proto_msgTypes[7]
+	mi := &file_catalog_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +818,7 @@ func (x *CatalogCommand_MarkPropagated) String() string {
 func (*CatalogCommand_MarkPropagated) ProtoMessage() {}
 
 func (x *CatalogCommand_MarkPropagated) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[7]
+	mi := &file_catalog_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +858,7 @@ type CatalogCommand_ForgetRetired struct {
 
 func (x *CatalogCommand_ForgetRetired) Reset() {
 	*x = CatalogCommand_ForgetRetired{}
-	mi := &file_catalog_state_proto_msgTypes[8]
+	mi := &file_catalog_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +870,7 @@ func (x *CatalogCommand_ForgetRetired) String() string {
 func (*CatalogCommand_ForgetRetired) ProtoMessage() {}
 
 func (x *CatalogCommand_ForgetRetired) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_state_proto_msgTypes[8]
+	mi := &file_catalog_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,9 +904,11 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\"\xd1\t\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\"\xe5\n" +
+	"\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12?\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
+	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
 	"\bregister\x18\x02 \x01(\v2!.burst.v1.CatalogCommand.RegisterH\x00R\bregister\x12C\n" +
 	"\n" +
 	"end_epochs\x18\x03 \x01(\v2\".burst.v1.CatalogCommand.EndEpochsH\x00R\tendEpochs\x12A\n" +
@@ -774,7 +923,9 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0fmark_propagated\x18\v \x01(\v2'.burst.v1.CatalogCommand.MarkPropagatedH\x00R\x0emarkPropagated\x12O\n" +
 	"\x0eforget_retired\x18\f \x01(\v2&.burst.v1.CatalogCommand.ForgetRetiredH\x00R\rforgetRetired\x12E\n" +
 	"\x10schedule_prewarm\x18\r \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\x0fschedulePrewarm\x12A\n" +
-	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x1a\\\n" +
+	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x124\n" +
+	"\fbegin_change\x18\x10 \x01(\v2\x0f.burst.v1.EmptyH\x00R\vbeginChange\x12?\n" +
+	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x1a\\\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1a#\n" +
@@ -786,14 +937,15 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rForgetRetired\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\x04R\vgenerationsB\v\n" +
-	"\toperation\"\xbe\x01\n" +
+	"\toperation\"\xe4\x01\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x03 \x01(\x04R\tlastEpoch\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
-	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\"=\n" +
+	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\x12$\n" +
+	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\"=\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xcb\x01\n" +
@@ -801,11 +953,20 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12/\n" +
-	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\"\x93\x01\n" +
+	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\"\xb0\x01\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
-	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersionB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersion\x12\x1b\n" +
+	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\"\xe5\x01\n" +
+	"\rCatalogChange\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription\x12'\n" +
+	"\x0ffenced_subjects\x18\x02 \x03(\tR\x0efencedSubjects\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x03 \x01(\rR\terrorCode\x12+\n" +
+	"\aversion\x18\x04 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
+	"\fis_scheduled\x18\x06 \x01(\bR\visScheduledB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_catalog_state_proto_rawDescOnce sync.Once
@@ -819,50 +980,55 @@ func file_catalog_state_proto_rawDescGZIP() []byte {
 	return file_catalog_state_proto_rawDescData
 }
 
-var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand)(nil),                // 0: burst.v1.CatalogCommand
 	(*CatalogCounters)(nil),               // 1: burst.v1.CatalogCounters
 	(*CatalogNode)(nil),                   // 2: burst.v1.CatalogNode
 	(*CatalogFunction)(nil),               // 3: burst.v1.CatalogFunction
 	(*CatalogIntent)(nil),                 // 4: burst.v1.CatalogIntent
-	(*CatalogCommand_Register)(nil),       // 5: burst.v1.CatalogCommand.Register
-	(*CatalogCommand_EndEpochs)(nil),      // 6: burst.v1.CatalogCommand.EndEpochs
-	(*CatalogCommand_MarkPropagated)(nil), // 7: burst.v1.CatalogCommand.MarkPropagated
-	(*CatalogCommand_ForgetRetired)(nil),  // 8: burst.v1.CatalogCommand.ForgetRetired
-	(*SetDrainingRequest)(nil),            // 9: burst.v1.SetDrainingRequest
-	(*BeginDeployRequest)(nil),            // 10: burst.v1.BeginDeployRequest
-	(*CommitDeployRequest)(nil),           // 11: burst.v1.CommitDeployRequest
-	(*DeployIntent)(nil),                  // 12: burst.v1.DeployIntent
-	(*VersionKey)(nil),                    // 13: burst.v1.VersionKey
-	(*AddWorkingSetRequest)(nil),          // 14: burst.v1.AddWorkingSetRequest
-	(*PrewarmRequest)(nil),                // 15: burst.v1.PrewarmRequest
-	(*Version)(nil),                       // 16: burst.v1.Version
-	(*RegisterRequest)(nil),               // 17: burst.v1.RegisterRequest
+	(*CatalogChange)(nil),                 // 5: burst.v1.CatalogChange
+	(*CatalogCommand_Register)(nil),       // 6: burst.v1.CatalogCommand.Register
+	(*CatalogCommand_EndEpochs)(nil),      // 7: burst.v1.CatalogCommand.EndEpochs
+	(*CatalogCommand_MarkPropagated)(nil), // 8: burst.v1.CatalogCommand.MarkPropagated
+	(*CatalogCommand_ForgetRetired)(nil),  // 9: burst.v1.CatalogCommand.ForgetRetired
+	(*SetDrainingRequest)(nil),            // 10: burst.v1.SetDrainingRequest
+	(*BeginDeployRequest)(nil),            // 11: burst.v1.BeginDeployRequest
+	(*CommitDeployRequest)(nil),           // 12: burst.v1.CommitDeployRequest
+	(*DeployIntent)(nil),                  // 13: burst.v1.DeployIntent
+	(*VersionKey)(nil),                    // 14: burst.v1.VersionKey
+	(*AddWorkingSetRequest)(nil),          // 15: burst.v1.AddWorkingSetRequest
+	(*PrewarmRequest)(nil),                // 16: burst.v1.PrewarmRequest
+	(*Empty)(nil),                         // 17: burst.v1.Empty
+	(*Version)(nil),                       // 18: burst.v1.Version
+	(*RegisterRequest)(nil),               // 19: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
-	5,  // 0: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
-	6,  // 1: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
-	9,  // 2: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
-	10, // 3: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
-	11, // 4: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
-	12, // 5: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
-	13, // 6: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
-	13, // 7: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
-	14, // 8: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
-	7,  // 9: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
-	8,  // 10: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
-	15, // 11: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
-	15, // 12: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
-	16, // 13: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	16, // 14: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	16, // 15: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	17, // 16: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 0: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
+	7,  // 1: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
+	10, // 2: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
+	11, // 3: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
+	12, // 4: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
+	13, // 5: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
+	14, // 6: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
+	14, // 7: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
+	15, // 8: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
+	8,  // 9: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
+	9,  // 10: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
+	16, // 11: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
+	16, // 12: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
+	17, // 13: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Empty
+	16, // 14: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
+	18, // 15: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	18, // 16: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	18, // 17: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	18, // 18: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	19, // 19: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -887,6 +1053,8 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_ForgetRetired_)(nil),
 		(*CatalogCommand_SchedulePrewarm)(nil),
 		(*CatalogCommand_FinishPrewarm)(nil),
+		(*CatalogCommand_BeginChange)(nil),
+		(*CatalogCommand_StartPrewarm)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -894,7 +1062,7 @@ func file_catalog_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_state_proto_rawDesc), len(file_catalog_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

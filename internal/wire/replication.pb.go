@@ -272,8 +272,10 @@ type StoreDirectory struct {
 	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Identity *ClusterIdentity       `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Sorted by name.
-	Entries       []*StoreEntry              `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	Placements    map[uint32]*GroupPlacement `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Entries    []*StoreEntry              `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Placements map[uint32]*GroupPlacement `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The latest request to remove each store, by name. Cluster version 2.
+	Removals      map[string]*StoreRemoval `protobuf:"bytes,5,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,66 @@ func (x *StoreDirectory) GetPlacements() map[uint32]*GroupPlacement {
 	return nil
 }
 
+func (x *StoreDirectory) GetRemovals() map[string]*StoreRemoval {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+// StoreRemoval is the outcome of an administrative change that drains a store.
+type StoreRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangeId      uint64                 `protobuf:"varint,1,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	IsRefused     bool                   `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRemoval) Reset() {
+	*x = StoreRemoval{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRemoval) ProtoMessage() {}
+
+func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRemoval.ProtoReflect.Descriptor instead.
+func (*StoreRemoval) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreRemoval) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *StoreRemoval) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 // ClusterIdentity holds the values that never change in a cluster.
 type ClusterIdentity struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +414,7 @@ type ClusterIdentity struct {
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +426,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +439,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -419,7 +481,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +493,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +506,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -478,7 +540,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -526,7 +588,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +600,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +613,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -589,7 +651,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +663,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +676,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -663,7 +725,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +737,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +750,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -753,7 +815,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +827,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +840,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -827,7 +889,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +901,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +914,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -900,7 +962,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -950,7 +1012,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1024,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1037,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1028,7 +1090,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1102,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1115,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1106,7 +1168,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1182,7 +1244,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1256,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1269,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1245,7 +1307,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1319,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1332,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1319,7 +1381,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1393,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1406,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1377,7 +1439,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1451,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1464,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1421,7 +1483,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1495,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1508,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1469,7 +1531,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1543,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1556,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1541,7 +1603,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1615,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1628,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1631,7 +1693,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1705,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1718,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1711,17 +1773,25 @@ const file_replication_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
 	"\tNotLeader\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"\xb4\x02\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"\xcd\x03\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
 	"\aentries\x18\x03 \x03(\v2\x14.burst.v1.StoreEntryR\aentries\x12H\n" +
 	"\n" +
 	"placements\x18\x04 \x03(\v2(.burst.v1.StoreDirectory.PlacementsEntryR\n" +
-	"placements\x1aW\n" +
+	"placements\x12B\n" +
+	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
+	"\rRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\"J\n" +
+	"\fStoreRemoval\x12\x1b\n" +
+	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\x8c\x01\n" +
 	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -1860,87 +1930,91 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
 	(*NotLeader)(nil),           // 3: burst.v1.NotLeader
 	(*StoreDirectory)(nil),      // 4: burst.v1.StoreDirectory
-	(*ClusterIdentity)(nil),     // 5: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 6: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 7: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 8: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 9: burst.v1.AppliedState
-	(*PeerFrame)(nil),           // 10: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 11: burst.v1.PeerHello
-	(*PeerHeartbeat)(nil),       // 12: burst.v1.PeerHeartbeat
-	(*StoreReport)(nil),         // 13: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 14: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 15: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 16: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 17: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 18: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 19: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 20: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 21: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 22: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 23: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 24: burst.v1.GroupStatus
-	nil,                         // 25: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 26: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 27: burst.v1.StoreDirectory.PlacementsEntry
-	(*Store)(nil),               // 28: burst.v1.Store
-	(*Empty)(nil),               // 29: burst.v1.Empty
+	(*StoreRemoval)(nil),        // 5: burst.v1.StoreRemoval
+	(*ClusterIdentity)(nil),     // 6: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),          // 7: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 8: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 9: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 10: burst.v1.AppliedState
+	(*PeerFrame)(nil),           // 11: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 12: burst.v1.PeerHello
+	(*PeerHeartbeat)(nil),       // 13: burst.v1.PeerHeartbeat
+	(*StoreReport)(nil),         // 14: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 15: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 16: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 17: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 18: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 19: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 20: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 21: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 22: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 23: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 24: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 25: burst.v1.GroupStatus
+	nil,                         // 26: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 27: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 28: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 29: burst.v1.StoreDirectory.RemovalsEntry
+	(*Store)(nil),               // 30: burst.v1.Store
+	(*Empty)(nil),               // 31: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	28, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	25, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	26, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	27, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	0,  // 6: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	8,  // 7: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 8: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	12, // 9: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
-	4,  // 10: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	15, // 11: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	28, // 12: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	5,  // 13: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
-	13, // 14: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	14, // 15: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	16, // 16: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	16, // 17: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 18: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	18, // 19: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 20: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	11, // 21: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	23, // 22: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	24, // 23: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 24: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 25: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	1,  // 26: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	29, // 27: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	29, // 28: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	10, // 29: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	17, // 30: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	29, // 31: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	21, // 32: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	20, // 33: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 34: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	29, // 35: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	4,  // 36: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	29, // 37: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	29, // 38: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	22, // 39: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	29, // 40: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	17, // 41: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	34, // [34:42] is the sub-list for method output_type
-	26, // [26:34] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	30, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	26, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	27, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	6,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	7,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	28, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	29, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	9,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	12, // 9: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	13, // 10: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
+	4,  // 11: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
+	16, // 12: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	30, // 13: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	6,  // 14: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
+	14, // 15: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	15, // 16: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	17, // 17: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	17, // 18: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	9,  // 19: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	19, // 20: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	10, // 21: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	12, // 22: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	24, // 23: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	25, // 24: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	7,  // 25: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	8,  // 26: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	5,  // 27: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 28: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	31, // 29: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	31, // 30: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	11, // 31: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	18, // 32: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	31, // 33: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	22, // 34: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	21, // 35: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 36: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	31, // 37: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	4,  // 38: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	31, // 39: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	31, // 40: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	23, // 41: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	31, // 42: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	18, // 43: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	36, // [36:44] is the sub-list for method output_type
+	28, // [28:36] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1955,7 +2029,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -30,6 +30,7 @@ var httpStatusByCode = map[codes.Code]int{
 	codes.InvalidArgument:    http.StatusBadRequest,
 	codes.NotFound:           http.StatusNotFound,
 	codes.FailedPrecondition: http.StatusConflict,
+	codes.Aborted:            http.StatusConflict,
 }
 
 // From classifies err. An error that is neither a problem nor another node's verdict on the request

@@ -22,8 +22,9 @@ func (s catalogServer) BeginDeploy(ctx context.Context, request *wire.BeginDeplo
 	if request.Function == "" {
 		return nil, status.Error(codes.InvalidArgument, "begin deploy: function name is empty")
 	}
-	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginDeploy{BeginDeploy: request}})
-	return &wire.DeployIntent{Id: result.intentID}, err
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginDeploy{BeginDeploy: request}}
+	result, err := s.commitFunctionChange(ctx, request.Function, command)
+	return &wire.DeployIntent{Id: result.intentID, DeployedVersion: result.version}, err
 }
 
 func (s catalogServer) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequest) (*wire.Version, error) {
@@ -31,7 +32,8 @@ func (s catalogServer) CommitDeploy(ctx context.Context, request *wire.CommitDep
 		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: manifest: %v", err)
 	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}}
-	return s.commitAndPropagate(ctx, request.Version.Function, command)
+	result, err := s.commitAndPropagate(ctx, request.Version.Function, command)
+	return result.version, err
 }
 
 func (s catalogServer) AbortDeploy(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
@@ -40,12 +42,13 @@ func (s catalogServer) AbortDeploy(ctx context.Context, intent *wire.DeployInten
 }
 
 func (s catalogServer) Rollback(ctx context.Context, key *wire.VersionKey) (*wire.Version, error) {
-	return s.commitAndPropagate(ctx, key.Function, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Rollback{Rollback: key}})
+	result, err := s.commitFunctionChange(ctx, key.Function, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Rollback{Rollback: key}})
+	return result.version, err
 }
 
 func (s catalogServer) DeleteFunction(ctx context.Context, key *wire.VersionKey) (*wire.Empty, error) {
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DeleteFunction{DeleteFunction: key}}
-	_, err := s.commitAndPropagate(ctx, key.Function, command)
+	_, err := s.commitFunctionChange(ctx, key.Function, command)
 	return &wire.Empty{}, err
 }
 
@@ -85,6 +88,6 @@ func (s catalogServer) AddWorkingSet(ctx context.Context, request *wire.AddWorki
 }
 
 func (s catalogServer) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
-	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
+	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
 	return &wire.Empty{}, err
 }

@@ -27,9 +27,13 @@ func isPropagated(function *wire.CatalogFunction) bool {
 	return function.PropagatedSequence >= function.Sequence
 }
 
-func (s *state) beginDeploy(store kv.ReadWriter, function string, unixMs int64) outcome {
+// beginDeploy opens no intent for a change that is decided, which spares its build.
+func (s *state) beginDeploy(store kv.ReadWriter, function string, changeID uint64, unixMs int64) outcome {
+	if result, isDecided := s.findOutcome(describeDeploy(changeID, function)); isDecided {
+		return result
+	}
 	s.counters.LastIntentId++
-	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: function, CreatedUnixMs: unixMs})
+	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: function, CreatedUnixMs: unixMs, ChangeId: changeID})
 	return outcome{intentID: s.counters.LastIntentId}
 }
 
@@ -47,10 +51,10 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
 	}
 	version.CreatedUnixMs = unixMs
-	result := s.makeCurrent(store, version)
+	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), func() outcome { return s.makeCurrent(store, version) })
 	if result.err == nil {
 		intent = proto.CloneOf(intent)
-		intent.CommittedVersion = version
+		intent.CommittedVersion = result.version
 		s.intents.set(store, request.IntentId, intent)
 	}
 	return result

@@ -28,13 +28,22 @@ func (s catalogServer) Prewarm(ctx context.Context, request *wire.PrewarmRequest
 	if hold := time.Duration(request.HoldMs) * time.Millisecond; hold > maxPrewarmHold {
 		return nil, status.Errorf(codes.InvalidArgument, "prewarm: hold is %s, but the limit is %s", hold, maxPrewarmHold)
 	}
-	if request.Concurrency == 0 || !isPrewarmDue(request) {
-		_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}})
-		return &wire.PrewarmResponse{Scheduled: request.Concurrency > 0}, err
-	}
 	l, err := s.getConfirmedLeader(ctx)
 	if err != nil {
 		return nil, err
+	}
+	var result outcome
+	if request.Concurrency == 0 || !isPrewarmDue(request) {
+		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}})
+	} else if l.hasChangeIDs() {
+		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_StartPrewarm{StartPrewarm: request}})
+	}
+	switch {
+	case err != nil || request.Concurrency == 0 || result.isScheduled:
+		return &wire.PrewarmResponse{Scheduled: result.isScheduled}, err
+	case result.supersededErr != nil:
+		// The counts are not saved, and only another run could give them.
+		return nil, result.supersededErr
 	}
 	return l.prewarm(ctx, request)
 }
@@ -52,7 +61,12 @@ func (s *state) schedulePrewarm(store kv.ReadWriter, request *wire.PrewarmReques
 	} else {
 		s.prewarms.set(store, request.Function, request)
 	}
-	return outcome{}
+	return outcome{isScheduled: request.Concurrency > 0}
+}
+
+func (s *state) startPrewarm(request *wire.PrewarmRequest) outcome {
+	_, _, err := s.findVersionLocked(&wire.VersionKey{Function: request.Function})
+	return outcome{err: err}
 }
 
 func (s *state) finishPrewarm(store kv.ReadWriter, request *wire.PrewarmRequest) outcome {

@@ -91,10 +91,10 @@ func (s *Service) callEveryShard(ctx context.Context, call func(context.Context,
 }
 
 // commitAndPropagate commits a change to a function, and returns once every shard has it or a later one.
-func (s *Service) commitAndPropagate(ctx context.Context, name string, command *wire.CatalogCommand) (*wire.Version, error) {
+func (s *Service) commitAndPropagate(ctx context.Context, name string, command *wire.CatalogCommand) (outcome, error) {
 	l, err := s.getLeader()
 	if err != nil {
-		return nil, err
+		return outcome{}, err
 	}
 	result, err := l.propose(ctx, command)
 	for err == nil {
@@ -102,9 +102,9 @@ func (s *Service) commitAndPropagate(ctx context.Context, name string, command *
 		function := s.state.getFunction(name)
 		// The state is reloaded only on a follower, so it is trusted only if the term outlasts the read.
 		if (function == nil || function.PropagatedSequence >= result.sequence) && l.termCtx.Err() == nil {
-			return result.version, nil
+			return result, nil
 		}
 		err = l.waitForChange(ctx, changed)
 	}
-	return nil, err
+	return outcome{}, err
 }

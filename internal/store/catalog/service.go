@@ -1,5 +1,5 @@
 // Package catalog is the state machine and the services of Raft group 0: members and their leases,
-// functions and their versions, and deploy intents. It is off the start path.
+// functions and their versions, deploy intents, and the order of administrative changes. It is off the start path.
 //
 // The replicated state changes only in Apply, which is deterministic. Everything that depends on time
 // or on other nodes belongs to the leader of one term, and is rebuilt by the next: lease deadlines, the

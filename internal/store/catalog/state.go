@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -27,6 +25,7 @@ type state struct {
 	functions table[string, *wire.CatalogFunction]
 	intents   table[uint64, *wire.CatalogIntent]
 	prewarms  table[string, *wire.PrewarmRequest]
+	changes   table[uint64, *wire.CatalogChange]
 
 	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
 	changedEpochs []uint64
@@ -42,6 +41,11 @@ type outcome struct {
 	member   *wire.Member
 	version  *wire.Version
 	intentID uint64
+	changeID uint64
+	// isScheduled reports a prewarm request that was stored for later.
+	isScheduled bool
+	// supersededErr is set for a repeat of a change after a later one has taken effect.
+	supersededErr error
 	// sequence is the change of the function that the caller must see propagated.
 	sequence uint64
 }
@@ -54,6 +58,7 @@ func newState() *state {
 		functions: newTable[string, *wire.CatalogFunction]('f'),
 		intents:   newTable[uint64, *wire.CatalogIntent]('i'),
 		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
+		changes:   newTable[uint64, *wire.CatalogChange]('a'),
 
 		unpropagated: make(map[string]struct{}),
 	}
@@ -73,7 +78,7 @@ func (s *state) Load(store kv.Reader) error {
 		return fmt.Errorf("load catalog: format version is %d, expected %d", s.counters.FormatVersion, formatVersion)
 	}
 	for _, load := range []func(kv.Reader) error{
-		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load,
+		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load, s.changes.load,
 	} {
 		if err := load(store); err != nil {
 			return err
@@ -89,11 +94,14 @@ func (s *state) Load(store kv.Reader) error {
 	return nil
 }
 
-// Apply implements replication.StateMachine. It returns an outcome.
+// Apply implements replication.StateMachine. It returns an outcome or a kv.UnknownCommand.
 func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 	command := new(wire.CatalogCommand)
 	if err := proto.Unmarshal(encoded, command); err != nil {
-		return outcome{err: status.Errorf(codes.Internal, "decode catalog command: %v", err)}
+		return kv.UnknownCommand{Cause: fmt.Errorf("decode catalog command: %w", err)}
+	}
+	if unknown := command.ProtoReflect().GetUnknown(); len(unknown) > 0 || command.Operation == nil {
+		return kv.UnknownCommand{Cause: fmt.Errorf("catalog command has operation %T and unknown fields %.32x", command.Operation, []byte(unknown))}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -103,24 +111,28 @@ func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 }
 
 func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
+	id := command.ChangeId
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
 		return s.register(store, operation.Register)
 	case *wire.CatalogCommand_EndEpochs_:
 		return s.endEpochs(store, operation.EndEpochs.Epochs)
 	case *wire.CatalogCommand_SetDraining:
-		return s.setDraining(store, operation.SetDraining)
+		return s.applyChange(store, describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining) })
+	case *wire.CatalogCommand_BeginChange:
+		return s.beginChange(store)
 	case *wire.CatalogCommand_BeginDeploy:
-		return s.beginDeploy(store, operation.BeginDeploy.Function, command.UnixMs)
+		return s.beginDeploy(store, operation.BeginDeploy.Function, id, command.UnixMs)
 	case *wire.CatalogCommand_CommitDeploy:
 		return s.commitDeploy(store, operation.CommitDeploy, command.UnixMs)
 	case *wire.CatalogCommand_DeleteIntent:
 		s.intents.delete(store, operation.DeleteIntent.Id)
 		return outcome{}
 	case *wire.CatalogCommand_Rollback:
-		return s.rollBack(store, operation.Rollback)
+		return s.applyChange(store, describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, operation.Rollback) })
 	case *wire.CatalogCommand_DeleteFunction:
-		return s.deleteFunction(store, operation.DeleteFunction.Function)
+		name := operation.DeleteFunction.Function
+		return s.applyChange(store, describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:
@@ -128,11 +140,13 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_ForgetRetired_:
 		return s.forgetRetired(store, operation.ForgetRetired)
 	case *wire.CatalogCommand_SchedulePrewarm:
-		return s.schedulePrewarm(store, operation.SchedulePrewarm)
+		return s.applyChange(store, describePrewarm(id, operation.SchedulePrewarm), func() outcome { return s.schedulePrewarm(store, operation.SchedulePrewarm) })
+	case *wire.CatalogCommand_StartPrewarm:
+		return s.applyChange(store, describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
 	case *wire.CatalogCommand_FinishPrewarm:
 		return s.finishPrewarm(store, operation.FinishPrewarm)
 	default:
-		return outcome{err: status.Errorf(codes.Unimplemented, "catalog command has unknown operation %T", operation)}
+		panic(fmt.Sprintf("catalog: operation %T has no implementation", operation))
 	}
 }
 

@@ -76,7 +76,7 @@ func (t table[K, R]) decodeKey(encoded []byte) (key K) {
 
 // encodeRow cannot fail, because every string in a row was validated when its command was decoded.
 func encodeRow(row proto.Message) []byte {
-	encoded, err := proto.Marshal(row)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(row)
 	if err != nil {
 		panic(fmt.Sprintf("encode catalog row %T: %v", row, err))
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -57,18 +59,18 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 
 func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStoreRequest) (*wire.Empty, error) {
 	var proposal *Proposal
-	err := s.node.callEngine(func(e *engine) (err error) {
-		proposal, err = e.submitRemoval(request.Name)
+	refusal := s.node.callEngine(func(e *engine) (err error) {
+		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx))
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if proposal == nil {
+		return &wire.Empty{}, refusal
 	}
 	isAccepted, err := proposal.Wait(ctx)
 	if err == nil && isAccepted == false {
 		err = status.Error(codes.Unavailable, "the store directory changed concurrently")
 	}
-	return &wire.Empty{}, err
+	return &wire.Empty{}, cmp.Or(err, refusal)
 }
 
 func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire.StoreAdmin_ExportGroupServer) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,6 +54,7 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 // makeNextDirectory returns the successor of directory in which entries are added or replaced.
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
+	next.Removals = maps.Clone(directory.Removals)
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
 	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
@@ -181,23 +183,39 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	return next
 }
 
-// submitRemoval proposes to drain a store.
-func (e *engine) submitRemoval(name string) (*Proposal, error) {
+// submitRemoval proposes to drain a store, or to record the refusal that it returns with the proposal. It
+// proposes nothing for a repeat of the change with changeID, because the store may have joined again since.
+func (e *engine) submitRemoval(name string, changeID uint64) (_ *Proposal, refusal error) {
 	l := e.replicas[router.DirectoryGroup].leadership
 	if l == nil {
 		return nil, router.NotLeaderError(router.DirectoryGroup)
 	}
-	entry := findEntry(e.directory, getStoreID(name))
-	if entry == nil {
+	entry, last := findEntry(e.directory, getStoreID(name)), e.directory.Removals[name]
+	switch {
+	case entry == nil:
 		return nil, status.Errorf(codes.NotFound, "no store is named %q", name)
+	case changeID == 0 || changeID > last.GetChangeId():
+	case changeID < last.ChangeId:
+		return nil, status.Errorf(codes.Aborted, "change %d (remove store %s) is superseded by change %d, which began later", changeID, name, last.ChangeId)
+	case last.IsRefused:
+		return nil, newTooFewStoresError(name)
+	default:
+		return nil, nil
 	}
 	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING}
 	if !isMember(entry) {
 		next.State = wire.StoreState_STORE_STATE_REMOVED
 	}
-	if activeCount := len(listActiveIDs(e.directory)); isActive(entry) && activeCount <= replicaCount {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"removing store %q would leave %d active stores, fewer than %d; start another store first", name, activeCount-1, replicaCount)
+	if isActive(entry) && len(listActiveIDs(e.directory)) <= replicaCount {
+		next, refusal = entry, newTooFewStoresError(name)
 	}
-	return l.group.Submit(mustMarshal(makeNextDirectory(e.directory, next))), nil
+	directory := makeNextDirectory(e.directory, next)
+	if changeID != 0 { // IDs are issued only at cluster version 2.
+		proto.Merge(directory, &wire.StoreDirectory{Removals: map[string]*wire.StoreRemoval{name: {ChangeId: changeID, IsRefused: refusal != nil}}})
+	}
+	return l.group.Submit(mustMarshal(directory)), refusal
+}
+
+func newTooFewStoresError(name string) error {
+	return status.Errorf(codes.FailedPrecondition, "removing store %q would leave fewer than %d active stores; start another store first", name, replicaCount)
 }

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"strconv"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// change sends the tries of one administrative change under one ID. The ID is issued before the first try
+// is sent, so no delay of a try can order it after a later change.
+type change struct {
+	client *Client
+	id     uint64
+}
+
+func (c *change) send(ctx context.Context, method, endpoint, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	if c.id == 0 {
+		if err := c.requestID(ctx, endpoint); err != nil {
+			return nil, err
+		}
+	}
+	fullHeader := http.Header{}
+	maps.Copy(fullHeader, header)
+	if c.id != 0 {
+		fullHeader.Set(api.HeaderChangeID, strconv.FormatUint(c.id, 10))
+	}
+	return c.client.send(ctx, method, endpoint, path, fullHeader, body)
+}
+
+// requestID leaves the ID zero if the gateway or the stores are not upgraded yet.
+func (c *change) requestID(ctx context.Context, endpoint string) error {
+	response, err := c.client.send(ctx, http.MethodPost, endpoint, "/v1/changes", nil, nil)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return response.Body.Close()
+	}
+	var issued api.Change
+	err = decodeResponse(response, &issued)
+	c.id = issued.ID
+	return err
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/store/change"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (g *Gateway) beginChange(w http.ResponseWriter, r *http.Request) error {
+	id, err := g.resolveChangeID(r.Context(), 0)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusCreated, api.Change{ID: id})
+}
+
+// withChangeID makes next an administrative change: all its calls to the stores carry the request's change
+// ID. A request without one gets a new ID before its body is read.
+func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) (err error) {
+		var id uint64
+		if text := r.Header.Get(api.HeaderChangeID); text != "" {
+			if id, err = strconv.ParseUint(text, 10, 64); err != nil || id == 0 {
+				return problem.New(http.StatusBadRequest, "%s is %.40q, expected a positive ID from POST /v1/changes", api.HeaderChangeID, text)
+			}
+		}
+		if id, err = g.resolveChangeID(r.Context(), id); err != nil {
+			return err
+		}
+		if id != 0 {
+			w.Header().Set(api.HeaderChangeID, strconv.FormatUint(id, 10))
+		}
+		return next(w, r.WithContext(change.WithID(r.Context(), id)))
+	}
+}
+
+// resolveChangeID checks id, or has a new one issued if it is zero. It returns zero below cluster version 2.
+func (g *Gateway) resolveChangeID(ctx context.Context, id uint64) (uint64, error) {
+	resolved, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginChange, &wire.Change{Id: id})
+	if status.Code(err) == codes.Unimplemented {
+		return 0, nil
+	}
+	return resolved.GetId(), err
+}

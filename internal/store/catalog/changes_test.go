@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// machine is a catalog's state without Raft.
+type machine struct {
+	*state
+	store kv.ReadWriter
+}
+
+func newMachine() machine { return machine{newState(), ledgertest.State{}} }
+
+func (m machine) apply(command *wire.CatalogCommand) outcome {
+	return m.Apply(m.store, encodeRow(command)).(outcome)
+}
+
+func (m machine) issueID() uint64 {
+	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Empty{}}}).changeID
+}
+
+func (m machine) openIntent(id uint64) outcome {
+	return m.apply(&wire.CatalogCommand{ChangeId: id, Operation: &wire.CatalogCommand_BeginDeploy{BeginDeploy: &wire.BeginDeployRequest{Function: functionName}}})
+}
+
+func (m machine) commitIntent(intentID uint64, number byte) outcome {
+	request := &wire.CommitDeployRequest{IntentId: intentID, Version: &wire.Version{Function: functionName, Manifest: newManifest(number)}}
+	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}})
+}
+
+func newDeletion(id uint64) *wire.CatalogCommand {
+	return &wire.CatalogCommand{ChangeId: id, Operation: &wire.CatalogCommand_DeleteFunction{DeleteFunction: &wire.VersionKey{Function: functionName}}}
+}
+
+func TestChangesTakeEffectOnceAndInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newMachine()
+		type pendingTry struct {
+			id  uint64
+			run func() outcome
+		}
+		var tries []pendingTry
+		var lastEffectiveID uint64
+		var buildCount byte
+		answers := map[uint64]outcome{}
+		t.Repeat(map[string]func(*rapid.T){
+			"begin": func(t *rapid.T) {
+				id := m.issueID()
+				rollback := &wire.CatalogCommand{ChangeId: id, Operation: &wire.CatalogCommand_Rollback{Rollback: &wire.VersionKey{Function: functionName}}}
+				tries = append(tries, pendingTry{id, []func() outcome{
+					func() outcome { return m.apply(rollback) },
+					func() outcome { return m.apply(newDeletion(id)) },
+					func() outcome { // Each try of a deploy builds another snapshot, and commits it at any later time.
+						result := m.openIntent(id)
+						if buildCount++; result.intentID != 0 {
+							number := buildCount
+							tries = append(tries, pendingTry{id, func() outcome { return m.commitIntent(result.intentID, number) }})
+						}
+						return result
+					},
+				}[rapid.IntRange(0, 2).Draw(t, "kind")]})
+			},
+			"deliver": func(t *rapid.T) {
+				if len(tries) == 0 {
+					t.Skip("no change has begun")
+				}
+				try, before := tries[rapid.IntRange(0, len(tries)-1).Draw(t, "index")], m.getFunction(functionName)
+				actual := try.run()
+				if !proto.Equal(before, m.getFunction(functionName)) {
+					require.Greater(t, try.id, lastEffectiveID)
+					require.NotContains(t, answers, try.id)
+					lastEffectiveID = try.id
+				}
+				if expected, found := answers[try.id]; found {
+					require.Equal(t, status.Code(expected.err), status.Code(actual.err))
+					require.True(t, proto.Equal(expected.version, actual.version))
+				} else if actual.intentID == 0 {
+					answers[try.id] = actual
+				}
+				if try.id == m.counters.LastChangeId {
+					require.NotEqual(t, codes.Aborted, status.Code(actual.err))
+				}
+			},
+			"restart": func(t *rapid.T) { require.NoError(t, m.Load(m.store)) },
+		})
+	})
+}
+
+func TestDeletionOfAnUnknownFunctionSupersedesItsFirstDeploy(t *testing.T) {
+	m := newMachine()
+	withoutID, withID := m.openIntent(0), m.openIntent(m.issueID())
+	require.Equal(t, codes.NotFound, status.Code(m.apply(newDeletion(m.issueID())).err))
+	require.Equal(t, codes.Aborted, status.Code(m.commitIntent(withoutID.intentID, 1).err))
+	require.Equal(t, codes.Aborted, status.Code(m.commitIntent(withID.intentID, 2).err))
+}
+
+func TestChangeIsRefusedOnceItsAnswerIsDropped(t *testing.T) {
+	m := newMachine()
+	deletion := newDeletion(m.issueID())
+	m.apply(deletion)
+	m.counters.LastChangeId += retainedChangeCount - 1
+	require.Equal(t, codes.NotFound, status.Code(m.apply(deletion).err))
+	m.issueID()
+	require.Empty(t, m.changes.rows)
+	require.ErrorContains(t, m.apply(deletion).err, "has expired")
+}
+
+func TestUnknownCommandStopsTheStore(t *testing.T) {
+	unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	for name, command := range map[string][]byte{
+		"undecodable": {0xff}, "empty": nil, "unknown operation": unknownField, "unknown field": append(encodeRow(newDeletion(0)), unknownField...),
+	} {
+		m := newMachine()
+		require.IsType(t, kv.UnknownCommand{}, m.Apply(m.store, command), name)
+	}
+}

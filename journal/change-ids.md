@@ -1,0 +1,52 @@
+# Ordering administrative changes
+
+## Problem
+
+A core machine froze for 10 s just after deploy A was built. The command retried through another gateway and
+exited 0, deploy B exited 0, the machine resumed, and A was current again, in 3 of 3 trials. The catalog accepted the
+commit of any intent up to an hour old.
+
+The fault is wider than deploys. `TestDelayedAndRepeatedChangesDoNotUndoLaterOnes` keeps a copy of a change's first
+request, lets the client finish or give up, makes a later change, and then delivers the copy. Before the fix it
+failed for all five kinds of change. The copy can wait in a proxy, in a frozen gateway's socket, in the gateway, or
+between gateway and catalog, where the router also repeats calls by itself.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Refuse an intent that is older than the function's last commit | Covers only a delay after the gateway has read the request. A retry opens a newer intent, so it also overwrites a later deploy. |
+| A deadline in the request | Needs synchronized clocks, and leaves a window as long as the deadline. |
+| A random idempotency key | Removes repeats, but a request that was never applied still arrives as new. |
+| Compare and swap on the function's revision, read before the first try | Safe, but the wrong change loses: if abandoned A lands while B builds, B fails. It also needs a key beside it, to tell a caller's own first try from a rival. |
+| Redirect a plain request to a URL with an ID | Would cover clients that know nothing of IDs, since one that has given up follows no redirect. `curl` without `-L` does not follow either. |
+| An increasing ID from the catalog, issued before the first try | Chosen. One number is both the idempotency key and the fence, and the change that began last always wins. |
+
+The cost is one more commit and one more round trip for each change.
+
+## Details that took a second look
+
+- **Bounded state without a clock.** A fence for each function would have to outlive the function's deletion for
+  ever. The catalog instead keeps the answers of the last 65,536 IDs and refuses older IDs. Whatever could supersede an
+  accepted ID is then still in the table, so there is no separate fence at all.
+- **Refusals are answers too.** A rollback that was refused for want of a previous version could otherwise succeed
+  later, through its delayed first try. Only the code is saved: I first saved the message as well, but one message names
+  a host picked by map iteration, so replicas would have differed.
+- **A refused change fences nothing,** or a mistyped rollback would cancel somebody's deploy. The exception is the
+  deletion of an unknown function, whose first deploy may be the delayed request.
+- **The client does not take a new ID after a 409.** That would be linearizable, since the caller is still waiting, but
+  it is the reported symptom again: an older deploy replaces one that was acknowledged.
+- **New fields sit at the top level of the command.** An old leader copies a request into the log with the fields
+  that it does not know. A new follower would act on such a field and the old leader would not.
+- **Removing a store** is decided in the directory group, which keeps the last ID for each store name. Without it, a
+  delayed drain removes a store that has joined again under its name.
+- **The ID is gRPC metadata.** A route is wrapped once, and every call made for it carries the ID.
+
+## Requests without an ID
+
+The gateway gets the ID before it reads the body, which covers slow uploads, its queue and its own retries. A request
+that waits in a paused gateway's socket would get a fresh ID on resumption, so a gateway without a valid lease assigns
+none. That guard does depend on a timer, and misses pauses shorter than the lease. Nothing on the server can
+distinguish a request that a proxy has held back from a new one.
