@@ -119,7 +119,8 @@ func (g *Group) SetLimits(limits Limits) error {
 // join the group. On v1 this avoids the global lock that moving another process takes.
 func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.version.attachFile) }
 
-// OOMCause says why the kernel killed a process of a group for lack of memory.
+// OOMCause says why the kernel killed a process of a group for lack of memory. Of two causes, the greater
+// value decides.
 type OOMCause int
 
 const (

@@ -82,7 +82,7 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
 		return m.emulateCPUID(thread)
 	case stop.Event == 0:
-		return thread.Continue(stop.Signal)
+		return thread.DeliverSignal(stop.Signal)
 	}
 	return thread.Continue(0)
 }

@@ -39,6 +39,7 @@ type fakeSandbox struct {
 }
 
 func (s *fakeSandbox) Kill()                    { s.exit() }
+func (s *fakeSandbox) Freeze()                  {}
 func (s *fakeSandbox) WaitExit()                { <-s.exited.Done() }
 func (s *fakeSandbox) StallTime() time.Duration { return 0 }
 

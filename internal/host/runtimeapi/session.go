@@ -62,6 +62,9 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 	return poll, nil
 }
 
+// WaitEventPoll waits until the process asks for an event. Unlike WaitIdle, it starts no timeout.
+func (s *Session) WaitEventPoll(ctx context.Context) error { return s.waitUntil(ctx, s.isIdleLocked) }
+
 // ReportExit ends the session because the process has exited, with cause nil
 // for status 0. An invocation gets a function error if the process had received
 // it or was in its hooks. It has no effect on a session that has ended.

@@ -138,7 +138,7 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 				}
 			}
 			_, err := tryInvoke(t.Context(), s, test.code)
-			require.ErrorIs(t, err, errHostOutOfMemory)
+			require.ErrorIs(t, err, errOutsideKill)
 		})
 	}
 	t.Run("without cgroups", func(t *testing.T) {
@@ -151,7 +151,7 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 		invoke[any](t, s, "")
 		require.NoError(t, os.WriteFile(group.AttachPath(), []byte(strconv.Itoa(s.process.PID)), 0))
 		_, err = tryInvoke(t.Context(), s, allocate)
-		require.ErrorIs(t, err, errHostOutOfMemory)
+		require.ErrorIs(t, err, errOutsideKill)
 	})
 }
 

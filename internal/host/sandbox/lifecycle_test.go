@@ -89,14 +89,7 @@ func startDaemon(t *testing.T, s *Sandbox) []string {
 	invoke[any](t, s, `
 global daemon
 daemon = subprocess.Popen(["/bin/sh"], stdin=subprocess.PIPE, start_new_session=True)`)
-	entries, err := os.ReadDir("/proc")
-	require.NoError(t, err)
-	var pids []string
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Uid == s.process.HostUserID {
-			pids = append(pids, entry.Name())
-		}
-	}
+	pids := listProcesses(t, s)
 	require.Len(t, pids, 2)
 	return pids
 }
@@ -109,7 +102,7 @@ func TestSuspendResumeAndCloseCoverSubprocesses(t *testing.T) {
 	pids := startDaemon(t, s)
 	for range 2 {
 		manager.Suspend()
-		waitForState(t, "T", pids)
+		waitForState(t, "t", pids) // stopped, and traced
 		manager.Resume()
 		waitForState(t, "S", pids)
 		require.Equal(t, 1, invoke[int](t, s, "return 1"))

@@ -8,7 +8,7 @@
 // A sandbox has its own user, PID, mount, IPC and time namespaces, a private
 // network, a read-only root, a private /tmp, no capabilities and a seccomp
 // allowlist. It dies with this process. A running sandbox occupies three
-// descriptors here, and no thread.
+// descriptors here, and a restored copy also one thread, which traces it.
 package sandbox
 
 import (
@@ -74,7 +74,6 @@ func NewManager(config Config) (_ *Manager, err error) {
 		}
 	}
 	m.memory.createGuaranteedCgroups()
-	m.memory.readMachineOOMKills()
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)
 	return m, nil

@@ -2,12 +2,10 @@ package sandbox
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,9 +34,6 @@ const (
 // otherwise.
 type memoryLimiter struct {
 	pool *cgroup.Pool // nil if cgroups are off
-	// machineOOMKills is the last result of readMachineOOMKills. It is refreshed only after a
-	// SIGKILL, so that a start reads no file.
-	machineOOMKills atomic.Int64
 
 	mu           sync.Mutex
 	createdCount int
@@ -125,34 +120,24 @@ func (l *memoryLimiter) close() error {
 	return l.pool.Close()
 }
 
-var errHostOutOfMemory = errors.New("the host ran out of memory, and the kernel killed a process of the sandbox")
-
-// findExitOOMCause reports whether the function's process ended for lack of memory. An OuterLimit is
-// not the function's result.
-//
-// Without a cgroup, the evidence is the machine's count of such kills. It may have grown because of
-// another process, in which case a function that kills itself runs once more.
-func (s *Sandbox) findExitOOMCause(status unix.WaitStatus) cgroup.OOMCause {
-	switch {
-	case s.isKilled.Load():
-		return cgroup.NoOOMKill
-	case s.cgroup != nil:
-		return s.takeOOMCause()
-	case status.Signal() == unix.SIGKILL && s.manager.memory.readMachineOOMKills() > s.earlierOOMKills:
-		return cgroup.OuterLimit
-	}
-	return cgroup.NoOOMKill
-}
-
-// takeOOMCause reports a kill of any process in the sandbox's cgroup since the previous invocation
-// ended. An OuterLimit is permanent: whatever a handler makes of a subprocess's death is not its result.
-func (s *Sandbox) takeOOMCause() cgroup.OOMCause {
+// refreshOOMCause reports whether the kernel has killed a process in the sandbox's cgroup for lack of
+// memory since forgetOwnOOMKill. An OuterLimit is permanent: whatever a handler makes of a subprocess's
+// death is not its result.
+func (s *Sandbox) refreshOOMCause() cgroup.OOMCause {
 	s.cgroupMu.Lock()
 	defer s.cgroupMu.Unlock()
-	if s.cgroup != nil && !s.isCgroupReleased && s.oomCause != cgroup.OuterLimit {
-		s.oomCause = s.cgroup.TakeOOMCause()
+	if s.cgroup != nil && !s.isCgroupReleased && !s.isKilled.Load() {
+		s.oomCause = max(s.oomCause, s.cgroup.TakeOOMCause())
 	}
 	return s.oomCause
+}
+
+func (s *Sandbox) forgetOwnOOMKill() {
+	s.cgroupMu.Lock()
+	defer s.cgroupMu.Unlock()
+	if s.oomCause == cgroup.OwnLimit {
+		s.oomCause = cgroup.NoOOMKill
+	}
 }
 
 // releaseCgroup lets another sandbox use the cgroup, whose counters then no longer describe this one.
@@ -161,13 +146,6 @@ func (s *Sandbox) releaseCgroup() {
 	defer s.cgroupMu.Unlock()
 	s.isCgroupReleased = true
 	s.manager.memory.release(s.cgroup)
-}
-
-// readMachineOOMKills returns how many processes the kernel has killed for lack of memory since boot.
-func (l *memoryLimiter) readMachineOOMKills() (count int64) {
-	scanLine("/proc/vmstat", "oom_kill %d", &count)
-	l.machineOOMKills.Store(count)
-	return count
 }
 
 // countMachineCgroups returns the number of memory cgroups, or 0 if it is unknown.

@@ -98,7 +98,7 @@ func (s *Sandbox) remapAndComplete(call *seccomp.Notification, areas []checkpoin
 	if err != nil {
 		return err
 	}
-	return tracee.Trace(processGroup, s.process.PID, func(tracer *tracee.Tracer) error {
+	return s.supervisor.Trace(processGroup, func(tracer *tracee.Tracer) error {
 		thread, err := tracer.Interrupt(call.ThreadID)
 		if err != nil || !call.IsPending() {
 			return err
@@ -117,7 +117,7 @@ func (s *Sandbox) remapAndComplete(call *seccomp.Notification, areas []checkpoin
 		if err != nil {
 			return errors.Join(errRemapIncomplete, err)
 		}
-		return thread.Detach(0)
+		return thread.Continue(0)
 	})
 }
 

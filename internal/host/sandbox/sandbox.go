@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/network"
+	"github.com/burst-runtime/burst/internal/host/osthread"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
@@ -33,8 +35,11 @@ type Sandbox struct {
 	createdAt time.Time
 	done      chan struct{}
 	isKilled  atomic.Bool
-	// earlierOOMKills is memoryLimiter.machineOOMKills at the sandbox's creation.
-	earlierOOMKills int64
+
+	supervisor  *tracee.Supervisor // runs only for a restored copy
+	freezer     freezer
+	killTargets killTargets
+	wasStopped  atomic.Bool // by a SIGSTOP from outside
 
 	cgroupMu         sync.Mutex // guards the next two fields
 	isCgroupReleased bool
@@ -49,12 +54,12 @@ type Sandbox struct {
 func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, allowlist network.Allowlist) (*Sandbox, error) {
 	s := &Sandbox{
 		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
-		earlierOOMKills: m.memory.machineOOMKills.Load(),
 	}
 	var err error
 	if s.spare, err = m.spares.take(ctx); err != nil {
 		return nil, err
 	}
+	s.supervisor = tracee.NewSupervisor(s.process.PID, tracee.Observer{OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	var mappedBytes uint64
 	if image != nil {
@@ -83,26 +88,43 @@ func (s *Sandbox) start(entry *launcher.Entry, mounts *launcher.Mounts) {
 }
 
 func (s *Sandbox) supervise(entry *launcher.Entry) {
-	err := s.process.WaitStarted(entry)
+	var err error
+	if s.image == nil {
+		err = s.process.WaitStarted(entry)
+	} else {
+		err = osthread.RunDisposable(func() error { return s.superviseCopy(entry) })
+	}
 	if _, isUserError := errors.AsType[*launcher.ExecError](err); isUserError {
 		s.session.ReportExit(err)
 	} else if err != nil {
 		s.manager.metrics.startFailures.Inc()
 		s.fail(fmt.Errorf("start: %w", err))
-	} else if s.image != nil {
-		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+	}
+	s.process.Resume()
+	s.waitAndRelease()
+}
+
+// superviseCopy returns when the process has exited, or with an error.
+func (s *Sandbox) superviseCopy(entry *launcher.Entry) error {
+	if err := s.process.WaitRestored(entry); err != nil {
+		return err
+	}
+	return s.supervisor.Run(func() {
 		if s.image.metadata.ResumesInHooks {
 			s.session.ReportHooksStarted()
 		}
-	}
-	s.waitAndRelease()
+		s.process.Resume()
+		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+	})
 }
 
 func (s *Sandbox) waitAndRelease() {
 	defer s.manager.running.Done()
+	s.process.WaitExited()
+	mayBeOwnKill := s.isKilled.Load() || s.isOwnKill(s.process.PID)
 	s.process.Wait(func(status unix.WaitStatus) {
-		if cause := s.findExitOOMCause(status); cause == cgroup.OuterLimit {
-			s.session.Fail(errHostOutOfMemory)
+		if cause := s.refreshOOMCause(); cause == cgroup.OuterLimit || status.Signal() == unix.SIGKILL && !mayBeOwnKill {
+			s.session.Fail(errOutsideKill)
 		} else {
 			s.session.ReportExit(s.describeExit(status, cause))
 		}
@@ -137,9 +159,15 @@ func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 // the platform, and the invocation should run elsewhere. After an error, or a
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+	s.forgetOwnOOMKill()
+	s.thaw()
 	result, err := s.session.Invoke(ctx, invocation)
-	if err == nil && s.takeOOMCause() == cgroup.OuterLimit {
-		result, err = runtimeapi.Result{}, errHostOutOfMemory
+	switch {
+	case err != nil:
+	case s.refreshOOMCause() == cgroup.OuterLimit:
+		result, err = runtimeapi.Result{}, errOutsideKill
+	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
+		result, err = runtimeapi.Result{}, errStoppedTimeout
 	}
 	if err != nil || !result.Reusable {
 		s.Kill()

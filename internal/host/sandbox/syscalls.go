@@ -23,16 +23,22 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 		call.Fail(unix.EPERM)
 		return
 	}
-	complete := s.openSocket
-	if call.Number == unix.SYS_SOCKET {
+	var complete func(*seccomp.Notification)
+	switch call.Number {
+	case unix.SYS_SOCKET:
 		m.metrics.socketCalls.Inc()
-	} else {
+		complete = s.openSocket
+	case unix.SYS_MADVISE, unix.SYS_MREMAP:
 		m.metrics.memoryCalls.Inc()
-		if !s.mayTouchSnapshotMemory(call) {
-			call.Continue()
-			return
+		if s.mayTouchSnapshotMemory(call) {
+			complete = s.completeMemoryCall
 		}
-		complete = s.completeMemoryCall
+	default:
+		s.killTargets.add(findKillTarget(call))
+	}
+	if complete == nil {
+		call.Continue()
+		return
 	}
 	go func() {
 		s.callMu.Lock()

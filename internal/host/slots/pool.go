@@ -35,6 +35,8 @@ const (
 type Sandbox interface {
 	// Kill does not block.
 	Kill()
+	// Freeze keeps the sandbox from running until its next invocation. It does not block.
+	Freeze()
 	// WaitExit returns when the sandbox is dead. The pool calls it once.
 	WaitExit()
 }

@@ -18,12 +18,14 @@ import (
 )
 
 type fakeSandbox struct {
-	version *wire.Version
-	exited  context.Context
-	exit    context.CancelFunc
+	version  *wire.Version
+	exited   context.Context
+	exit     context.CancelFunc
+	isFrozen bool
 }
 
 func (s *fakeSandbox) Kill()     { s.exit() }
+func (s *fakeSandbox) Freeze()   { s.isFrozen = true }
 func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
 
 type fixture struct {

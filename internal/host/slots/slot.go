@@ -78,6 +78,8 @@ func (p *Pool[S]) restoreSandbox(ctx context.Context, slot *Slot[S], version *wi
 	slot.isAlive = slot.err == nil
 	if slot.isAlive && slot.state == stateNone {
 		slot.sandbox.Kill()
+	} else if slot.isAlive && slot.state == stateIdle {
+		slot.sandbox.Freeze()
 	}
 	p.config.OnChange(slot.group.manifest)
 	return slot.isAlive
@@ -99,6 +101,9 @@ func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
 		return
 	}
 	p.setStateLocked(slot, stateIdle)
+	if slot.isAlive {
+		slot.sandbox.Freeze()
+	}
 	timeout := UnusedTimeout
 	if slot.isUsed {
 		timeout = IdleTimeout

@@ -61,6 +61,7 @@ func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 		DropCapabilities: func() { appendDropCapabilities(p) },
 		Finish: func(report uint64) {
 			appendProgressMessage(p, report)
+			p.Call(unix.SYS_READ, report, p.Words(0), 1) // returns at Process.Resume
 			p.Call(unix.SYS_CLOSE, report)
 		},
 	})

@@ -10,6 +10,7 @@ package seccomp
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -40,10 +41,10 @@ const allowedCalls = `
 	brk mmap munmap mprotect msync mincore mlock mlock2 munlock mlockall munlockall membarrier
 	bind listen accept accept4 connect shutdown getsockname getpeername getsockopt setsockopt
 	sendto sendmsg sendmmsg recvfrom recvmsg recvmmsg
-	fork vfork execve execveat exit exit_group wait4 waitid pidfd_open pidfd_send_signal
-	futex futex_waitv set_tid_address set_robust_list get_robust_list rseq arch_prctl prctl
-	kill tkill tgkill rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend rt_sigtimedwait
-	rt_sigqueueinfo rt_tgsigqueueinfo sigaltstack pause restart_syscall
+	fork vfork execve execveat exit exit_group wait4 waitid pidfd_open
+	futex futex_waitv set_tid_address set_robust_list get_robust_list rseq arch_prctl
+	rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend rt_sigtimedwait
+	sigaltstack pause restart_syscall
 	time gettimeofday clock_gettime clock_getres nanosleep clock_nanosleep alarm getitimer setitimer
 	timer_create timer_settime timer_gettime timer_getoverrun timer_delete times
 	getpid getppid gettid getpgid getpgrp getsid setpgid setsid
@@ -72,22 +73,32 @@ var (
 	notify = block{bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF}}
 )
 
-// conditionalCalls are decided by their arguments. Every block ends in a return.
-var conditionalCalls = []struct {
+type conditionalCall struct {
 	number uint32
 	rules  []block
-}{
+}
+
+// conditionalCalls are decided by their arguments. Every block ends in a return.
+var conditionalCalls = []conditionalCall{
 	{unix.SYS_CLONE, []block{loadArgument(0), buildConditional(bpf.JumpBitsSet, forbiddenCloneFlags, fail(unix.EPERM)), allow}},
 	{unix.SYS_MREMAP, []block{allowSixthArgument(SkipNotification), notify}},
 	{unix.SYS_MADVISE, []block{
 		allowSixthArgument(SkipNotification), loadArgument(2),
-		buildMatchAny(notify, unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_FREE, unix.MADV_WIPEONFORK), allow,
+		buildMatchAny(notify, unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_FREE, unix.MADV_WIPEONFORK, adviceGuardInstall), allow,
 	}},
 	{unix.SYS_SOCKET, []block{
 		loadArgument(0), buildMatchAny(notify, unix.AF_INET, unix.AF_INET6, unix.AF_UNIX),
 		buildConditional(bpf.JumpNotEqual, unix.AF_NETLINK, fail(unix.EAFNOSUPPORT)),
 		loadArgument(2), buildConditional(bpf.JumpEqual, unix.NETLINK_ROUTE, allow), fail(unix.EPROTONOSUPPORT),
 	}},
+	// The host must know which deaths by SIGKILL a sandbox has caused itself.
+	{unix.SYS_KILL, notifyIfKill(1)},
+	{unix.SYS_TKILL, notifyIfKill(1)},
+	{unix.SYS_TGKILL, notifyIfKill(2)},
+	{unix.SYS_RT_SIGQUEUEINFO, notifyIfKill(1)},
+	{unix.SYS_RT_TGSIGQUEUEINFO, notifyIfKill(2)},
+	{unix.SYS_PIDFD_SEND_SIGNAL, notifyIfKill(1)},
+	{unix.SYS_PRCTL, []block{loadArgument(0), buildConditional(bpf.JumpEqual, unix.PR_SET_PDEATHSIG, notifyIfKill(1)...), allow}},
 	// Pairs are created in the network namespace that all sandboxes share,
 	// where a datagram socket could send to another sandbox's abstract address.
 	{unix.SYS_SOCKETPAIR, []block{
@@ -97,7 +108,22 @@ var conditionalCalls = []struct {
 	}},
 }
 
-const socketTypeMask = 0xf
+const (
+	socketTypeMask     = 0xf
+	adviceGuardInstall = 102 // MADV_GUARD_INSTALL, which discards the pages
+)
+
+// MayNotify reports whether the system call with this number can wait for the host. None of these is
+// interruptible outside a sandbox.
+func MayNotify(number uint64) bool {
+	return slices.ContainsFunc(conditionalCalls, func(call conditionalCall) bool {
+		return uint64(call.number) == number && slices.Contains(slices.Concat(call.rules...), notify[0])
+	})
+}
+
+func notifyIfKill(signalIndex uint32) []block {
+	return []block{loadArgument(signalIndex), buildMatchAny(notify, uint32(unix.SIGKILL)), allow}
+}
 
 // BuildFilter returns the filter for a launcher that holds cookie.
 func BuildFilter(cookie uint64) ([]bpf.RawInstruction, error) {

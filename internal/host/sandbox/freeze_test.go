@@ -1,0 +1,156 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startWorkers starts workers that each append to a file of their own, and resist SIGSTOP in various ways.
+const startWorkers = `
+def work(name, step=lambda: None):
+    with open("/tmp/" + name, "ab", buffering=0) as file:
+        while True:
+            file.write(b".")
+            step()
+            time.sleep(0.001)
+def fork(function, *args):
+    if os.fork() == 0:
+        function(*args)
+        os._exit(0)
+def work_with_continue_timer():
+    timer = ctypes.c_void_p()
+    assert libc.syscall(222, time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, signal.SIGCONT), ctypes.byref(timer)) == 0
+    assert libc.syscall(223, timer, 0, (ctypes.c_long * 4)(0, 1000000, 0, 1000000), None) == 0
+    work("timer")
+def work_as_daemon():
+    os.setsid()
+    fork(work, "daemon")
+for name in ("first", "second"):
+    fork(work, name, lambda: os.kill(-1, signal.SIGCONT))
+fork(work_with_continue_timer)
+fork(work_as_daemon)
+fork(work, "forking", lambda: os.fork() == 0 and time.sleep(0) is None or os._exit(0))
+threading.Thread(target=work, args=("thread",), daemon=True).start()
+while len(os.listdir("/tmp")) < 6:
+    time.sleep(0.001)`
+
+// listThreadStates returns the state letter of each live thread of s.
+func listThreadStates(t testing.TB, s *Sandbox) (states string) {
+	for _, pid := range listProcesses(t, s) {
+		tasks, _ := os.ReadDir("/proc/" + pid + "/task")
+		for _, task := range tasks {
+			states += strings.Trim(getProcessState(task.Name()), "ZX")
+		}
+	}
+	return states
+}
+
+func listProcesses(t testing.TB, s *Sandbox) (pids []string) {
+	entries, err := os.ReadDir("/proc")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Uid == s.process.HostUserID {
+			pids = append(pids, entry.Name())
+		}
+	}
+	return pids
+}
+
+func freezeAndWait(t testing.TB, s *Sandbox) {
+	s.Freeze()
+	// Every signal stops a traced thread for a moment, so one sample proves nothing.
+	stoppedCount := 0
+	require.Eventually(t, func() bool {
+		if states := listThreadStates(t, s); states != "" && strings.Trim(states, "t") == "" {
+			stoppedCount++
+		}
+		return stoppedCount >= 3
+	}, testTimeout, freezeDelay)
+}
+
+func TestFrozenSandboxMakesNoProgress(t *testing.T) {
+	t.Parallel()
+	directory := python.withInit(pythonPrelude).snapshot(t)
+	for _, useCgroups := range []bool{true, false} {
+		t.Run(fmt.Sprint("cgroups=", useCgroups), func(t *testing.T) {
+			t.Parallel()
+			s := restore(t, openImage(t, newManager(t, Config{UseCgroups: useCgroups}), directory))
+			invoke[any](t, s, startWorkers)
+			readProgress := func() map[string]string {
+				paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/root/tmp/*", s.process.PID))
+				require.NoError(t, err)
+				progress := map[string]string{}
+				for _, path := range paths {
+					content, err := os.ReadFile(path)
+					require.NoError(t, err)
+					progress[path] = string(content)
+				}
+				return progress
+			}
+			for range 3 {
+				freezeAndWait(t, s)
+				expected := readProgress()
+				require.Len(t, expected, 6)
+				time.Sleep(200 * time.Millisecond)
+				require.Equal(t, expected, readProgress())
+				invoke[any](t, s, `
+for name in os.listdir("/tmp"):
+    size = os.path.getsize("/tmp/" + name)
+    while os.path.getsize("/tmp/" + name) == size:
+        time.sleep(0.001)`)
+			}
+			freezeAndWait(t, s)
+			s.Kill()
+			<-s.Done()
+			require.Empty(t, listProcesses(t, s))
+		})
+	}
+}
+
+func TestFreezingIsInvisibleToTheFunction(t *testing.T) {
+	t.Parallel()
+	s := restore(t, python.withInit(pythonPrelude+`
+received = []
+for number in (signal.SIGCONT, signal.SIGCHLD):
+    signal.signal(number, lambda number, _: received.append(number))`).openImage(t))
+	invoke[any](t, s, `
+global running, stopped
+running, stopped = (os.fork() or signal.pause() for _ in range(2))
+os.kill(stopped, signal.SIGSTOP)
+assert os.WIFSTOPPED(os.waitpid(stopped, os.WUNTRACED)[1])
+while not received:
+    time.sleep(0.001)
+received.clear()`)
+	freezeAndWait(t, s)
+	invoke[any](t, s, `
+time.sleep(0.05)
+assert received == [] and os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED) == (0, 0)
+os.kill(stopped, signal.SIGCONT)
+assert os.WIFCONTINUED(os.waitpid(stopped, os.WCONTINUED)[1])`)
+}
+
+func TestUnusedCopyIsFrozenAndThenServes(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range []runtimeFixture{python, node, golang} {
+		s := restore(t, fixture.openImage(t))
+		for range 2 {
+			freezeAndWait(t, s)
+			invoke[any](t, s, "")
+		}
+	}
+}
+
+func TestDeathOfAFrozenSandboxIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := restore(t, golang.openImage(t))
+	freezeAndWait(t, s)
+	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGKILL))
+	<-s.Done()
+}
