@@ -132,6 +132,8 @@ type Version struct {
 	WorkingSetBytes uint64 `json:"working_set_bytes"`
 	// NewBytes, in the response to a deploy, counts the stored bytes that the origin lacked.
 	NewBytes *uint64 `json:"new_bytes,omitempty"`
+	// Report is in the response to a deploy.
+	Report *DeployReport `json:"report,omitempty"`
 	// OriginReadBytes, in the response for one version, counts every byte that the origin sent for it.
 	OriginReadBytes *uint64        `json:"origin_read_bytes,omitempty"`
 	CreatedAt       time.Time      `json:"created_at"`

@@ -46,6 +46,7 @@ func newDeployCommand() *cobra.Command {
 				fmt.Fprintf(w, "Snapshot:\t%s, stored in %s, of which %s new\n",
 					humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), humanize.Bytes(*version.NewBytes))
 				fmt.Fprintf(w, "Working set:\t%s\n", humanize.Bytes(version.WorkingSetBytes))
+				printDeployReport(w, version.Report)
 			})
 		}),
 	}

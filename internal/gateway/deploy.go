@@ -64,7 +64,7 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 
 func writeDeployed(w http.ResponseWriter, version *wire.Version, built *wire.BuildResponse) error {
 	description := describeVersion(version)
-	description.NewBytes = &built.NewBytes
+	description.NewBytes, description.Report = &built.NewBytes, describeBuildReport(built.GetReport())
 	return writeJSON(w, http.StatusCreated, description)
 }
 

@@ -399,7 +399,8 @@ type BuildResponse struct {
 	// Complete but for generation and created_unix_ms.
 	Version *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Stored bytes that the origin did not have before.
-	NewBytes      uint64 `protobuf:"varint,2,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
+	NewBytes      uint64       `protobuf:"varint,2,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
+	Report        *BuildReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +449,155 @@ func (x *BuildResponse) GetNewBytes() uint64 {
 	return 0
 }
 
+func (x *BuildResponse) GetReport() *BuildReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// BuildReport is what the author of a function should know about its initialization.
+type BuildReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the output.
+	Output []byte `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	// HOST:PORT of each connection that a copy finds closed.
+	ClosedConnections []string `protobuf:"bytes,2,rep,name=closed_connections,json=closedConnections,proto3" json:"closed_connections,omitempty"`
+	// Call sites whose random values are the same in every copy.
+	EntropyCallSites []string         `protobuf:"bytes,3,rep,name=entropy_call_sites,json=entropyCallSites,proto3" json:"entropy_call_sites,omitempty"`
+	WarmupFailures   []*WarmupFailure `protobuf:"bytes,4,rep,name=warmup_failures,json=warmupFailures,proto3" json:"warmup_failures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *BuildReport) Reset() {
+	*x = BuildReport{}
+	mi := &file_host_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildReport) ProtoMessage() {}
+
+func (x *BuildReport) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildReport.ProtoReflect.Descriptor instead.
+func (*BuildReport) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BuildReport) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *BuildReport) GetClosedConnections() []string {
+	if x != nil {
+		return x.ClosedConnections
+	}
+	return nil
+}
+
+func (x *BuildReport) GetEntropyCallSites() []string {
+	if x != nil {
+		return x.EntropyCallSites
+	}
+	return nil
+}
+
+func (x *BuildReport) GetWarmupFailures() []*WarmupFailure {
+	if x != nil {
+		return x.WarmupFailures
+	}
+	return nil
+}
+
+type WarmupFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first event is number 1.
+	EventNumber uint32 `protobuf:"varint,1,opt,name=event_number,json=eventNumber,proto3" json:"event_number,omitempty"`
+	ErrorType   string `protobuf:"bytes,2,opt,name=error_type,json=errorType,proto3" json:"error_type,omitempty"`
+	// The start of the error object, and the end of the output.
+	ErrorObject   []byte `protobuf:"bytes,3,opt,name=error_object,json=errorObject,proto3" json:"error_object,omitempty"`
+	Output        []byte `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmupFailure) Reset() {
+	*x = WarmupFailure{}
+	mi := &file_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmupFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmupFailure) ProtoMessage() {}
+
+func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
+func (*WarmupFailure) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WarmupFailure) GetEventNumber() uint32 {
+	if x != nil {
+		return x.EventNumber
+	}
+	return 0
+}
+
+func (x *WarmupFailure) GetErrorType() string {
+	if x != nil {
+		return x.ErrorType
+	}
+	return ""
+}
+
+func (x *WarmupFailure) GetErrorObject() []byte {
+	if x != nil {
+		return x.ErrorObject
+	}
+	return nil
+}
+
+func (x *WarmupFailure) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -479,10 +629,22 @@ const file_host_proto_rawDesc = "" +
 	"\fBuildRequest\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.burst.v1.BuildSpecH\x00R\x04spec\x12\x18\n" +
 	"\x06bundle\x18\x02 \x01(\fH\x00R\x06bundleB\x06\n" +
-	"\x04part\"Y\n" +
+	"\x04part\"\x88\x01\n" +
 	"\rBuildResponse\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1b\n" +
-	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes*\xa7\x01\n" +
+	"\tnew_bytes\x18\x02 \x01(\x04R\bnewBytes\x12-\n" +
+	"\x06report\x18\x03 \x01(\v2\x15.burst.v1.BuildReportR\x06report\"\xc4\x01\n" +
+	"\vBuildReport\x12\x16\n" +
+	"\x06output\x18\x01 \x01(\fR\x06output\x12-\n" +
+	"\x12closed_connections\x18\x02 \x03(\tR\x11closedConnections\x12,\n" +
+	"\x12entropy_call_sites\x18\x03 \x03(\tR\x10entropyCallSites\x12@\n" +
+	"\x0fwarmup_failures\x18\x04 \x03(\v2\x17.burst.v1.WarmupFailureR\x0ewarmupFailures\"\x8c\x01\n" +
+	"\rWarmupFailure\x12!\n" +
+	"\fevent_number\x18\x01 \x01(\rR\veventNumber\x12\x1d\n" +
+	"\n" +
+	"error_type\x18\x02 \x01(\tR\terrorType\x12!\n" +
+	"\ferror_object\x18\x03 \x01(\fR\verrorObject\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output*\xa7\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +
@@ -508,7 +670,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_host_proto_goTypes = []any{
 	(ReleaseStatus)(0),      // 0: burst.v1.ReleaseStatus
 	(*ReleaseRequest)(nil),  // 1: burst.v1.ReleaseRequest
@@ -516,31 +678,35 @@ var file_host_proto_goTypes = []any{
 	(*BuildSpec)(nil),       // 3: burst.v1.BuildSpec
 	(*BuildRequest)(nil),    // 4: burst.v1.BuildRequest
 	(*BuildResponse)(nil),   // 5: burst.v1.BuildResponse
-	nil,                     // 6: burst.v1.BuildSpec.EnvEntry
-	(*RunID)(nil),           // 7: burst.v1.RunID
-	(*Version)(nil),         // 8: burst.v1.Version
-	(*FunctionConfig)(nil),  // 9: burst.v1.FunctionConfig
-	(*Empty)(nil),           // 10: burst.v1.Empty
+	(*BuildReport)(nil),     // 6: burst.v1.BuildReport
+	(*WarmupFailure)(nil),   // 7: burst.v1.WarmupFailure
+	nil,                     // 8: burst.v1.BuildSpec.EnvEntry
+	(*RunID)(nil),           // 9: burst.v1.RunID
+	(*Version)(nil),         // 10: burst.v1.Version
+	(*FunctionConfig)(nil),  // 11: burst.v1.FunctionConfig
+	(*Empty)(nil),           // 12: burst.v1.Empty
 }
 var file_host_proto_depIdxs = []int32{
-	7,  // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	8,  // 1: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
+	9,  // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
+	10, // 1: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
 	0,  // 2: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	9,  // 3: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	6,  // 4: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	11, // 3: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	8,  // 4: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
 	3,  // 5: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	8,  // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	1,  // 7: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
-	4,  // 8: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	10, // 9: burst.v1.Host.DropCaches:input_type -> burst.v1.Empty
-	2,  // 10: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
-	5,  // 11: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	10, // 12: burst.v1.Host.DropCaches:output_type -> burst.v1.Empty
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	6,  // 7: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	7,  // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	1,  // 9: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
+	4,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	12, // 11: burst.v1.Host.DropCaches:input_type -> burst.v1.Empty
+	2,  // 12: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
+	5,  // 13: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	12, // 14: burst.v1.Host.DropCaches:output_type -> burst.v1.Empty
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -559,7 +725,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -74,6 +74,7 @@ type build struct {
 	directory string
 	spool     *spool
 	version   *wire.Version
+	report    *wire.BuildReport
 	// stageTimes holds slog attributes.
 	stageTimes []any
 }
@@ -133,7 +134,7 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 	defer spool.file.Close()
 	current := &build{
 		Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
-		version: &wire.Version{Function: spec.Function, Config: spec.Config},
+		version: &wire.Version{Function: spec.Function, Config: spec.Config}, report: &wire.BuildReport{},
 	}
 	return current.run(ctx, bundleReader)
 }
@@ -150,7 +151,7 @@ func checkFreeSpace(directory string) error {
 }
 
 func (b *build) run(ctx context.Context, bundleReader io.Reader) (*wire.BuildResponse, error) {
-	response := &wire.BuildResponse{Version: b.version}
+	response := &wire.BuildResponse{Version: b.version, Report: b.report}
 	for _, stage := range []struct {
 		name string
 		run  func(context.Context) error
@@ -185,6 +186,7 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 	})
 	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)
+	b.report.Output, b.report.ClosedConnections, b.report.EntropyCallSites = info.Output, info.ClosedConnections, info.EntropyCallSites
 	return err
 }
 

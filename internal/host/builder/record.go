@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/bundle"
@@ -11,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	repeatBudget = time.Second
 	// errorTypeUnmarshal is how a bootstrap rejects an event that it cannot parse.
 	errorTypeUnmarshal = "Runtime.UnmarshalError"
+	// maxErrorObjectBytes bounds the report of a failed warm-up event.
+	maxErrorObjectBytes = 4 << 10
 )
 
 // recordWorkingSets proves that a restored copy asks for an event, and records the pages that it
@@ -110,7 +114,7 @@ func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *image
 	return use(process)
 }
 
-// runWarmup tolerates a handler's error, because a handler that fails still shows which pages it needs.
+// runWarmup only reports a handler's error, because a handler that fails still shows which pages it needs.
 func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume, index int) error {
 	result, err := process.Invoke(ctx, runtimeapi.Invocation{
 		ID:          fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
@@ -125,8 +129,14 @@ func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume 
 	if result.FunctionError == errorTypeUnmarshal {
 		message := fmt.Sprintf("warm-up event %d is not JSON, so the handler did not run", index+1)
 		return &sandbox.InitError{Type: errorTypeUnmarshal, Message: message, LogTail: result.LogTail}
-	} else if result.FunctionError != "" {
-		b.Logger.Warn("warm-up event failed", "function", b.spec.Function, "event", index+1, "error", result.FunctionError)
+	}
+	eventNumber := uint32(index + 1)
+	isReported := slices.ContainsFunc(b.report.WarmupFailures, func(failure *wire.WarmupFailure) bool { return failure.EventNumber == eventNumber })
+	if result.FunctionError != "" && !isReported {
+		b.report.WarmupFailures = append(b.report.WarmupFailures, &wire.WarmupFailure{
+			EventNumber: eventNumber, ErrorType: result.FunctionError,
+			ErrorObject: result.Body[:min(len(result.Body), maxErrorObjectBytes)], Output: result.LogTail,
+		})
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package checkpoint
 
 import (
 	"fmt"
-	"net"
+	"net/netip"
 	"slices"
 	"unsafe"
 
@@ -25,18 +25,20 @@ func getSocketOption(file *openFile, name int) uint64 {
 	return uint64(value)
 }
 
-func (c *capture) isRuntimeAPI(file *openFile) bool {
-	address, _ := unix.Getsockname(file.local)
-	var ip net.IP
-	var port int
+// convertAddress returns the zero value unless address is an IP address.
+func convertAddress(address unix.Sockaddr, _ error) netip.AddrPort {
 	switch address := address.(type) {
 	case *unix.SockaddrInet4:
-		ip, port = address.Addr[:], address.Port
+		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
 	case *unix.SockaddrInet6:
-		ip, port = address.Addr[:], address.Port
+		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr).Unmap(), uint16(address.Port))
 	}
-	client := c.target.RuntimeAPIClient
-	return port == client.Port && ip.Equal(client.IP) && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
+	return netip.AddrPort{}
+}
+
+func (c *capture) isRuntimeAPI(file *openFile) bool {
+	local, client := convertAddress(unix.Getsockname(file.local)), c.target.RuntimeAPIClient.AddrPort()
+	return local.Port() == client.Port() && local.Addr() == client.Addr().Unmap() && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
 }
 
 // hasPeer reports whether a socket is connected, is connecting or was connected.
@@ -84,6 +86,9 @@ func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 	var local []*openFile
 	for _, socket := range sockets {
 		if getSocketOption(socket, unix.SO_DOMAIN) != unix.AF_UNIX {
+			if peer := convertAddress(unix.Getpeername(socket.local)); peer.IsValid() {
+				c.process.ClosedPeers = append(c.process.ClosedPeers, peer)
+			}
 			c.addSocketPair(unix.SOCK_STREAM, socket.End, End{})
 			continue
 		}

@@ -11,6 +11,7 @@ package checkpoint
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -78,6 +79,8 @@ type Process struct {
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
+	// ClosedPeers are the remote addresses of the connections that a copy finds closed. They are not stored.
+	ClosedPeers []netip.AddrPort `json:"-"`
 }
 
 // Clocks are the readings from which a copy's clocks continue.

@@ -143,6 +143,8 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 		return s.acceptPoll(Poll{InvocationNext, conn, request.Close})
 	case "GET " + string(RestoreNext):
 		return s.acceptPoll(Poll{RestoreNext, conn, request.Close})
+	case "POST /init/entropy":
+		return s.acceptEntropyCallSites(body)
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// InitOutputBytes is how much of the end of initialization's output a deploy shows.
+const InitOutputBytes = 64 << 10
+
 const (
 	logReadBytes = 64 << 10
 	// A process that writes logReadBytes is not read from for logReadPause,
@@ -27,6 +30,8 @@ type logTail struct {
 	raw      syscall.RawConn
 	isClosed bool
 	tail     []byte
+	// extraBytes are kept besides, for TakeInitOutput.
+	extraBytes int
 }
 
 // ServeLog reads the process's output from file in a new goroutine, and owns
@@ -47,6 +52,12 @@ func (s *Session) ServeLog(file *os.File) {
 
 // TakeLogTail returns the end of the output that no result or error has carried.
 func (s *Session) TakeLogTail() []byte { return s.log.take() }
+
+// KeepInitOutput makes the session keep the last InitOutputBytes of output. It must precede ServeLog.
+func (s *Session) KeepInitOutput() { s.log.extraBytes = InitOutputBytes - LogTailBytes }
+
+// TakeInitOutput is TakeLogTail with the limit that KeepInitOutput sets.
+func (s *Session) TakeInitOutput() []byte { return s.log.takeAll() }
 
 func (l *logTail) follow(raw syscall.RawConn) {
 	unpausedBytes := 0
@@ -75,8 +86,9 @@ func (l *logTail) readLocked(fd uintptr) (int, error) {
 	defer logBuffers.Put(buffer)
 	byteCount, err := syscall.Read(int(fd), buffer[:])
 	if byteCount > 0 {
-		output := buffer[max(0, byteCount-LogTailBytes):byteCount]
-		if excess := len(l.tail) + len(output) - LogTailBytes; excess > 0 {
+		limit := LogTailBytes + l.extraBytes
+		output := buffer[max(0, byteCount-limit):byteCount]
+		if excess := len(l.tail) + len(output) - limit; excess > 0 {
 			l.tail = l.tail[:copy(l.tail, l.tail[excess:])]
 		}
 		l.tail = append(l.tail, output...)
@@ -99,6 +111,11 @@ func (l *logTail) drainLocked() {
 }
 
 func (l *logTail) take() []byte {
+	tail := l.takeAll()
+	return tail[max(0, len(tail)-LogTailBytes):]
+}
+
+func (l *logTail) takeAll() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.drainLocked()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // maxConnections bounds the descriptors that one sandbox can hold in the host.
@@ -26,6 +27,8 @@ const (
 // Session is the Runtime API server of one sandbox.
 type Session struct {
 	log logTail
+	// entropyCallSites is nil until the process has reported them.
+	entropyCallSites atomic.Pointer[[]string]
 
 	mu          sync.Mutex
 	state       state

@@ -51,6 +51,12 @@ type SnapshotInfo struct {
 	// RequiredCPUFeatures exceed Spec.CPUFeatures only on a machine that cannot
 	// hide features.
 	RequiredCPUFeatures cpufeature.Set
+	// Output is the end of what initialization printed.
+	Output []byte
+	// ClosedConnections has the HOST:PORT of each connection that a copy finds closed.
+	ClosedConnections []string
+	// EntropyCallSites drew values that are the same in every copy.
+	EntropyCallSites []string
 }
 
 // Boot starts a fresh process on directory/root, which bundle.Extract has
@@ -76,6 +82,8 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		return SnapshotInfo{}, err
 	}
 	defer func() { s.Kill(); <-s.done }()
+	s.session.KeepInitOutput()
+	var process *checkpoint.Process
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
 	err = tracee.Trace(s.process.PID, s.process.PID, func(tracer *tracee.Tracer) error {
@@ -89,15 +97,21 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 			return err
 		}
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
-		return s.capture(ctx, tracer, directory, logInfo.Sys().(*syscall.Stat_t).Ino, poll, metadata{
+		process, err = s.capture(ctx, tracer, directory, logInfo.Sys().(*syscall.Stat_t).Ino, poll, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
 			ClosesConnection: poll.ClosesConnection,
 			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 		})
+		return err
 	})
 	if unsupported, ok := errors.AsType[*checkpoint.UnsupportedError](err); ok {
 		return SnapshotInfo{}, &InitError{Type: ErrorTypeUnsupportedState, Message: unsupported.Error(), LogTail: s.session.TakeLogTail()}
+	} else if err != nil {
+		return SnapshotInfo{}, err
 	}
+	allowlist, err := network.ParseAllowlist(spec.AllowEgress)
+	info.Output, info.ClosedConnections = s.session.TakeInitOutput(), allowlist.DescribePeers(process.ClosedPeers)
+	info.EntropyCallSites = s.session.EntropyCallSites()
 	return info, err
 }
 
@@ -114,25 +128,25 @@ func (s *Sandbox) initializeWithMask(ctx context.Context, spec Spec, mask *check
 	return poll, err
 }
 
-func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory string, logInode uint64, poll runtimeapi.Poll, settings metadata) error {
+func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory string, logInode uint64, poll runtimeapi.Poll, settings metadata) (*checkpoint.Process, error) {
 	encoded, err := json.Marshal(settings)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	target := checkpoint.Target{PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInode, Metadata: encoded}
 	defer context.AfterFunc(ctx, s.Kill)()
 	process, err := checkpoint.Capture(ctx, tracer, target, directory)
 	if err != nil {
-		return fmt.Errorf("checkpoint: %w", err)
+		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
 	// The margin allows for a longer directory name on another host.
 	const maxBytes = launcher.MaxProgramBytes - 64<<10
 	if size := launcher.NewRestoreEntry(directory, process).Size(); size > maxBytes {
-		return &checkpoint.UnsupportedError{State: fmt.Sprintf(
+		return nil, &checkpoint.UnsupportedError{State: fmt.Sprintf(
 			"%d mappings, %d threads, %d files in /tmp and the unread data of pipes: their description has %d bytes, and the limit is %d",
 			len(process.Mappings), len(process.Threads), len(process.TemporaryFiles), size, maxBytes)}
 	}
-	return nil
+	return process, nil
 }
 
 // prepareBoot returns a sandbox, and the function that starts it, which must be called.

@@ -1,0 +1,22 @@
+package api
+
+// DeployReport is what the author of a function should know about its initialization.
+type DeployReport struct {
+	// Output is the last 64 KiB that initialization printed.
+	Output string `json:"output,omitempty"`
+	// ClosedConnections has the HOST:PORT of each connection that every copy finds closed.
+	ClosedConnections []string `json:"closed_connections,omitempty"`
+	// EntropyCallSites drew random values during initialization. Those values are the same in every copy.
+	EntropyCallSites []string        `json:"entropy_call_sites,omitempty"`
+	WarmupFailures   []WarmupFailure `json:"warmup_failures,omitempty"`
+}
+
+// WarmupFailure describes a warm-up event that ended in a function error.
+type WarmupFailure struct {
+	// EventNumber is 1 for the first event.
+	EventNumber uint32 `json:"event_number"`
+	ErrorType   string `json:"error_type"`
+	// ErrorObject is the first 4 KiB of the result, and Output the last 4 KiB that the handler printed.
+	ErrorObject string `json:"error_object"`
+	Output      string `json:"output,omitempty"`
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// printDeployReport prints nothing for a gateway that sends no report.
+func printDeployReport(w io.Writer, report *api.DeployReport) {
+	if report == nil {
+		return
+	}
+	printSection(w, "Output of initialization", report.Output)
+	printSection(w, "Connections that every copy finds closed (reconnect on first use or in an after-restore hook)",
+		strings.Join(report.ClosedConnections, "\n"))
+	printSection(w, "Random values drawn during initialization, which every copy shares (draw unique values in the handler or in an after-restore hook)",
+		strings.Join(report.EntropyCallSites, "\n"))
+	for _, failure := range report.WarmupFailures {
+		printSection(w, fmt.Sprintf("Warm-up event %d failed with %s", failure.EventNumber, failure.ErrorType),
+			failure.ErrorObject+"\n"+failure.Output)
+	}
+}
+
+// printSection indents text, which the function controls, and escapes its control characters.
+func printSection(w io.Writer, heading, text string) {
+	if text == "" {
+		return
+	}
+	fmt.Fprintf(w, "\n%s:\n", heading)
+	for line := range strings.Lines(text) {
+		var escaped strings.Builder
+		for _, character := range strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "  ") {
+			if unicode.IsControl(character) {
+				escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+			} else {
+				escaped.WriteRune(character)
+			}
+		}
+		fmt.Fprintf(w, "  %s\n", &escaped)
+	}
+}
