@@ -18,18 +18,17 @@ const testExtension = "_testcapi.cpython-311-x86_64-linux-gnu.so"
 var (
 	pythonLibraries = newSuite(
 		bundle.Options{Runtime: bundle.RuntimePython, Handler: "use_numpy.handler", Interpreter: "/usr/bin/python3"},
-		copyPaths(listPythonLibraries()...))
+		copyPaths(append(listDebianPackages("yaml", "jinja2", "markupsafe", "dateutil", "six.py", "lxml", "PIL"),
+			"/usr/lib/python3.11/test", "/usr/lib/python3.11/lib-dynload/"+testExtension)...))
 	nodeLibraries = newSuite(
 		bundle.Options{Runtime: bundle.RuntimeNode, Handler: "use_lodash.handler"},
 		copyPaths("testdata/nodejs_libraries/."))
 )
 
-func listPythonLibraries() []string {
-	paths := []string{"testdata/python_libraries/.", "/usr/lib/python3.11/test", "/usr/lib/python3.11/lib-dynload/" + testExtension}
-	for _, name := range []string{
-		"numpy", "yaml", "jinja2", "markupsafe", "dateutil", "six.py", "lxml", "PIL",
-		"cryptography", "_cffi_backend.cpython-311-x86_64-linux-gnu.so",
-	} {
+// listDebianPackages returns the paths of our programs, of numpy and cryptography, and of the named modules.
+func listDebianPackages(names ...string) []string {
+	paths := []string{"testdata/python_libraries/."}
+	for _, name := range append(names, "numpy", "cryptography", "_cffi_backend.cpython-311-x86_64-linux-gnu.so") {
 		paths = append(paths, "/usr/lib/python3/dist-packages/"+name)
 	}
 	return paths

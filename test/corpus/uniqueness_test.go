@@ -10,10 +10,12 @@ import (
 const uniquenessCopyCount = 200
 
 // requireUniqueDraws needs a handler that returns one draw for each generator's name.
-func requireUniqueDraws(t *testing.T, f *function) {
+func requireUniqueDraws(t *testing.T, f *function) { requireUniqueDrawsFrom(t, f, uniquenessCopyCount) }
+
+func requireUniqueDrawsFrom(t *testing.T, f *function, copyCount int) {
 	restore := f.takeSnapshot()
 	draws := map[string]map[string]bool{}
-	for range uniquenessCopyCount {
+	for range copyCount {
 		restored := restore()
 		for generator, value := range decodeJSON[map[string]json.RawMessage](t, restored.call("0")) {
 			if draws[generator] == nil {
@@ -25,7 +27,7 @@ func requireUniqueDraws(t *testing.T, f *function) {
 	}
 	assert.NotEmpty(t, draws)
 	for generator, values := range draws {
-		assert.Equal(t, uniquenessCopyCount, len(values), "distinct draws of %s", generator)
+		assert.Equal(t, copyCount, len(values), "distinct draws of %s", generator)
 	}
 }
 

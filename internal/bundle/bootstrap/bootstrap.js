@@ -13,7 +13,7 @@ const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./err
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
-const { reseed } = require("./reseed.js");
+const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
 const { gc, performance, setImmediate } = globalThis; // the function may replace them
@@ -149,8 +149,11 @@ function collectGarbage() {
 async function waitForRestore() {
   await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
   await runPendingCallbacks();
+  client.send(formatPost("/init/entropy", reportDraws()));
+  client.receiveReply();
   const hasConnections = hasOpenSocket();
   collectGarbage();
+  prepareSnapshot();
   await runPendingCallbacks();
   defineTimeOrigin();
 
@@ -183,6 +186,7 @@ async function main() {
   process.on("beforeExit", () => invocation?.finish());
 
   await warmUp();
+  startTracking();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.
   // It is loaded after the function, which may install its own dispatcher.

@@ -21,7 +21,7 @@ from burst_context import LambdaContext
 from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
 from burst_logging import configure_logging, flush_output, log_error
-from burst_reseed import find_reseeders
+from burst_reseed import prepare_snapshot, start_tracking
 
 Handler = Callable[[Any, LambdaContext], Any]
 
@@ -139,9 +139,9 @@ def wait_for_restore(client: Client) -> None:
     except Exception as error:
         exit_with_error(client, b"/init/error", report_error(error, "Runtime.BeforeSnapshotError"))
     after_restore = snapshot_restore_py.get_after_restore()
-    reseeders = find_reseeders()
-    for reseed in reseeders:
-        reseed()  # does the libraries' one-time setup
+    reseeders, call_sites = prepare_snapshot()
+    client.send(format_post(b"/init/entropy", call_sites))
+    client.receive_reply()
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
@@ -173,6 +173,7 @@ def main() -> NoReturn:
     if os.environ.get("AWS_EXECUTION_ENV") == "AWS_Lambda_python":  # a host does not know the version
         os.environ["AWS_EXECUTION_ENV"] += f"3.{sys.version_info.minor}"
     warm_up()
+    start_tracking()
     sys.path.insert(0, os.environ["LAMBDA_TASK_ROOT"])
     try:
         handler = load_handler(os.environ["_HANDLER"])

@@ -1,0 +1,242 @@
+"""Records the entropy that initialization draws, and how it seeds generators.
+
+Every wrapper that this module installs is removed before the snapshot.
+"""
+
+from __future__ import annotations
+
+import functools
+import importlib.util
+import json
+import os
+import sys
+import time
+import weakref
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec
+from types import FrameType, ModuleType
+from typing import Any
+
+# Observers get a call's result and then its arguments.
+Observer = Callable[..., None]
+
+_MAX_CALL_SITE_COUNT = 256
+_MAX_DRAW_COUNT = 10_000
+_RECENT_DRAW_COUNT = 8
+_SEED_LENGTHS = range(4, 2500)
+_MAX_CLOCK_SEED_AGE_SECONDS = 180
+_VALUE_FUNCTIONS = ("choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "uniform")
+_PLATFORM_PREFIXES = (os.path.dirname(os.__file__), os.path.dirname(__file__), "<frozen ")
+
+_undo_steps: list[Callable[[], object]] = []
+_draw_counts: dict[str, int] = {}
+_draws: list[tuple[bytes, str]] = []
+_variable_states: set[int] = set()
+
+# The random.Random objects whose seed differs between fresh processes, by ID: a subclass may be unhashable.
+variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+has_constant_numpy_seed = False
+
+
+class _Forwarder(functools.partial):  # type: ignore[type-arg]
+    """Replaces a built-in function. Its target can change, for callers that keep a reference."""
+
+    def __get__(self, instance: object, owner: object = None) -> _Forwarder:
+        return self  # a built-in function does not bind as a method
+
+    def set_target(self, target: Callable[..., Any]) -> None:
+        self.__setstate__((target, (), None, self.__dict__))  # type: ignore[attr-defined]
+
+
+def replace_attribute(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+    """Replace a module's function or a class's method with wrapper until stop_tracking."""
+    original = getattr(owner, name)
+    replacement = functools.wraps(original)(wrapper if isinstance(owner, type) else _Forwarder(wrapper))
+    setattr(owner, name, replacement)
+
+    def undo() -> None:
+        if isinstance(replacement, _Forwarder):
+            replacement.set_target(original)
+        if getattr(owner, name) is replacement:
+            setattr(owner, name, original)
+
+    _undo_steps.append(undo)
+
+
+def _observe_calls(owner: object, name: str, observer: Observer) -> None:
+    original = getattr(owner, name)
+
+    def call(*args: Any, **kwargs: Any) -> Any:
+        result = original(*args, **kwargs)
+        observer(result, *args, *kwargs.values())
+        return result
+
+    replace_attribute(owner, name, call)
+
+
+def is_platform_frame(frame: FrameType) -> bool:
+    """Report whether frame is in the standard library or the bootstrap."""
+    return frame.f_code.co_filename.startswith(_PLATFORM_PREFIXES)
+
+
+def _describe_call_site() -> str:
+    """Name the innermost and outermost frames of the function, or return "" for the standard library's own draw."""
+    frames: list[FrameType] = []
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and (frames or frame.f_code.co_name != "_find_and_load"):
+        if not is_platform_frame(frame):
+            frames.append(frame)
+        frame = frame.f_back
+    task_root = os.environ.get("LAMBDA_TASK_ROOT", "") + "/"
+    ends = frames[:1] + frames[1:][-1:]
+    return " from ".join(f"{end.f_code.co_filename.removeprefix(task_root)}:{end.f_lineno}" for end in ends)
+
+
+def _count_draw() -> str:
+    call_site = _describe_call_site()
+    if call_site in _draw_counts or len(_draw_counts) < _MAX_CALL_SITE_COUNT:
+        _draw_counts[call_site] = _draw_counts.get(call_site, 0) + 1
+    return call_site
+
+
+def _record_bytes(data: bytes, *_args: object) -> None:
+    call_site = _count_draw()
+    if len(data) in _SEED_LENGTHS:
+        _draws.append((data, call_site))
+        if len(_draws) > _MAX_DRAW_COUNT + _RECENT_DRAW_COUNT:
+            del _draws[_MAX_DRAW_COUNT]
+
+
+def _is_made_from(seed: object, data: bytes) -> bool:
+    if isinstance(seed, (bytes, bytearray, str)):
+        return seed == (data.hex() if isinstance(seed, str) else data)
+    # SystemRandom.getrandbits drops up to 7 bits.
+    numbers = (int.from_bytes(data, "big"), int.from_bytes(data, "little"))
+    return isinstance(seed, int) and any(number >> shift == seed for number in numbers for shift in range(8))
+
+
+def _is_clock_reading(seed: object) -> bool:
+    now = time.time()
+    return isinstance(seed, (int, float)) and any(
+        (now - _MAX_CLOCK_SEED_AGE_SECONDS) * scale < seed < (now + 1) * scale for scale in (1, 1e3, 1e6, 1e9)
+    )
+
+
+def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECENT_DRAW_COUNT) -> bool:
+    """Report whether seed is None, a clock reading or one of the last draw_count draws.
+
+    The caller renews the generator, so such a draw leaves the report.
+    """
+    for data, call_site in reversed(_draws[-draw_count:]):
+        # Unpickling seeds a NumPy generator, and then overwrites its state.
+        if _is_made_from(seed, data) and "numpy/random/_pickle.py" not in call_site:
+            _draw_counts[call_site] = _draw_counts.get(call_site, 0) - 1
+            return True
+    return seed is None or _is_clock_reading(seed)
+
+
+def _set_variable(generator: object, is_variable: bool) -> None:
+    if is_variable:
+        variable_generators[id(generator)] = generator
+    else:
+        variable_generators.pop(id(generator), None)
+
+
+def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
+    _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
+
+
+def _record_saved_state(state: Sequence[object], generator: object) -> None:
+    if id(generator) in variable_generators:
+        _variable_states.add(hash(state[1]))
+
+
+def _record_restored_state(_result: None, generator: object, state: Sequence[object]) -> None:
+    _set_variable(generator, hash(state[1]) in _variable_states)
+
+
+def _track_random(random: ModuleType) -> None:
+    shared = random._inst
+    _set_variable(shared, True)
+    observers: dict[str, Observer] = {
+        "seed": _record_seed,
+        "getstate": _record_saved_state,
+        "setstate": _record_restored_state,
+    }
+    for name, observer in observers.items():
+        _observe_calls(random.Random, name, observer)
+        replace_attribute(random, name, getattr(shared, name))
+    for name in _VALUE_FUNCTIONS:
+        _track_values(random, name)
+
+
+def _track_values(random: ModuleType, name: str) -> None:
+    """Count the first _MAX_DRAW_COUNT calls of a function of the shared generator."""
+    original, call_count = getattr(random, name), 0
+
+    def record_call(*_args: object) -> None:
+        nonlocal call_count
+        if id(random._inst) in variable_generators:
+            _count_draw()
+        if (call_count := call_count + 1) == _MAX_DRAW_COUNT:
+            forwarder.set_target(original)
+
+    _observe_calls(random, name, record_call)
+    forwarder = getattr(random, name)
+
+
+def _track_numpy(numpy_random: ModuleType) -> None:
+    def record_seed(_result: None, seed: object = None) -> None:
+        global has_constant_numpy_seed
+        has_constant_numpy_seed = not claim_variable_seed(seed, _RECENT_DRAW_COUNT)
+
+    _observe_calls(numpy_random, "seed", record_seed)
+    # Libraries save the state, set a constant seed and restore the state.
+    _observe_calls(numpy_random, "set_state", lambda *_args: record_seed(None))
+
+
+class _ImportObserver:
+    """A finder that tracks a module once it has been executed, so that no unused module is loaded."""
+
+    def __init__(self, trackers: dict[str, Callable[[ModuleType], None]]) -> None:
+        self._trackers = trackers
+
+    def find_spec(self, name: str, *_args: object, **_kwargs: object) -> ModuleSpec | None:
+        track = self._trackers.pop(name, None)
+        if track is None:
+            return None
+        spec = importlib.util.find_spec(name)
+        self._trackers[name] = track
+        if spec is not None and spec.loader is not None:
+            _observe_calls(spec.loader, "exec_module", lambda _result, module: self._track_once(module))
+        return spec
+
+    def _track_once(self, module: ModuleType) -> None:
+        # A module of the function may have the same name.
+        if module.__name__ in self._trackers and (hasattr(module, "_inst") or hasattr(module, "mtrand")):
+            self._trackers.pop(module.__name__)(module)
+
+
+def start_tracking() -> None:
+    """Install the wrappers. It must precede the function's imports."""
+    for name in ("urandom", "getrandom"):
+        if hasattr(os, name):
+            _observe_calls(os, name, _record_bytes)
+    trackers = {"random": _track_random, "numpy.random": _track_numpy}
+    if random := sys.modules.get("random"):
+        replace_attribute(random, "_urandom", os.urandom)
+        trackers.pop("random")(random)
+    finder: Any = _ImportObserver(trackers)
+    sys.meta_path.insert(0, finder)
+    _undo_steps.append(lambda: sys.meta_path.remove(finder) if finder in sys.meta_path else None)
+
+
+def stop_tracking() -> None:
+    """Remove the wrappers."""
+    while _undo_steps:
+        _undo_steps.pop()()
+
+
+def format_call_sites() -> bytes:
+    """Return the body of POST /init/entropy."""
+    return json.dumps([call_site for call_site, count in _draw_counts.items() if call_site and count > 0]).encode()

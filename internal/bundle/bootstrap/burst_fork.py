@@ -1,0 +1,81 @@
+"""Makes a restored copy look like the child of a fork in which every thread survived."""
+
+from __future__ import annotations
+
+import functools
+import gc
+import os
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+import snapshot_restore_py
+from burst_draws import is_platform_frame, replace_attribute
+
+_LOOP_PAUSE_TIMEOUT_SECONDS = 1
+
+_before_hooks: list[Callable[[], object]] = []
+_child_hooks: list[Callable[[], object]] = []
+
+
+def track_fork_hooks() -> None:
+    """Keep the hooks that the function passes to os.register_at_fork.
+
+    The standard library's are left out: they discard the other threads, their locks and the event loop.
+    """
+    register = os.register_at_fork
+
+    def register_and_keep(**hooks: Any) -> None:
+        register(**hooks)
+        if not is_platform_frame(sys._getframe(1)):
+            _before_hooks.extend(filter(None, [hooks.get("before")]))
+            _child_hooks.extend(filter(None, [hooks.get("after_in_child")]))
+
+    replace_attribute(os, "register_at_fork", register_and_keep)
+
+
+def _run_fork_hook(hook: Callable[[], object]) -> None:
+    """Print and ignore an exception, as os.fork does."""
+    try:
+        hook()
+    except Exception:
+        traceback.print_exc()
+
+
+def begin_fork() -> None:
+    """Run the before hooks, and put the after_in_child hooks ahead of the after-restore hooks."""
+    for hook in reversed(_before_hooks):
+        _run_fork_hook(hook)
+    snapshot_restore_py.get_after_restore()[:0] = [(_run_fork_hook, (hook,), {}) for hook in _child_hooks]
+
+
+def find_instances(*types: type) -> list[Any]:
+    """Search the whole heap, which only a deploy may do."""
+    gc.unfreeze()
+    return [candidate for candidate in gc.get_objects() if issubclass(type(candidate), types)]
+
+
+def pause_event_loops() -> list[Callable[[], object]]:
+    """Pause the event loops that other threads run, and return the functions that resume them.
+
+    Before Python 3.12, asyncio forgets a thread's running loop when the process ID changes.
+    """
+    asyncio = sys.modules.get("asyncio")
+    if sys.version_info >= (3, 12) or asyncio is None or threading.active_count() == 1:
+        return []
+
+    def wait_for_restore(loop: object, is_paused: threading.Event, is_restored: threading.Event) -> None:
+        is_paused.set()
+        is_restored.wait()
+        asyncio._set_running_loop(loop)
+
+    resumers: list[Callable[[], object]] = []
+    for loop in find_instances(asyncio.AbstractEventLoop):
+        if loop.is_running():
+            is_paused, is_restored = threading.Event(), threading.Event()
+            loop.call_soon_threadsafe(functools.partial(wait_for_restore, loop, is_paused, is_restored))
+            is_paused.wait(_LOOP_PAUSE_TIMEOUT_SECONDS)
+            resumers.append(is_restored.set)
+    return resumers

@@ -1,0 +1,140 @@
+// Records the entropy that initialization draws.
+"use strict";
+
+const crypto = require("node:crypto");
+const { readFileSync } = require("node:fs");
+const { fileURLToPath } = require("node:url");
+
+const { observer } = require("./generators.js");
+const { classifyCall, closeDebugger, MIN_POOL_BYTES, trackBuffer, trackReset } = require("./pools.js");
+
+const MAX_CALL_SITE_COUNT = 256;
+const MAX_FRAME_COUNT = 32;
+const CLASSIFIED_FRAME_COUNT = 4;
+const SOURCE_WINDOW_LENGTH = 1500;
+// A stack trace takes about 10 µs. After this many calls, a function is sampled.
+const UNSAMPLED_CALL_COUNT = 5000;
+const SAMPLE_INTERVAL = 1009;
+
+const callSites = new Set();
+const classifiedFrames = new Map();
+const sources = new Map();
+const undoSteps = [];
+let isTracking = false;
+
+/** Returns the frames of the function's own files, innermost first. */
+function captureFrames() {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  // Reflect.set does not throw if the function has frozen Error.
+  if (!Reflect.set(Error, "prepareStackTrace", (_error, frames) => frames)) {
+    return [];
+  }
+  Reflect.set(Error, "stackTraceLimit", MAX_FRAME_COUNT);
+  const { stack } = new Error();
+  Reflect.set(Error, "prepareStackTrace", prepareStackTrace);
+  Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
+  return (Array.isArray(stack) ? stack : [])
+    .map((frame) => ({ file: frame.getFileName() ?? "", line: frame.getLineNumber(), column: frame.getColumnNumber() }))
+    .map((frame) => (frame.file.startsWith("file:///") ? { ...frame, file: fileURLToPath(frame.file) } : frame))
+    .filter(({ file }) => file.startsWith("/") && !file.startsWith(`${__dirname}/`));
+}
+
+const formatFrame = ({ file, line, column }) => `${file.replace(`${process.env.LAMBDA_TASK_ROOT}/`, "")}:${line}:${column}`;
+
+function getCached(cache, key, compute) {
+  return cache.get(key) ?? cache.set(key, compute()).get(key);
+}
+
+function readLines(file) {
+  try {
+    return readFileSync(file, "utf8").split(/\r\n|[\r\n\u2028\u2029]/);
+  } catch {
+    return []; // a script may have any name
+  }
+}
+
+function classifyFrame(frame) {
+  return getCached(classifiedFrames, formatFrame(frame), () => {
+    const lines = getCached(sources, frame.file, () => readLines(frame.file));
+    const [index, text] = [frame.line - 1, lines[frame.line - 1] ?? ""];
+    const lineCount = SOURCE_WINDOW_LENGTH / 10;
+    const before = [...lines.slice(Math.max(index - lineCount, 0), index), text.slice(0, frame.column - 1)].join("\n");
+    const after = [text.slice(frame.column - 1), ...lines.slice(index + 1, index + lineCount)].join("\n");
+    return { ...frame, ...classifyCall(before.slice(-SOURCE_WINDOW_LENGTH), after.slice(0, SOURCE_WINDOW_LENGTH)) };
+  });
+}
+
+/** Returns the innermost frames of the current call, classified. */
+function recordCall(isDraw) {
+  const frames = captureFrames();
+  const classified = frames.slice(0, CLASSIFIED_FRAME_COUNT).map(classifyFrame);
+  const resettable = classified.slice(0, isDraw ? 2 : 1).find((frame) => frame.reset);
+  if (resettable) {
+    trackReset(resettable);
+  }
+  if (isDraw && frames.length > 0 && callSites.size < MAX_CALL_SITE_COUNT) {
+    callSites.add([...new Set([frames[0], frames.at(-1)])].map(formatFrame).join(" from "));
+  }
+  return classified;
+}
+
+/** Returns an observer of one function's results. */
+function createObserver({ isDraw = true, isFilledInPlace = false }) {
+  let callCount = 0;
+  return (result) => {
+    const mayBePool = isFilledInPlace && result.byteLength >= MIN_POOL_BYTES;
+    if (++callCount > UNSAMPLED_CALL_COUNT && callCount % SAMPLE_INTERVAL !== 0 && !mayBePool) {
+      return;
+    }
+    isTracking = false; // the function's Error.prepareStackTrace or file system wrappers may draw too
+    try {
+      const frames = recordCall(isDraw);
+      if (ArrayBuffer.isView(result) && frames.length > 0) {
+        trackBuffer(result, isFilledInPlace, frames);
+      }
+    } finally {
+      isTracking = true;
+    }
+  };
+}
+
+function observeCalls(owner, name, options = {}) {
+  const original = owner[name];
+  const observe = createObserver(options);
+  const wrapper = function (...args) {
+    const result = Reflect.apply(original, this, args);
+    if (isTracking) {
+      observe(result);
+    }
+    return result;
+  };
+  owner[name] = Object.defineProperties(wrapper, { name: { value: original.name }, length: { value: original.length } });
+  undoSteps.push(() => owner[name] === wrapper && Reflect.set(owner, name, original));
+}
+
+/** Installs the wrappers. It must precede the function's imports. */
+function startTracking() {
+  const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
+  for (const name of ["generateKeyPairSync", "generateKeySync", "randomBytes", "randomFill", "randomInt", "randomUUID"]) {
+    observeCalls(crypto, name);
+  }
+  observeCalls(webCrypto, "randomUUID");
+  observeCalls(crypto, "randomFillSync", { isFilledInPlace: true });
+  observeCalls(webCrypto, "getRandomValues", { isFilledInPlace: true });
+  observeCalls(Date, "now", { isDraw: false }); // uuid's v1 takes its node ID from a pool that is already full
+  const observe = createObserver({});
+  observer.onDraw = () => isTracking && observe();
+  isTracking = true;
+}
+
+/** Removes the wrappers, and returns the call sites that drew entropy. */
+function stopTracking() {
+  isTracking = false;
+  undoSteps.forEach((undo) => undo());
+  closeDebugger();
+  classifiedFrames.clear();
+  sources.clear();
+  return [...callSites];
+}
+
+module.exports = { startTracking, stopTracking };

@@ -1,0 +1,80 @@
+// Replaces the default random generators of one thread with ones that can be reseeded.
+// It must be loaded before the function, which may keep references to them.
+"use strict";
+
+const crypto = require("node:crypto");
+const workerThreads = require("node:worker_threads");
+
+// Node.js draws this many values for crypto.randomInt at a time.
+const RANDOM_INT_CACHE_SIZE = 1024;
+const UNCACHED = { disableEntropyCache: true };
+const RESTORE_COUNT_KEY = "burst.restoreCount";
+
+const { randomFillSync, randomInt, randomUUID } = crypto;
+// All threads share the count. Each generator compares it with the count at its last seeding.
+const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(4));
+const state = new Int32Array(4);
+let stateRestoreCount = -1;
+let cacheRestoreCount = restoreCount[0];
+
+/** onDraw, if set, is called for each number from Math.random. */
+const observer = { onDraw: undefined };
+
+/** Returns the next output of xoshiro128**. */
+function generateInt32() {
+  const scaled = Math.imul(state[1], 5);
+  const output = Math.imul((scaled << 7) | (scaled >>> 25), 9);
+  const shifted = state[1] << 9;
+  state[2] ^= state[0];
+  state[3] ^= state[1];
+  state[1] ^= state[2];
+  state[0] ^= state[3];
+  state[2] ^= shifted;
+  state[3] = (state[3] << 11) | (state[3] >>> 21);
+  return output;
+}
+
+// V8's own generator cannot be reseeded, so this one replaces it.
+Math.random = function random() {
+  if (stateRestoreCount !== restoreCount[0]) {
+    stateRestoreCount = restoreCount[0];
+    randomFillSync(state);
+  }
+  observer.onDraw?.();
+  return ((generateInt32() >>> 5) * 2 ** 26 + (generateInt32() >>> 6)) / 2 ** 53;
+};
+
+crypto.randomUUID = () => randomUUID(UNCACHED);
+Object.getPrototypeOf(crypto.webcrypto).randomUUID = crypto.randomUUID;
+
+crypto.randomInt = (...args) => {
+  if (cacheRestoreCount !== restoreCount[0]) {
+    cacheRestoreCount = restoreCount[0];
+    for (let index = 0; index < RANDOM_INT_CACHE_SIZE; index++) {
+      randomInt(2);
+    }
+  }
+  return randomInt(...args);
+};
+
+// A worker that starts before the snapshot loads this file too.
+let isInitializing = true;
+workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
+workerThreads.Worker = new Proxy(workerThreads.Worker, {
+  construct(Worker, [path, options], newTarget) {
+    const execArgv = [...(options?.execArgv ?? []), "--require", __filename];
+    return Reflect.construct(Worker, [path, isInitializing ? { ...options, execArgv } : options], newTarget);
+  },
+});
+
+/** Makes the generators of every thread draw a new seed at their next use. */
+function expireSeeds() {
+  restoreCount[0]++;
+}
+
+function endInitialization() {
+  isInitializing = false;
+  observer.onDraw = undefined;
+}
+
+module.exports = { endInitialization, expireSeeds, observer };

@@ -1,0 +1,126 @@
+// Recognizes the code that keeps entropy for later IDs, and finds a way to renew it.
+//
+// It matches the source around a call, not the name of a package, so it also
+// works on a minified bundle. Any other drawn value may be a key that
+// initialization has used, and must not change.
+"use strict";
+
+const { randomFillSync } = require("node:crypto");
+
+const MIN_POOL_BYTES = 64;
+const MAX_POOL_BYTES = 1 << 20;
+const OBJECT_ID_PROCESS_BYTES = 5;
+// MAX_PAUSE_COUNT bounds the time that the debugger spends on one call site.
+const MAX_PAUSE_COUNT = 300;
+const RESET_KEY = "burst.reset";
+
+// A pool is refilled next to an assignment, not a declaration, of 0 to its offset.
+const RESET_BEFORE_FILL = /(?<!\b(?:const|let|var) [^;\n]*)(?<![\w$.#])[\w$.#]+\s*=\s*0\s*[;,\n]\s*[\w$.]*(?:\(0,\s*[\w$.]+\))?$/;
+const RESET_AFTER_FILL = /^[\w$]*\((?:[^()]|\([^()]*\))*\)\s*[;,\n]\s*[\w$.#]+\s*=\s*0(?![\w.])/;
+
+// Each rule gets the source before and after a call, and returns [variable, value], an assignment that makes the library
+// draw again. The default value is undefined.
+const RESET_RULES = [
+  // if (!pool || offset > limit) { pool = draw(); offset = 0 }, as in uid and hexoid
+  (before, after) => {
+    const [, pool, condition, body] = /!([\w$]+)\s*\|\|([^;{}!]*?)\)\s*(?:\{|&&|for\b)([^{}!]*\{?[^{}!]*)$/.exec(before) ?? [];
+    const assignments = `${body}${after.slice(0, 80)}`;
+    const isAssigned = (name, value) => assignments.split(/[;,(){}\n]/).some((text) => text.replace(/\s/g, "").startsWith(`${name}=${value}`));
+    const isPool = pool && isAssigned(pool, "") && condition.match(/[\w$]+/g)?.some((name) => isAssigned(name, 0));
+    return isPool && [pool];
+  },
+  // The node ID of uuid's v1, up to version 10
+  (before) => /\.node\s*\|\|\s*([\w$]+)[^]*\.clockseq[^]*\.msecs[^]{0,80}Date\.$/.exec(before)?.slice(1),
+  // The same from version 11
+  (_before, after) => /^now\(\)[^]{0,60}?[\w$]\(([\w$]+),\s*[\w$]+,\s*[\w$]+\)[^]{0,200}\1\.clockseq/.exec(after)?.slice(1).map((state) => `${state}.node`),
+  // hyperid takes a new prefix when its counter reaches the limit.
+  (before, after) =>
+    /\.uuid\s*=\s*$/.test(before) && /([\w$]+)\s*===\s*([\w$]+)\s*(?:\)\s*\{|&&\s*\()\s*[\w$]+\.uuid\s*=/.exec(after)?.slice(1),
+];
+
+const buffers = [];
+const knownBuffers = new WeakSet();
+const resets = [];
+let session;
+
+/** Classifies the source around one call. */
+function classifyCall(before, after) {
+  return {
+    isRefill: RESET_AFTER_FILL.test(after) || RESET_BEFORE_FILL.test(before.slice(-120)),
+    isObjectId: before.includes(".getInc()"),
+    reset: RESET_RULES.map((rule) => rule(before, after)).find(Boolean),
+  };
+}
+
+/** Keeps bytes for renewal if one of frames, which are classified calls, uses them as a pool or as BSON's process value. */
+function trackBuffer(bytes, isFilledInPlace, frames) {
+  const { byteLength } = bytes;
+  const isPool = isFilledInPlace && byteLength >= MIN_POOL_BYTES && byteLength <= MAX_POOL_BYTES && frames[0].isRefill;
+  const isProcessValue = byteLength === OBJECT_ID_PROCESS_BYTES && frames.some((frame) => frame.isObjectId);
+  if ((isPool || isProcessValue) && !knownBuffers.has(bytes)) {
+    knownBuffers.add(bytes);
+    buffers.push(new WeakRef(bytes));
+  }
+}
+
+function openDebugger() {
+  const opened = new (require("node:inspector").Session)();
+  opened.connect();
+  opened.post("Debugger.enable");
+  return opened;
+}
+
+/** Compiles accessors for frame.reset in the scope of that frame, which is on the stack. Only the debugger can reach it. */
+function trackReset(frame) {
+  frame.pauseCount = (frame.pauseCount ?? 0) + 1;
+  if (frame.pauseCount > MAX_PAUSE_COUNT || !process.features.inspector) {
+    return;
+  }
+  const [variable, value] = frame.reset;
+  const key = Symbol.for(RESET_KEY);
+  session ??= openDebugger();
+  session.once("Debugger.paused", ({ params: { callFrames } }) => {
+    const isTarget = ({ location }) => location.lineNumber === frame.line - 1 && location.columnNumber === frame.column - 1;
+    session.post("Debugger.evaluateOnCallFrame", {
+      callFrameId: callFrames.find(isTarget)?.callFrameId,
+      expression: `void (globalThis[Symbol.for("${RESET_KEY}")] = {
+        get: () => ${variable}, set: (marker$) => { ${variable} = marker$ }, run: () => { ${variable} = ${value} } })`,
+    });
+  });
+  debugger;
+  if (globalThis[key]) {
+    resets.push(globalThis[key]);
+    delete globalThis[key];
+  }
+}
+
+/** Returns one reset for each variable, and runs it. A marker in the variable identifies the duplicates. */
+function selectResets() {
+  const marker = Symbol("selected");
+  const selected = resets.splice(0).filter(({ get, set, run }) => {
+    try {
+      if (get() === marker) {
+        return false;
+      }
+      run();
+      set(marker);
+      return true;
+    } catch {
+      return false; // the rule matched a constant, or a name that is out of scope
+    }
+  });
+  selected.forEach(({ run }) => run());
+  return selected.map(({ run }) => run);
+}
+
+/** Returns one function for each pool. A garbage collection should precede it. */
+function listRenewals() {
+  const liveBuffers = buffers.map((reference) => reference.deref()).filter((bytes) => bytes?.byteLength > 0);
+  return [...liveBuffers.map((bytes) => () => randomFillSync(bytes)), ...selectResets()];
+}
+
+function closeDebugger() {
+  session?.disconnect();
+}
+
+module.exports = { classifyCall, closeDebugger, listRenewals, MIN_POOL_BYTES, trackBuffer, trackReset };

@@ -1,0 +1,148 @@
+package corpus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (f *function) listEntropyCallSites() []string {
+	info, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
+	require.NoError(f.t, err)
+	return info.EntropyCallSites
+}
+
+func TestPythonCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
+	t.Parallel()
+	requireUniqueDraws(t, python.newInlineFunction(t, ".py", `
+import copy, os, random, secrets, time, uuid
+class Subclass(random.Random):
+    __hash__ = None
+generators = {
+    "no seed": random.Random(), "subclass": Subclass(), "bytes": random.Random(os.urandom(16)),
+    "bits": random.Random(secrets.randbits(63)), "seconds": random.Random(time.time()), "nanoseconds": random.Random(time.time_ns()),
+    "deep copy": copy.deepcopy(random.Random()), "reseeded": random.Random(1), "shared": random,
+}
+generators["reseeded"].seed()
+state = random.getstate()
+random.seed(0)
+random.setstate(state)
+def handler(event, context):
+    return {"uuid1": uuid.uuid1().node, **{name: generator.random() for name, generator in generators.items()}}
+handler(None, None)`))
+}
+
+func TestPythonCopiesKeepGeneratorsWithConstantSeeds(t *testing.T) {
+	t.Parallel()
+	compareWithFresh(t, python.newInlineFunction(t, ".py", `
+import os, pickle, random
+from random import random as draw
+class Holder:
+    get_bytes = os.urandom
+KEY = Holder().get_bytes(16)
+random.seed(42)
+generators = [random.Random(7), random.Random("text"), random.Random(), pickle.loads(pickle.dumps(random.Random(1_700_000_000)))]
+generators[2].seed(2**80)
+def handler(event, context):
+    return [draw(), len(Holder().get_bytes(3)), repr(os.urandom), *(generator.random() for generator in generators)]`), defaultStepCount)
+}
+
+func TestPythonCopiesRunForkHooksAndKeepTheirThreads(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+import asyncio, os, threading
+from concurrent.futures import ThreadPoolExecutor
+from snapshot_restore_py import register_after_restore
+calls = []
+register_after_restore(calls.append, "after restore")
+for name in "ab":
+    os.register_at_fork(**{stage: lambda text=f"{stage} {name}": calls.append(text) for stage in ("before", "after_in_child", "after_in_parent")})
+    os.register_at_fork(after_in_child=lambda: 1 / 0)
+loop = asyncio.new_event_loop()
+thread = threading.Thread(target=loop.run_forever)
+thread.start()
+pool = ThreadPoolExecutor(1)
+pool.submit(int).result()
+def handler(event, context):
+    assert thread.is_alive()
+    return [*calls, asyncio.run_coroutine_threadsafe(asyncio.sleep(0.001, "loop"), loop).result(), pool.submit(str, "pool").result()]`).takeSnapshot()
+	require.JSONEq(t, `["before b", "before a", "after_in_child a", "after_in_child b", "after restore", "loop", "pool"]`, restore().call("0"))
+}
+
+func TestPythonDeployNamesEntropyCallSites(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"main.py:4", "main.py:3 from main.py:5", "main.py:6"}, python.newInlineFunction(t, ".py", `
+import multiprocessing, os, random, secrets, uuid
+def create_token(): return secrets.token_hex()
+INSTANCE_ID = uuid.uuid4()
+TOKEN = create_token()
+SHARD = random.randrange(8)
+renewed, constant = random.Random(os.urandom(8)), random.Random(1).random()
+def handler(event, context): pass`).listEntropyCallSites())
+}
+
+func TestNodeCopiesRenewPools(t *testing.T) {
+	t.Parallel()
+	requireUniqueDraws(t, node.newInlineFunction(t, ".mjs", `
+import { randomBytes, randomFillSync } from "node:crypto";
+import { once } from "node:events";
+import { Worker } from "node:worker_threads";
+class Pool {
+  #bytes = Buffer.alloc(1024);
+  #offset = Infinity;
+  take() {
+    if (this.#offset >= 1024) {
+      this.#offset = 0;
+      randomFillSync(this.#bytes);
+    }
+    return this.#bytes.toString("hex", this.#offset, (this.#offset += 16));
+  }
+}
+let replaced, position;
+function takeReplaced() {
+  if (!replaced || position === replaced.length) {
+    replaced = randomBytes(512);
+    position = 0;
+  }
+  return replaced.toString("hex", position, (position += 16));
+}
+const pool = new Pool();
+const worker = new Worker('const { parentPort } = require("node:worker_threads"), crypto = require("node:crypto");' +
+  'parentPort.on("message", () => parentPort.postMessage({ random: Math.random(), uuid: crypto.randomUUID(), integer: crypto.randomInt(2 ** 47) }));',
+  { eval: true });
+export const handler = async () => {
+  worker.postMessage(0);
+  return { ...(await once(worker, "message"))[0], refilled: pool.take(), replaced: takeReplaced() };
+};
+await handler();`))
+}
+
+func TestNodeCopiesKeepKeysAndKnowTheirProcessID(t *testing.T) {
+	t.Parallel()
+	compareWithFresh(t, node.newInlineFunction(t, ".mjs", `
+import { execSync } from "node:child_process";
+import { getRandomValues, randomBytes, randomFillSync } from "node:crypto";
+let lazyKey;
+const getKey = () => { if (!lazyKey || lazyKey.length < 32) { lazyKey = randomBytes(32); } return lazyKey; };
+let before = 0;
+const table = new Uint32Array(1024);
+randomFillSync(table);
+let after = 0;
+const values = [table, randomBytes(5), randomBytes(4096), getRandomValues(new Uint8Array(256)), process.pid > 0];
+const digest = () => [...values, getKey()].map((value) => JSON.stringify(value)).join();
+const expected = digest();
+export const handler = async () => {
+  if (digest() !== expected || Number(execSync("echo $PPID")) !== process.pid) throw new Error("a value or the process ID is wrong");
+};`), defaultStepCount)
+}
+
+func TestNodeDeployNamesEntropyCallSites(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"main.js:4:27", "main.js:3:27 from main.js:5:15", "main.js:6:20"}, node.newInlineFunction(t, ".js", `
+const crypto = require("node:crypto"), { randomBytes } = crypto;
+const createToken = () => randomBytes(16);
+const instanceId = crypto.randomUUID();
+const token = createToken();
+const shard = Math.random(), startedAt = Date.now();
+exports.handler = async () => {};`).listEntropyCallSites())
+}
