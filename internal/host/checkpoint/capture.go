@@ -93,6 +93,7 @@ func (c *capture) captureAll(tracer *tracee.Tracer) (err error) {
 		{"attributes", c.captureAttributes},
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.prepareGoRuntime},
+		{"Ruby runtime state", c.findRubyOwnerFields},
 		{"memory", c.captureMemory},
 	} {
 		if err := step.run(); err != nil {

@@ -36,7 +36,7 @@ type CPUMask struct {
 func NewCPUMask(tracer *tracee.Tracer, pid int, features cpufeature.Set) (*CPUMask, error) {
 	const options = unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
 	_, err := tracer.Seize(pid, options)
-	return &CPUMask{tracer, pid, features & cpufeature.Detect()}, err
+	return &CPUMask{tracer, pid, features&cpufeature.Detect() | cpufeature.SnapshotFormat2}, err
 }
 
 // GetVisibleFeatures returns the features that the process has been shown. They

@@ -29,7 +29,9 @@ const LargeFileDirectory = "tmp"
 const DataFileSuffix = ".burst-data"
 
 const (
-	formatVersion = 1
+	// formatVersion 2 added a new process ID for each copy, elapsed time and more kernel state.
+	// A host advertises it with cpufeature.SnapshotFormat2.
+	formatVersion = 2
 
 	// MaxDataFiles bounds Process.DataFileCount. Mappings are spread over
 	// several files because mmap and exit take a lock of the mapped inode.
@@ -76,6 +78,8 @@ type Process struct {
 	EmulatedAnonymous []Range
 	// RandomSeeds is memory that each copy fills with new random bytes.
 	RandomSeeds []Range `json:",omitempty"`
+	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
+	ProcessIDFields []uint64 `json:",omitempty"`
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
@@ -247,8 +251,8 @@ func Parse(encoded []byte) (*Process, error) {
 // validate checks what AppendRestore relies on. The kernel checks the rest.
 func (p *Process) validate() error {
 	switch {
-	case p.Version != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d", p.Version, formatVersion)
+	case p.Version < 1 || p.Version > formatVersion:
+		return fmt.Errorf("format version is %d, expected 1 to %d", p.Version, formatVersion)
 	case len(p.Threads) == 0:
 		return fmt.Errorf("process has no thread")
 	case p.DataFileCount < 1 || p.DataFileCount > MaxDataFiles:

@@ -46,7 +46,7 @@ func encodeProcess(t testing.TB, process *Process) []byte {
 
 func TestParseNamesTheInvalidField(t *testing.T) {
 	for expectedMessage, damage := range map[string]func(*Process){
-		"format version is 2":   func(p *Process) { p.Version++ },
+		"format version is 3":   func(p *Process) { p.Version++ },
 		"no thread":             func(p *Process) { p.Threads = nil },
 		"data file count 9":     func(p *Process) { p.DataFileCount = 9 },
 		"mapping 0x10000-":      func(p *Process) { p.Mappings[0].Start = stub.CodeAddress },

@@ -40,8 +40,9 @@ func (p *Process) AppendRestore(program *stub.Program, environment Environment) 
 	r.Call(unix.SYS_UMASK, 0)
 	r.createTemporaryFiles()
 	r.restoreMemory()
+	r.restoreProcessIDFields()
 	r.restoreLayout()
-	r.Call(unix.SYS_CHDIR, r.String(p.WorkingDirectory))
+	r.Call(unix.SYS_CHDIR, r.String(p.translatePath(p.WorkingDirectory)))
 	r.Call(unix.SYS_UMASK, p.Umask)
 	r.restoreFiles()
 	r.finishTemporaryFiles()
@@ -138,7 +139,7 @@ func (r *restorer) restoreTimers() {
 			signal, notify, threadID int32
 			_                        [44]byte
 		}{value: timer.SignalValue, signal: timer.Signal, notify: timer.Notify, threadID: timer.ThreadID}
-		r.Call(unix.SYS_TIMER_CREATE, uint64(timer.Clock), r.Value(event), result)
+		r.Call(unix.SYS_TIMER_CREATE, uint64(translateClock(timer)), r.Value(event), result)
 		r.Call(unix.SYS_TIMER_SETTIME, uint64(timer.ID), 0, r.Value(timer.Setting), 0)
 	}
 }

@@ -79,7 +79,7 @@ func (f fileRestorer) createFile(file File) {
 	case KindLog:
 		f.Call(unix.SYS_DUP, f.firstSpare+spareLog)
 	case KindPath:
-		f.Open(file.Path, file.Ends[0].Flags&^creationFlags)
+		f.Open(f.process.translatePath(file.Path), file.Ends[0].Flags&^creationFlags)
 		if file.Value != 0 {
 			f.Call(unix.SYS_LSEEK, 0, file.Value, io.SeekStart)
 		}

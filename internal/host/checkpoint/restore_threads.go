@@ -9,7 +9,6 @@ import (
 const (
 	threadCloneFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD |
 		unix.CLONE_SYSVSEM | unix.CLONE_SETTLS | unix.CLONE_CHILD_CLEARTID
-	cloneArgumentBytes = 80 // struct clone_args, up to set_tid_size
 
 	archSetGS = 0x1001
 	archSetFS = 0x1002
@@ -22,15 +21,20 @@ const (
 // because the function's code can write to this program.
 func (r *restorer) restoreThreads() {
 	main, others := r.process.Threads[0], r.process.Threads[1:]
-	barrier := r.Words(uint64(len(r.process.Threads)))
 	r.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, r.String(main.Name))
+	var barrier uint64
+	if r.process.KeepsProcessID() {
+		barrier = r.Words(uint64(len(r.process.Threads)))
+		r.Call(unix.SYS_ARCH_PRCTL, archSetFS, main.Registers.Fs_base)
+		r.Call(unix.SYS_SET_TID_ADDRESS, main.ClearTIDAddress)
+	} else {
+		barrier = r.Words(uint64(len(r.process.Threads) + 1))
+		r.forkMainThread(barrier)
+	}
 	clones := make([]stub.Instruction, len(others))
 	for i, thread := range others {
-		arguments := r.Words(threadCloneFlags, 0, thread.ClearTIDAddress, 0, 0, 0, 0, thread.Registers.Fs_base, r.Words(uint64(thread.ID)), 1)
-		clones[i] = r.CallPrivileged(unix.SYS_CLONE3, arguments, cloneArgumentBytes)
+		clones[i] = r.cloneThread(thread)
 	}
-	r.Call(unix.SYS_ARCH_PRCTL, archSetFS, main.Registers.Fs_base)
-	r.Call(unix.SYS_SET_TID_ADDRESS, main.ClearTIDAddress)
 	r.restoreTimers()
 	forEachSignal(r.process.PendingSignals, func(signal uint64) { r.Call(unix.SYS_KILL, uint64(main.ID), signal) })
 	r.restoreThreadState(main)
@@ -45,6 +49,12 @@ func (r *restorer) restoreThreads() {
 		r.restoreThreadState(thread)
 		r.resumeThread(thread, barrier)
 	}
+}
+
+func (r *restorer) cloneThread(thread Thread) stub.Instruction {
+	return r.Clone(stub.CloneOptions{
+		Flags: threadCloneFlags, ID: thread.ID, ClearTIDAddress: thread.ClearTIDAddress, ThreadPointer: thread.Registers.Fs_base,
+	})
 }
 
 func (r *restorer) restoreThreadState(thread Thread) {

@@ -15,10 +15,14 @@ import (
 // Set has one bit for each feature. Its values are stored and sent between nodes.
 type Set uint64
 
-// Detect returns the features that this machine's CPU has and its kernel enables.
+// SnapshotFormat2 is a feature of the host's software, not of its CPU. A snapshot of that format requires
+// it, so that during an upgrade it is not placed on a host that cannot read it.
+const SnapshotFormat2 Set = 1 << 63
+
+// Detect returns the features that this machine's CPU has and its kernel enables, and SnapshotFormat2.
 func Detect() Set { return detect() }
 
-var detect = sync.OnceValue(func() Set { return decode(CPUID, readEnabledState) })
+var detect = sync.OnceValue(func() Set { return decode(CPUID, readEnabledState) | SnapshotFormat2 })
 
 // CPUID executes the instruction and returns EAX, EBX, ECX and EDX.
 func CPUID(leaf, subleaf uint32) [4]uint32
@@ -57,6 +61,9 @@ func (s Set) Names() []string {
 			names = append(names, f.name)
 		}
 	}
+	if s&SnapshotFormat2 != 0 {
+		names = append(names, "snapshot_format_2")
+	}
 	return names
 }
 
@@ -89,6 +96,11 @@ func (s Set) MaskCPUID(leaf, subleaf uint32, result [4]uint32) [4]uint32 {
 			}
 		}
 		result[r.index] &= visible
+	}
+	// With XSAVEC, glibc sizes its XSAVE buffers for the components of this CPU alone, and overflows
+	// them on a CPU that has more.
+	if leaf == stateLeaf && subleaf == 1 {
+		result[eax] &^= 1 << xsavecBit
 	}
 	// A process sizes its XSAVE buffers from this value, and the restoring
 	// host may save more state than this one.

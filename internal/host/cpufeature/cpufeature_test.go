@@ -34,7 +34,8 @@ func TestStoredBitsDoNotMove(t *testing.T) {
 	assert.Equal(t, "pni,avx,avx512f,rdtscp", Set(1|1<<12|1<<19|1<<48).String())
 }
 
-func TestMaskedProcessDetectsExactlyTheSet(t *testing.T) {
+func TestMaskedProcessDetectsExactlyTheSetWithoutXSAVEC(t *testing.T) {
+	xsavec, _ := Lookup("xsavec")
 	osxsave, _ := Lookup("osxsave")
 	const allBits = ^uint32(0)
 	rapid.Check(t, func(t *rapid.T) {
@@ -42,7 +43,7 @@ func TestMaskedProcessDetectsExactlyTheSet(t *testing.T) {
 		masked := func(leaf, subleaf uint32) [4]uint32 {
 			return expected.MaskCPUID(leaf, subleaf, [4]uint32{allBits, allBits, allBits, allBits})
 		}
-		assert.Equal(t, expected, decode(masked, func() uint32 { return allBits }))
+		assert.Equal(t, expected&^xsavec, decode(masked, func() uint32 { return allBits }))
 	})
 }
 

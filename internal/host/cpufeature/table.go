@@ -13,6 +13,7 @@ const (
 	extendedLeaves = 0x8000_0000
 
 	osxsaveBit = 27
+	xsavecBit  = 1
 
 	// The XCR0 bits that the kernel must set for a feature to be usable.
 	avxState    = 0x06
@@ -105,7 +106,7 @@ var features = [...]struct {
 	{"avx_vnni", leaf7Subleaf1EAX, 4, avxState},
 	{"avx512_bf16", leaf7Subleaf1EAX, 5, avx512State},
 	{"xsaveopt", stateEAX, 0, 0},
-	{"xsavec", stateEAX, 1, 0},
+	{"xsavec", stateEAX, xsavecBit, 0},
 	{"xgetbv1", stateEAX, 2, 0},
 	{"lahf_lm", extendedECX, 0, 0},
 	{"abm", extendedECX, 5, 0},

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -131,17 +130,10 @@ func TestSnapshotDependsOnlyOnTheRequestedCPUFeatures(t *testing.T) {
 
 func TestHostWithoutARequiredCPUFeatureRefusesTheImage(t *testing.T) {
 	t.Parallel()
-	directory := golang.snapshot(t)
-	path := filepath.Join(directory, checkpoint.DescriptionFile)
-	description, err := os.ReadFile(path)
-	require.NoError(t, err)
-	process, err := checkpoint.Parse(description)
-	require.NoError(t, err)
-	process.Metadata, _ = json.Marshal(metadata{CPUFeatures: ^cpufeature.Set(0)})
-	description, _ = json.Marshal(process)
-	require.NoError(t, os.WriteFile(path, description, 0o644))
-
-	_, err = sharedManager.OpenImage(directory, os.DirFS(directory))
+	directory := editSnapshot(t, golang.snapshot(t), func(process *checkpoint.Process) {
+		process.Metadata, _ = json.Marshal(metadata{CPUFeatures: ^cpufeature.Set(0)})
+	})
+	_, err := sharedManager.OpenImage(directory, os.DirFS(directory))
 	require.ErrorContains(t, err, "this CPU lacks "+(^cpufeature.Detect()).String())
 }
 

@@ -31,12 +31,12 @@ type metadata struct {
 // Image is a snapshot from which copies can be restored. It is safe for
 // concurrent use.
 type Image struct {
-	manager           *Manager
-	metadata          metadata
-	allowlist         network.Allowlist
-	entry             *launcher.Entry
-	emulatedAnonymous []checkpoint.Range
-	writableBytes     uint64
+	manager       *Manager
+	metadata      metadata
+	allowlist     network.Allowlist
+	entry         *launcher.Entry
+	process       *checkpoint.Process
+	writableBytes uint64
 
 	mountsEntry *launcher.Entry
 	mountsLock  chan struct{} // a mutex whose wait can be cancelled
@@ -67,7 +67,7 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	image := &Image{manager: m, entry: launcher.NewRestoreEntry(directory, process), emulatedAnonymous: process.EmulatedAnonymous}
+	image := &Image{manager: m, entry: launcher.NewRestoreEntry(directory, process), process: process}
 	var largeFileDirectory string
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
 		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)

@@ -18,7 +18,7 @@ func TestSandboxHasNoPrivileges(t *testing.T) {
 	t.Parallel()
 	runPythonCases(t, map[string]pythonCase{
 		"every thread": {`threading.Thread(target=threading.Event().wait, daemon=True).start()`, `
-assert len(os.listdir("/proc/self/task")) == 2
+assert len(os.listdir("/proc/self/task")) == 2 + (os.getpid() != libc.gettid())  # a copy has an idle leader
 for tid in os.listdir("/proc/self/task"):
     status = open(f"/proc/self/task/{tid}/status").read()
     for line in ["Uid:\t1000\t1000\t1000\t1000", "CapPrm:\t" + "0" * 16, "CapEff:\t" + "0" * 16, "NoNewPrivs:\t1", "Seccomp:\t2"]:

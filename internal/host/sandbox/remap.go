@@ -45,7 +45,7 @@ func intersectSorted(ranges []checkpoint.Range, target checkpoint.Range) (parts 
 }
 
 func (s *Sandbox) mayTouchSnapshotMemory(call *seccomp.Notification) bool {
-	return s.image != nil && len(intersectSorted(s.image.emulatedAnonymous, getAffectedRange(call))) > 0
+	return s.image != nil && len(intersectSorted(s.image.process.EmulatedAnonymous, getAffectedRange(call))) > 0
 }
 
 func (s *Sandbox) completeMemoryCall(call *seccomp.Notification) {
@@ -70,7 +70,7 @@ var errRemapIncomplete = errors.New("thread was left in an unknown state")
 func (s *Sandbox) selectReplacedAreas(call *seccomp.Notification, areas []checkpoint.Area) (replaced []checkpoint.Area) {
 	for _, area := range areas {
 		if strings.HasSuffix(area.Name, checkpoint.DataFileSuffix) {
-			for _, part := range intersectSorted(s.image.emulatedAnonymous, area.Range) {
+			for _, part := range intersectSorted(s.image.process.EmulatedAnonymous, area.Range) {
 				replaced = append(replaced, checkpoint.Area{Range: part, Protection: area.Protection})
 			}
 		} else if call.Number == unix.SYS_MREMAP && area.HasFile {

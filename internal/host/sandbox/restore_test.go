@@ -197,9 +197,9 @@ func TestThreadsSignalsAndSubprocesses(t *testing.T) {
 from concurrent.futures import ThreadPoolExecutor
 subprocess.run(["/bin/sh", "-c", ":"], check=True)
 pool = ThreadPoolExecutor(1)
-identify = lambda: (os.getpid(), libc.gettid(), threading.get_ident())
+identify = lambda: (threading.main_thread().native_id, libc.gettid(), threading.get_ident())
 before = pool.submit(identify).result()`, `
-assert pool.submit(identify).result() == before
+assert pool.submit(identify).result() == before and libc.gettid() == before[0]
 signal.pthread_kill(before[2], 0)
 pool.shutdown()`},
 		"thread in vector code": {`

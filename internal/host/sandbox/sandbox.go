@@ -56,7 +56,7 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 		manager: m, image: image, memoryMB: memoryMB, session: runtimeapi.NewSession(), createdAt: time.Now(), done: make(chan struct{}),
 	}
 	var err error
-	if s.spare, err = m.spares.take(ctx); err != nil {
+	if s.spare, err = m.spares.take(ctx, image); err != nil {
 		return nil, err
 	}
 	s.supervisor = tracee.NewSupervisor(s.process.PID, tracee.Observer{OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread})

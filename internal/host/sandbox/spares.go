@@ -28,12 +28,24 @@ type spare struct {
 	cgroup  *cgroup.Group // may be nil
 }
 
+// unpooledRequest asks for a spare with a given process ID.
+type unpooledRequest struct {
+	innerPID int
+	reply    chan<- preparation
+}
+
+type preparation struct {
+	spare
+	err error
+}
+
 // sparePool keeps the creation of namespaces and cgroups off the start path. It
 // grows with demand, so that an idle host holds little.
 type sparePool struct {
 	manager  *Manager
 	ready    chan spare
 	requests chan struct{} // one for each spare that is neither ready nor being prepared
+	unpooled chan unpooledRequest
 	failures chan error
 	closed   chan struct{}
 	workers  sync.WaitGroup
@@ -48,7 +60,7 @@ type sparePool struct {
 func newSparePool(manager *Manager) *sparePool {
 	p := &sparePool{
 		manager: manager, ready: make(chan spare, maxSpares), requests: make(chan struct{}, maxSpares),
-		failures: make(chan error), closed: make(chan struct{}), spareCount: minSpares, launcherCount: 1,
+		unpooled: make(chan unpooledRequest), failures: make(chan error), closed: make(chan struct{}), spareCount: minSpares, launcherCount: 1,
 		launcherLimit: min(max(runtime.GOMAXPROCS(0)/coresPerLauncher, minLauncherLimit), maxLauncherLimit),
 	}
 	for range minSpares {
@@ -58,7 +70,39 @@ func newSparePool(manager *Manager) *sparePool {
 	return p
 }
 
-func (p *sparePool) take(ctx context.Context) (spare, error) {
+// take returns a spare whose process ID suits a copy of image, or a boot if image is nil.
+func (p *sparePool) take(ctx context.Context, image *Image) (spare, error) {
+	if image == nil {
+		return p.takeUnpooled(ctx, launcher.BootProcessID)
+	}
+	if image.process.KeepsProcessID() {
+		return p.takeUnpooled(ctx, image.process.Threads[0].ID)
+	}
+	for {
+		prepared, err := p.takePooled(ctx)
+		if err != nil || !image.process.UsesID(prepared.process.InnerPID) {
+			return prepared, err
+		}
+		p.discard(prepared)
+	}
+}
+
+func (p *sparePool) takeUnpooled(ctx context.Context, innerPID int) (spare, error) {
+	reply := make(chan preparation, 1)
+	select {
+	case p.unpooled <- unpooledRequest{innerPID, reply}:
+		result := <-reply
+		return result.spare, result.err
+	case err := <-p.failures:
+		return spare{}, err
+	case <-p.closed:
+		return spare{}, ErrClosed
+	case <-ctx.Done():
+		return spare{}, context.Cause(ctx)
+	}
+}
+
+func (p *sparePool) takePooled(ctx context.Context) (spare, error) {
 	select {
 	case prepared := <-p.ready:
 		p.requests <- struct{}{}
@@ -138,19 +182,25 @@ func (p *sparePool) fillUntilFailure() error {
 	for {
 		select {
 		case <-p.requests:
+			prepared, err := p.prepare(l, p.manager.shared.NextProcessID())
+			if err != nil {
+				p.requests <- struct{}{}
+				return err
+			}
+			p.ready <- prepared
+		case request := <-p.unpooled:
+			prepared, err := p.prepare(l, request.innerPID)
+			request.reply <- preparation{prepared, err}
+			if err != nil {
+				return err
+			}
 		case <-p.closed:
 			return nil
 		}
-		prepared, err := p.prepare(l)
-		if err != nil {
-			p.requests <- struct{}{}
-			return err
-		}
-		p.ready <- prepared
 	}
 }
 
-func (p *sparePool) prepare(l *launcher.Launcher) (prepared spare, err error) {
+func (p *sparePool) prepare(l *launcher.Launcher, innerPID int) (prepared spare, err error) {
 	if prepared.cgroup, err = p.manager.memory.acquire(); err != nil {
 		return spare{}, err
 	}
@@ -158,7 +208,7 @@ func (p *sparePool) prepare(l *launcher.Launcher) (prepared spare, err error) {
 	if prepared.cgroup != nil {
 		cgroupPaths = []string{prepared.cgroup.AttachPath()}
 	}
-	if prepared.process, err = l.Spawn(cgroupPaths); err != nil {
+	if prepared.process, err = l.Spawn(innerPID, cgroupPaths); err != nil {
 		p.manager.memory.release(prepared.cgroup)
 	}
 	return prepared, err

@@ -97,6 +97,18 @@ func (p *Program) Open(path string, flags uint64) Instruction {
 	return p.Call(unix.SYS_OPENAT, CurrentDirectory, p.String(path), flags, 0o600)
 }
 
+// CloneOptions describe a new process or thread.
+type CloneOptions struct {
+	Flags, ExitSignal, ClearTIDAddress, ThreadPointer uint64
+	ID                                                int // in the innermost PID namespace
+}
+
+// Clone adds a privileged clone3 call.
+func (p *Program) Clone(o CloneOptions) Instruction {
+	arguments := []uint64{o.Flags, 0, o.ClearTIDAddress, 0, o.ExitSignal, 0, 0, o.ThreadPointer, p.Words(uint64(o.ID)), 1}
+	return p.CallPrivileged(unix.SYS_CLONE3, p.Words(arguments...), uint64(8*len(arguments)))
+}
+
 // MoveDescriptor adds calls that renumber a descriptor.
 func (p *Program) MoveDescriptor(from, to uint64) {
 	p.Call(unix.SYS_DUP2, from, to)

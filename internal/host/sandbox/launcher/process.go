@@ -18,6 +18,7 @@ import (
 // Discard, once.
 type Process struct {
 	PID        int
+	InnerPID   int // in the sandbox's PID namespace
 	HostUserID uint32
 	// RuntimeAPI and Log are the host's ends of the process's connection and
 	// output. Unless the process is discarded, its owner closes them.

@@ -20,11 +20,17 @@ type Shared struct {
 	baseMounts *os.File // a mount namespace with only /dev
 	network    *os.File // an empty network namespace
 	hostname   *os.File // a UTS namespace
+
+	processIDs *processIDSequence
 }
 
 // NewShared creates the namespaces from which sandboxes start.
 func NewShared() (*Shared, error) {
-	s := &Shared{}
+	processIDLimit, err := readProcessIDLimit()
+	if err != nil {
+		return nil, err
+	}
+	s := &Shared{processIDs: newProcessIDSequence(processIDLimit)}
 	var pipeErr, suspendedErr, resumedErr error
 	s.hostAlive, s.hostAliveWriter, pipeErr = os.Pipe()
 	s.suspended, suspendedErr = newEventFile()

@@ -42,16 +42,16 @@ const (
 	fdTimeNamespace
 )
 
-// Spawn creates the processes of a sandbox. The second one joins cgroups by
-// writing "0" to each of cgroupPaths. It may still be preparing when Spawn
+// Spawn creates the processes of a sandbox. The second one has innerPID inside the
+// sandbox, and joins cgroups by writing "0" to each of cgroupPaths. It may still be preparing when Spawn
 // returns. After an error, close the launcher.
-func (l *Launcher) Spawn(cgroupPaths []string) (*Process, error) {
-	reply, descriptors, err := l.call(buildSpawnProgram(cgroupPaths), 3)
+func (l *Launcher) Spawn(innerPID int, cgroupPaths []string) (*Process, error) {
+	reply, descriptors, err := l.call(buildSpawnProgram(innerPID, cgroupPaths), 3)
 	if reply == nil {
 		return nil, fmt.Errorf("spawn sandbox: %w", err)
 	}
 	process := &Process{initPID: int(binary.LittleEndian.Uint32(reply)), PID: int(binary.LittleEndian.Uint32(reply[4:]))}
-	process.HostUserID = uint32(firstHostUserID + process.initPID)
+	process.InnerPID, process.HostUserID = innerPID, uint32(firstHostUserID+process.initPID)
 	if err == nil {
 		err = process.adopt(descriptors)
 	}
@@ -83,7 +83,7 @@ func (p *Process) adopt(descriptors []int) error {
 	return nil
 }
 
-func buildSpawnProgram(cgroupPaths []string) *stub.Program {
+func buildSpawnProgram(innerPID int, cgroupPaths []string) *stub.Program {
 	p := stub.NewProgram(stub.ProgramAddress)
 	unused, pids := p.Words(0), p.Words(0)
 	// Sockets made by the host would belong to the host's network namespace.
@@ -98,7 +98,7 @@ func buildSpawnProgram(cgroupPaths []string) *stub.Program {
 
 	// The second process stays privileged until it has mounted its root.
 	p.CallPrivileged(unix.SYS_SETNS, fdInit, unix.CLONE_NEWPID)
-	fork := p.CallPrivileged(unix.SYS_CLONE, unix.CLONE_PARENT)
+	fork := p.Clone(stub.CloneOptions{Flags: unix.CLONE_PARENT, ID: innerPID})
 	fork.StoreResult(pids + 4)
 	fork.IgnoreFailure()
 	p.CallPrivileged(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWPID)

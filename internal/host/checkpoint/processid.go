@@ -1,0 +1,80 @@
+package checkpoint
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A copy has a process ID of its own, because libraries compare getpid with a stored value to detect
+// that their random state has been duplicated. Its threads keep their IDs, which C libraries and
+// language runtimes store. So the process that runs the restore program stays as an idle
+// thread-group leader, and the checkpoint's main thread becomes an ordinary thread. kill and /proc
+// accept a thread's ID for its process, so a stored process ID remains valid for them.
+// See journal/process-id.md.
+
+// UsesID reports whether a copy needs id for something other than its leader.
+func (p *Process) UsesID(id int) bool {
+	return slices.ContainsFunc(p.Threads, func(thread Thread) bool { return thread.ID == id })
+}
+
+// KeepsProcessID reports that a copy must have the ID of the checkpointed process, because a
+// checkpoint of format 1 lacks what two runtimes need to work with another. Ruby needs ProcessIDFields.
+// Up to Python 3.11, the bootstrap must set the running asyncio loop of other threads again.
+func (p *Process) KeepsProcessID() bool {
+	isThreadedPython := len(p.Threads) > 1 && strings.HasPrefix(path.Base(p.Executable), "python")
+	return p.Version == 1 && (isThreadedPython || slices.ContainsFunc(p.Mappings, func(m Mapping) bool { return isRubyInterpreter(m.Path) }))
+}
+
+// restoreProcessIDFields copies through a pipe, because the stub stores results only below 4 GiB.
+func (r *restorer) restoreProcessIDFields() {
+	for _, address := range r.process.ProcessIDFields {
+		id := r.Words(0)
+		r.Call(unix.SYS_GETPID).StoreResult(id)
+		r.Call(unix.SYS_PIPE, r.Words(0))
+		r.Call(unix.SYS_WRITE, 1, id, 4)
+		r.Call(unix.SYS_READ, 0, address, 4).RequireResult(2)
+		r.Call(unix.SYS_CLOSE_RANGE, 0, 1)
+	}
+}
+
+// forkMainThread continues the program in the main thread. The leader only waits, with every signal
+// blocked. It cannot exit, because /proc/self would become empty.
+func (r *restorer) forkMainThread(barrier uint64) {
+	clone := r.cloneThread(r.process.Threads[0])
+	r.environment.DropCapabilities()
+	r.Barrier(barrier)
+	pause := r.Call(unix.SYS_PAUSE)
+	pause.IgnoreFailure()
+	r.Jump(pause.Address())
+	clone.BranchIfZero(r.Nop().Address())
+}
+
+// translatePath returns the name in a copy of a file that the process had open.
+func (p *Process) translatePath(original string) string {
+	id := p.Threads[0].ID
+	for _, directory := range []string{fmt.Sprintf("/proc/%d/task/%d/", id, id), fmt.Sprintf("/proc/%d/", id)} {
+		if rest, isInside := strings.CutPrefix(original+"/", directory); isInside {
+			return path.Join("/proc/self", rest)
+		}
+	}
+	return original
+}
+
+// translateClock returns the ID in a copy of the clock of a POSIX timer. A CPU-time clock has a negative
+// ID, which holds the complement of a process or thread ID above three flag bits. 0 means the caller.
+func translateClock(timer Timer) int {
+	const flagBits, flagMask, perThreadFlag = 3, 7, 4
+	switch owner := ^(timer.Clock >> flagBits); {
+	case timer.Clock >= 0:
+		return timer.Clock
+	case timer.Clock&perThreadFlag == 0:
+		return ^0<<flagBits | timer.Clock&flagMask
+	case owner == 0: // the kernel does not report the creating thread, which is usually the notified one
+		return ^int(timer.ThreadID)<<flagBits | timer.Clock&flagMask
+	}
+	return timer.Clock
+}

@@ -1,0 +1,42 @@
+package checkpoint
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Up to version 3.2, Ruby's signal handler wakes the interpreter only if getpid equals the owner of
+// two static structures, which Ruby updates after its own fork. Without that, a trap never runs.
+//
+//	struct { int normal[2], ub_main[2]; pid_t owner_process; } signal_self_pipe;
+//	struct { unsigned state; pid_t owner; timer_t timerid; } timer_posix;
+
+func isRubyInterpreter(file string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(path.Base(file), "lib"), "ruby")
+}
+
+// findRubyOwnerFields fills Process.ProcessIDFields.
+func (c *capture) findRubyOwnerFields() error {
+	const maxTimerState = 3
+	id := uint32(c.process.Threads[0].ID)
+	for _, a := range c.areas {
+		if !isRubyInterpreter(a.Name) || a.Protection&unix.PROT_WRITE == 0 {
+			continue
+		}
+		words := make([]uint32, a.Length()/4)
+		if err := c.readValue(a.Start, words); err != nil {
+			return fmt.Errorf("read the data of %s: %w", a.Name, err)
+		}
+		for i := 4; i+2 < len(words); i++ {
+			isPipeOwner := words[i-4] == words[i-3] && words[i-2] == words[i-1] && words[i-4] < words[i-2] && words[i-2] < MaxDescriptors
+			isTimerOwner := i%2 == 1 && words[i-1] <= maxTimerState && words[i+1] <= maxTimerID && words[i+2] == 0
+			if words[i] == id && (isPipeOwner || isTimerOwner) {
+				c.process.ProcessIDFields = append(c.process.ProcessIDFields, a.Start+4*uint64(i))
+			}
+		}
+	}
+	return nil
+}
