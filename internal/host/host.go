@@ -96,6 +96,7 @@ type Host struct {
 	runs       *runs.Table[*versions.Sandbox]
 	lease      *membership.Lease
 	sessions   *session.Client
+	stores     *relay.Client
 	// processors is nil unless the host owns the process.
 	processors *parallelism.Controller
 	memory     memoryMonitor
@@ -133,9 +134,9 @@ func New(config Config) (*Host, error) {
 		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
 		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
 	})
-	results := relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
+	h.stores = relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
-		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: results.Complete,
+		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: h.stores.Complete,
 		Clock: config.Clock, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
@@ -195,6 +196,8 @@ func (h *Host) Run(ctx context.Context) error {
 		group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
 	}
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
+	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
+	group.Go(func() error { h.runs.Run(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()
 	h.slots.Close()
@@ -248,16 +251,11 @@ func (h *Host) handleLease(state membership.State) {
 func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	runTicker := time.NewTicker(runs.TickInterval)
-	defer runTicker.Stop()
 	wasExhausted := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-runTicker.C:
-			h.runs.Tick()
-			continue
 		case <-ticker.C:
 		}
 		now := time.Now()

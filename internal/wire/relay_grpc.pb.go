@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RunRelay_Release_FullMethodName  = "/burst.v1.RunRelay/Release"
-	RunRelay_Complete_FullMethodName = "/burst.v1.RunRelay/Complete"
+	RunRelay_Release_FullMethodName      = "/burst.v1.RunRelay/Release"
+	RunRelay_Complete_FullMethodName     = "/burst.v1.RunRelay/Complete"
+	RunRelay_ListOutdated_FullMethodName = "/burst.v1.RunRelay/ListOutdated"
 )
 
 // RunRelayClient is the client API for RunRelay service.
@@ -34,6 +35,8 @@ type RunRelayClient interface {
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 	// Complete calls Ledger.Complete on the leader of the run's shard.
 	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ListOutdated calls VersionAge.ListOutdated on the leader of the catalog group.
+	ListOutdated(ctx context.Context, in *OutdatedRequest, opts ...grpc.CallOption) (*OutdatedResponse, error)
 }
 
 type runRelayClient struct {
@@ -64,6 +67,16 @@ func (c *runRelayClient) Complete(ctx context.Context, in *CompleteRequest, opts
 	return out, nil
 }
 
+func (c *runRelayClient) ListOutdated(ctx context.Context, in *OutdatedRequest, opts ...grpc.CallOption) (*OutdatedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OutdatedResponse)
+	err := c.cc.Invoke(ctx, RunRelay_ListOutdated_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RunRelayServer is the server API for RunRelay service.
 // All implementations must embed UnimplementedRunRelayServer
 // for forward compatibility.
@@ -75,6 +88,8 @@ type RunRelayServer interface {
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Complete calls Ledger.Complete on the leader of the run's shard.
 	Complete(context.Context, *CompleteRequest) (*Empty, error)
+	// ListOutdated calls VersionAge.ListOutdated on the leader of the catalog group.
+	ListOutdated(context.Context, *OutdatedRequest) (*OutdatedResponse, error)
 	mustEmbedUnimplementedRunRelayServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedRunRelayServer) Release(context.Context, *ReleaseRequest) (*R
 }
 func (UnimplementedRunRelayServer) Complete(context.Context, *CompleteRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Complete not implemented")
+}
+func (UnimplementedRunRelayServer) ListOutdated(context.Context, *OutdatedRequest) (*OutdatedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOutdated not implemented")
 }
 func (UnimplementedRunRelayServer) mustEmbedUnimplementedRunRelayServer() {}
 func (UnimplementedRunRelayServer) testEmbeddedByValue()                  {}
@@ -148,6 +166,24 @@ func _RunRelay_Complete_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RunRelay_ListOutdated_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OutdatedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RunRelayServer).ListOutdated(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RunRelay_ListOutdated_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RunRelayServer).ListOutdated(ctx, req.(*OutdatedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RunRelay_ServiceDesc is the grpc.ServiceDesc for RunRelay service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +198,10 @@ var RunRelay_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Complete",
 			Handler:    _RunRelay_Complete_Handler,
+		},
+		{
+			MethodName: "ListOutdated",
+			Handler:    _RunRelay_ListOutdated_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

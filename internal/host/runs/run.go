@@ -23,6 +23,9 @@ const (
 	completeRetryDelay = 100 * time.Millisecond
 	// maxPageStall bounds the extension of a timeout, because the faults of other copies count too.
 	maxPageStall = time.Minute
+	// A handler can watch its deadline, which no stall moves. Its error after that deadline is the
+	// platform's if stalls took one lateErrorStallDivisor-th of the timeout or more.
+	lateErrorStallDivisor = 10
 )
 
 // run is an assignment from its release until its outcome has committed.
@@ -78,19 +81,30 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	}
 	restoredAt, initialStall := time.Now(), sandbox.StallTime()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
-	return sandbox.Invoke(ctx, runtimeapi.Invocation{
+	getPageStall := func() time.Duration { return min(sandbox.StallTime()-initialStall, maxPageStall) }
+	initialSuspension := t.suspension.advance()
+	invocation := runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
 		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
-		StallTime: func() time.Duration {
-			return min(sandbox.StallTime()-initialStall, maxPageStall) + t.suspension.advance()
-		},
+		StallTime:   func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
 			r.closeDelivered()
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
-	})
+	}
+	result, err := sandbox.Invoke(ctx, invocation)
+	switch {
+	case err != nil || result.FunctionError == "":
+	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
+		if getPageStall() == maxPageStall {
+			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
+		}
+	case time.Since(result.DeliveredAt) >= invocation.Timeout && invocation.StallTime() >= invocation.Timeout/lateErrorStallDivisor:
+		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", result.FunctionError, invocation.StallTime())
+	}
+	return result, err
 }
 
 // waitForSandbox returns the slot's sandbox at a moment when the lease is valid.

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// TickInterval is the period at which Table.Tick must be called.
-	TickInterval = 100 * time.Millisecond
-	// pauseThreshold is the gap between two calls of advance that shows that the process was not running.
-	pauseThreshold = TickInterval * 3 / 2
+	// TickInterval is the period at which pauses are sampled while a run is active.
+	TickInterval = 10 * time.Millisecond
+	// idleTickInterval is the period otherwise.
+	idleTickInterval = time.Second
 )
 
 // suspensionClock measures the time for which sandboxes could not run, because the lease had lapsed
@@ -17,8 +17,10 @@ const (
 type suspensionClock struct {
 	mutex       sync.Mutex
 	isSuspended bool
-	advancedAt  time.Time
-	total       time.Duration
+	// interval is the expected time between two calls of advance. A gap half as long again is a pause.
+	interval   time.Duration
+	advancedAt time.Time
+	total      time.Duration
 }
 
 // advance returns the total.
@@ -26,7 +28,7 @@ func (c *suspensionClock) advance() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if gap := now.Sub(c.advancedAt); !c.advancedAt.IsZero() && (c.isSuspended || gap > pauseThreshold) {
+	if gap := now.Sub(c.advancedAt); !c.advancedAt.IsZero() && (c.isSuspended || gap > c.interval*3/2) {
 		c.total += gap
 	}
 	c.advancedAt = now
@@ -38,4 +40,11 @@ func (c *suspensionClock) setSuspended(isSuspended bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isSuspended = isSuspended
+}
+
+func (c *suspensionClock) setInterval(interval time.Duration) {
+	c.advance()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.interval = interval
 }

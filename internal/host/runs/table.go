@@ -67,6 +67,8 @@ type Table[S Sandbox] struct {
 	suspension suspensionClock
 	outcomes   *prometheus.CounterVec
 	goroutines sync.WaitGroup
+	// ticker has the period of suspension.interval.
+	ticker *time.Ticker
 
 	// mutex is taken before the locks of the slot pool.
 	mutex sync.Mutex
@@ -93,8 +95,8 @@ type tombstone struct {
 // New returns a table that accepts nothing until SetLease names an epoch.
 func New[S Sandbox](config Config[S]) *Table[S] {
 	t := &Table[S]{
-		config: config,
-		terms:  map[uint32]uint64{}, active: map[runKey]*run{},
+		config: config, ticker: time.NewTicker(idleTickInterval), suspension: suspensionClock{interval: idleTickInterval},
+		terms: map[uint32]uint64{}, active: map[runKey]*run{},
 		tombstones: expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}, rotatedAt: time.Now(),
 		outcomes: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_host_runs_total", Help: "Assignments released to this host, by outcome.",
@@ -121,7 +123,19 @@ func (t *Table[S]) SetLease(state membership.State) {
 	t.tombstones = expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}
 }
 
-// Tick expires tombstones and detects pauses of the process. Call it every TickInterval.
+// Run calls Tick at the period that the table needs, until ctx ends.
+func (t *Table[S]) Run(ctx context.Context) {
+	for {
+		select {
+		case <-t.ticker.C:
+			t.Tick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Tick expires tombstones and detects pauses of the process.
 func (t *Table[S]) Tick() {
 	now := time.Now().Add(-t.suspension.advance())
 	t.mutex.Lock()
@@ -129,6 +143,16 @@ func (t *Table[S]) Tick() {
 	if now.Sub(t.rotatedAt) > tombstoneGeneration {
 		t.tombstones.Rotate()
 		t.rotatedAt = now
+	}
+	if len(t.active) == 0 {
+		t.setTickIntervalLocked(idleTickInterval)
+	}
+}
+
+func (t *Table[S]) setTickIntervalLocked(interval time.Duration) {
+	if t.suspension.interval != interval {
+		t.suspension.setInterval(interval)
+		t.ticker.Reset(interval)
 	}
 }
 
@@ -183,6 +207,7 @@ func (t *Table[S]) admitRun(request *wire.ReleaseRequest) (*run, tombstone) {
 	}
 	r, ctx := newRun(), t.ctx
 	t.active[key] = r
+	t.setTickIntervalLocked(TickInterval)
 	t.goroutines.Go(func() {
 		t.sendOutcome(ctx, t.execute(ctx, r, request, slot))
 		t.finishRun(key, r)

@@ -38,10 +38,14 @@ type fakeSandbox struct {
 	exit    context.CancelFunc
 }
 
-func (s *fakeSandbox) Kill()                    { s.exit() }
-func (s *fakeSandbox) Freeze()                  {}
-func (s *fakeSandbox) WaitExit()                { <-s.exited.Done() }
-func (s *fakeSandbox) StallTime() time.Duration { return 0 }
+func (s *fakeSandbox) Kill()     { s.exit() }
+func (s *fakeSandbox) Freeze()   {}
+func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
+
+func (s *fakeSandbox) StallTime() (stall time.Duration) {
+	s.fixture.update(func() { stall = s.fixture.pageStall })
+	return stall
+}
 
 func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.fixture.update(func() { s.fixture.invocations = append(s.fixture.invocations, invocation) })
@@ -49,7 +53,7 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	invocation.OnDelivered(deliveredAt)
 	select {
 	case <-time.After(handlerTime):
-		return runtimeapi.Result{Body: s.version.Manifest, DeliveredAt: deliveredAt, Reusable: true}, nil
+		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, Reusable: true}, nil
 	case <-s.exited.Done():
 		return runtimeapi.Result{}, errors.New("sandbox was killed")
 	}
@@ -59,11 +63,13 @@ type fixture struct {
 	*runs.Table[*fakeSandbox]
 	pool *slots.Pool[*fakeSandbox]
 
-	mutex        sync.Mutex
-	lease        membership.State
-	isLedgerDown bool
-	invocations  []runtimeapi.Invocation
-	outcomes     []*wire.CompleteRequest
+	mutex         sync.Mutex
+	lease         membership.State
+	isLedgerDown  bool
+	pageStall     time.Duration
+	functionError string
+	invocations   []runtimeapi.Invocation
+	outcomes      []*wire.CompleteRequest
 }
 
 func (f *fixture) update(change func()) {
@@ -235,8 +241,8 @@ func TestLapseAndPauseDoNotCountAgainstTimeout(t *testing.T) {
 		f.release(newRequest("a"))
 		getStallTime := f.invocations[0].StallTime
 		tickFor := func(duration time.Duration) {
-			for range duration / (100 * time.Millisecond) {
-				time.Sleep(100 * time.Millisecond)
+			for range duration / runs.TickInterval {
+				time.Sleep(runs.TickInterval)
 				f.Tick()
 			}
 		}
@@ -250,5 +256,33 @@ func TestLapseAndPauseDoNotCountAgainstTimeout(t *testing.T) {
 		require.Equal(t, 5*time.Second, getStallTime())
 		time.Sleep(200 * time.Millisecond)
 		require.Equal(t, 5200*time.Millisecond, getStallTime())
+		time.Sleep(20 * time.Millisecond)
+		require.Equal(t, 5220*time.Millisecond, getStallTime())
 	})
+}
+
+func TestFailureThatAStallMayHaveCausedIsAPlatformError(t *testing.T) {
+	for _, test := range []struct {
+		functionError      string
+		timeout, pageStall time.Duration
+		isSaved            bool
+	}{
+		{runtimeapi.ErrorTypeTimeout, time.Second, 59 * time.Second, true},
+		{runtimeapi.ErrorTypeTimeout, time.Second, time.Hour, false},
+		{"DeadlineExceeded", handlerTime, time.Second, true},
+		{"DeadlineExceeded", handlerTime, 10 * time.Second, false},
+		{"KeyError", 2 * handlerTime, 50 * time.Second, true},
+		{"", time.Second, time.Hour, true},
+	} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.functionError = test.functionError
+			request := newRequest("a")
+			request.Version.Config.TimeoutMs = uint32(test.timeout.Milliseconds())
+			f.release(request)
+			f.update(func() { f.pageStall = test.pageStall })
+			finishRuns()
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
 }

@@ -83,7 +83,12 @@ type Pool[S Sandbox] struct {
 // group is the slots of one version.
 type group struct {
 	manifest chunk.Hash
-	counts   Counts
+	function string
+	// generation is the highest under which the version has been used.
+	generation uint64
+	// isRetired keeps the slots from becoming idle.
+	isRetired bool
+	counts    Counts
 	// idle holds the idle slots, oldest first.
 	idle list.List
 }
@@ -130,6 +135,7 @@ func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Slot[S] {
 	defer p.mutex.Unlock()
 	slot := p.settleLocked(reservationID)
 	if slot != nil && slot.group.manifest == chunk.Hash(version.Manifest) && slot.state == stateReserved {
+		slot.group.observe(version)
 		p.setStateLocked(slot, stateRunning)
 		return slot
 	}
@@ -162,6 +168,10 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 	defer p.mutex.Unlock()
 	var prewarmed []*Slot[S]
 	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil {
+		group.observe(version)
+		if group.isRetired {
+			return nil
+		}
 		for element := group.idle.Front(); element != nil && len(prewarmed) < count; element = element.Next() {
 			if slot := element.Value.(*Slot[S]); !slot.isUsed {
 				prewarmed = append(prewarmed, slot)
@@ -268,6 +278,7 @@ func (p *Pool[S]) takeSlotLocked(version *wire.Version, mayRestore bool) *Slot[S
 		return nil
 	}
 	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil && group.idle.Len() > 0 {
+		group.observe(version)
 		return group.idle.Back().Value.(*Slot[S])
 	}
 	if !mayRestore || !p.config.CanRestore() {

@@ -152,6 +152,50 @@ func TestPrewarmedSandboxesAreHeld(t *testing.T) {
 	})
 }
 
+func TestOnlyIdleSandboxesAreFrozen(t *testing.T) {
+	runWithPool(t, 3, func(t *testing.T, f *fixture) {
+		listFrozen := func() (states []bool) {
+			synctest.Wait()
+			for _, sandbox := range f.sandboxes {
+				states = append(states, sandbox.isFrozen)
+			}
+			return states
+		}
+		running := f.Claim(1, versionA)
+		synctest.Wait()
+		f.Reserve(2, versionA)
+		synctest.Wait()
+		f.Prewarm(versionB, 1, time.Hour)
+		require.Equal(t, []bool{false, false, true}, listFrozen())
+		f.Free(running, true)
+		f.Cancel(2)
+		require.Equal(t, []bool{true, true, true}, listFrozen())
+	})
+}
+
+func TestRetiredVersionKeepsNoIdleSandboxUntilARollback(t *testing.T) {
+	runWithPool(t, 5, func(t *testing.T, f *fixture) {
+		retired, current, rolledBack := newVersion(1), newVersion(2), newVersion(1)
+		retired.Generation, current.Generation, rolledBack.Generation = 1, 2, 3
+		first, second := f.Claim(1, retired), f.Claim(2, retired)
+		f.Prewarm(retired, 1, time.Hour)
+		f.Prewarm(current, 1, time.Hour)
+		require.Len(t, f.ListGenerations(), 2)
+
+		f.Retire([]uint64{1})
+		require.Equal(t, map[uint64]string{2: ""}, f.ListGenerations())
+		require.Empty(t, f.Prewarm(retired, 1, time.Hour))
+		require.Equal(t, 3, f.countAlive())
+		f.Free(first, true)
+		require.Equal(t, 2, f.countAlive())
+
+		require.Len(t, f.Prewarm(rolledBack, 1, time.Hour), 1)
+		f.Retire([]uint64{1}) // an answer that was delayed
+		f.Free(second, true)
+		require.Equal(t, 3, f.countAlive())
+	})
+}
+
 func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 	const capacity = 3
 	rapid.Check(t, func(t *rapid.T) {
@@ -161,7 +205,7 @@ func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 			var running []*slots.Slot[*fakeSandbox]
 			for range 60 {
 				id, version := rapid.Uint64Range(0, 20).Draw(t, "id"), newVersion(rapid.ByteRange(0, 2).Draw(t, "version"))
-				switch operation := rapid.IntRange(0, 7).Draw(t, "operation"); {
+				switch operation := rapid.IntRange(0, 8).Draw(t, "operation"); {
 				case operation == 0:
 					f.Reserve(id, version)
 				case operation == 1:
@@ -185,6 +229,8 @@ func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 					f.Prewarm(version, int(id%3), time.Second)
 				case operation == 7 && id == 0:
 					f.Reset()
+				case operation == 8:
+					f.Retire([]uint64{0})
 				}
 				aliveCount := f.countAlive()
 				counts := f.GetCounts()

@@ -52,8 +52,9 @@ func (s *Slot[S]) IsUsed() bool { return s.isUsed }
 func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 	manifest := chunk.Hash(version.Manifest)
 	if p.groups[manifest] == nil {
-		p.groups[manifest] = &group{manifest: manifest}
+		p.groups[manifest] = &group{manifest: manifest, function: version.Function}
 	}
+	p.groups[manifest].observe(version)
 	ctx, cancel := context.WithCancel(context.Background())
 	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{})}
 	p.slots[slot] = struct{}{}
@@ -96,7 +97,7 @@ func (p *Pool[S]) handleExit(slot *Slot[S]) {
 }
 
 func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
-	if slot.isDead || !p.hasSlotLocked(slot) {
+	if slot.isDead || slot.group.isRetired || !p.hasSlotLocked(slot) {
 		p.removeLocked(slot)
 		return
 	}

@@ -38,7 +38,7 @@ func NewServer(config Config, registerer prometheus.Registerer) *Server {
 		relayedBytes: semaphore.NewWeighted(maxRelayedBytes),
 		relayedCalls: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_scheduler_relayed_total",
-			Help: "Calls between a shard leader and a host that were answered through this scheduler, by call: release or complete.",
+			Help: "Calls between a shard leader and a host that were answered through this scheduler, by call: release, complete or list_outdated.",
 		}, []string{"call"}),
 	}
 	wire.RegisterRunRelayServer(config.Endpoint, s)

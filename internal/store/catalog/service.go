@@ -74,6 +74,7 @@ func New(config Config) (*Service, error) {
 			return nil, fmt.Errorf("register catalog metrics: %w", err)
 		}
 	}
+	wire.RegisterVersionAgeServer(config.Endpoint, versionAgeServer{Service: s})
 	wire.RegisterCatalogServer(config.Endpoint, catalogServer{Service: s})
 	wire.RegisterMembershipServer(config.Endpoint, membershipServer{Service: s})
 	return s, nil

@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// versionAgeServer implements wire.VersionAgeServer.
+type versionAgeServer struct {
+	wire.UnimplementedVersionAgeServer
+	*Service
+}
+
+// ListOutdated does not confirm the leadership, because an older state only gives a shorter list.
+func (s versionAgeServer) ListOutdated(_ context.Context, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
+	if _, err := s.getLeader(); err != nil {
+		return nil, err
+	}
+	s.state.mu.RLock()
+	defer s.state.mu.RUnlock()
+	response := &wire.OutdatedResponse{}
+	for generation, name := range request.Functions {
+		if s.state.isOutdatedLocked(name, generation) {
+			response.Generations = append(response.Generations, generation)
+		}
+	}
+	return response, nil
+}
+
+// isOutdatedLocked reports whether every shard has a deploy, rollback or deletion that follows generation.
+func (s *state) isOutdatedLocked(name string, generation uint64) bool {
+	function := s.functions.rows[name]
+	if function == nil {
+		return generation < s.counters.LastSequence
+	}
+	changedAt := function.Sequence
+	if len(function.Versions) > 0 {
+		changedAt = function.Versions[0].Generation
+	}
+	return generation < changedAt && changedAt <= function.PropagatedSequence
+}
