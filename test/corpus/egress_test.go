@@ -8,11 +8,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
+	"golang.org/x/sys/unix"
 )
 
 // installResolver makes every name resolve to 127.0.0.1 in this process, which
@@ -107,6 +111,93 @@ def handler(address, context):
 	} {
 		assert.Equal(t, expected, restored.invoke(fmt.Sprintf("%q", address)).FunctionError, address)
 	}
+}
+
+// As libpq does with a list of hosts, each program moves on only if connect itself fails.
+func TestClientFallsBackFromADeadServer(t *testing.T) {
+	t.Parallel()
+	for name, f := range map[string]*function{
+		"python blocking": python.newInlineFunction(t, ".py", `
+import socket
+def handler(addresses, context):
+    return next(address for address in addresses if socket.socket().connect_ex(("127.0.0.1", int(address.split(":")[1]))) == 0)`),
+		"node": node.newInlineFunction(t, ".mjs", `
+import { once } from "node:events";
+import { connect } from "node:net";
+export async function handler(addresses) {
+	for (const address of addresses) {
+		const socket = connect(address.split(":")[1], "127.0.0.1");
+		const error = await once(socket, "connect").then(() => void socket.destroy(), (error) => error);
+		if (!error) return address;
+		if (error.code !== "ECONNREFUSED") throw error;
+	}
+}`),
+	} {
+		// A port that is bound but not listening stays closed for the whole test.
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { unix.Close(socket) })
+		require.NoError(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+		bound, err := unix.Getsockname(socket)
+		require.NoError(t, err)
+		primary, standby := fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port), startServer(t, httptest.NewServer)
+		f.spec.AllowEgress = []string{primary, standby}
+		assert.Equal(t, strconv.Quote(standby), f.takeSnapshot()().call(fmt.Sprintf("[%q, %q]", primary, standby)), name)
+	}
+}
+
+func TestDatagramReachesAllowedAddressOrItsSendFails(t *testing.T) {
+	t.Parallel()
+	listen := func() (net.PacketConn, string) {
+		server, err := net.ListenPacket("udp4", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { server.Close() })
+		require.NoError(t, server.SetDeadline(time.Now().Add(2*time.Minute)))
+		return server, strconv.Itoa(server.LocalAddr().(*net.UDPAddr).Port)
+	}
+	for name, f := range map[string]*function{
+		"python": python.newInlineFunction(t, ".py", `
+import errno, socket
+client = socket.socket(type=socket.SOCK_DGRAM)
+def handler(port, context):
+    try:
+        client.sendto(b"seats:1|c", ("statsd.example", port))
+    except OSError as error:
+        return errno.errorcode[error.errno]`),
+		"node": node.newInlineFunction(t, ".mjs", `
+import { createSocket } from "node:dgram";
+const client = createSocket("udp4").unref();
+export const handler = (port) => new Promise((resolve) => client.send("seats:1|c", port, "statsd.example", (error) => resolve(error?.code ?? null)));`),
+	} {
+		server, allowedPort := listen()
+		_, otherPort := listen()
+		f.spec.AllowEgress = []string{"statsd.example:" + allowedPort}
+		restored := f.takeSnapshot()()
+		assert.Equal(t, `"ENETUNREACH"`, restored.call(otherPort), name)
+		assert.Equal(t, "null", restored.call(allowedPort), name)
+		buffer := make([]byte, 16)
+		byteCount, _, err := server.ReadFrom(buffer)
+		require.NoError(t, err)
+		assert.Equal(t, "seats:1|c", string(buffer[:byteCount]), name)
+	}
+}
+
+func TestFunctionExchangesDatagramsWithItself(t *testing.T) {
+	t.Parallel()
+	f := python.newInlineFunction(t, ".py", `
+import socket
+def bind(address):
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    server.bind(address)
+    return server
+servers = [bind(("", 0)), bind(("127.0.0.1", 8125))]
+def handler(event, context):
+    for server in servers + [bind(("", 0)), bind(("", 8126))]:
+        client = socket.socket(type=socket.SOCK_DGRAM)
+        client.sendto(b"echo", ("127.0.0.1", server.getsockname()[1]))
+        server.sendto(*server.recvfrom(16))
+        assert client.recv(16) == b"echo"`)
+	assert.Equal(t, "null", f.takeSnapshot()().call("0"))
 }
 
 func TestConnectionFromInitializationFailsAndHookReplacesIt(t *testing.T) {

@@ -25,8 +25,8 @@ var (
 	hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[0-9_-]*[a-z][a-z0-9_-]{0,62}$`)
 )
 
-// Allowlist is the set of TCP destinations that a function may reach. The zero
-// value allows none.
+// Allowlist is the set of destinations that a function may reach over TCP and UDP.
+// The zero value allows none.
 //
 // Inside the sandbox an IP address stands for itself, and a name resolves,
 // through /etc/hosts, to a loopback address that depends only on the list. A

@@ -20,57 +20,50 @@ const (
 
 var errEpochEnded = errors.New("the host's epoch has ended")
 
-// forwarder carries one sandbox's egress connections until ctx ends.
+// forwarder carries one sandbox's egress.
 type forwarder struct {
+	// ctx ends drainTimeout after the sandbox.
 	ctx   context.Context
+	stop  func()
 	pool  *Pool
 	slots chan struct{}
 }
 
-func newForwarder(ctx context.Context, pool *Pool) *forwarder {
-	return &forwarder{ctx: ctx, pool: pool, slots: make(chan struct{}, maxEgressConnections)}
-}
-
-// start connects inner, a TCP connection, to destination. The sandbox's connect
-// has already succeeded, so it sees any failure as a reset.
-func (f *forwarder) start(inner net.Conn, destination string) {
-	select {
-	case f.slots <- struct{}{}:
-		go func() {
-			f.forward(inner.(*net.TCPConn), destination)
-			<-f.slots
-		}()
-	default:
-		reset(inner.(*net.TCPConn))
-	}
-}
-
-func (f *forwarder) forward(inner *net.TCPConn, destination string) {
+func newForwarder(pool *Pool) *forwarder {
 	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	defer context.AfterFunc(f.ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
+	return &forwarder{ctx: ctx, stop: func() { time.AfterFunc(drainTimeout, cancel) }, pool: pool, slots: make(chan struct{}, maxEgressConnections)}
+}
 
+// forward dials destination, and relays between that connection and the one that acceptInner returns,
+// unless that is nil.
+func (f *forwarder) forward(destination string, acceptInner func(dialErr error) *net.TCPConn) {
 	epoch, _ := f.pool.getLease()
-	waitForLease := func() error { return f.waitForLease(ctx, epoch) }
+	waitForLease := func() error { return f.waitForLease(epoch) }
 
 	var conn net.Conn
 	err := waitForLease()
 	if err == nil {
-		conn, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", destination)
+		conn, err = f.pool.dial(f.ctx, "tcp", destination)
 	}
+	inner := acceptInner(err)
 	if err != nil {
 		f.pool.logger.Debug("egress connection failed", "destination", destination, "error", err)
-		reset(inner)
+		if inner != nil {
+			reset(inner)
+		}
 		return
 	}
 	outer := conn.(*net.TCPConn)
-	defer inner.Close()
 	defer outer.Close()
+	if inner == nil {
+		return
+	}
+	defer inner.Close()
 	abort := func() {
 		reset(inner)
 		reset(outer)
 	}
-	defer context.AfterFunc(ctx, abort)()
+	defer context.AfterFunc(f.ctx, abort)()
 
 	relay := func(destination, source *net.TCPConn) {
 		if copyStream(destination, source, waitForLease) != nil {
@@ -85,7 +78,7 @@ func (f *forwarder) forward(inner *net.TCPConn, destination string) {
 
 // waitForLease reads the lease itself. Stopping the sandboxes is not enough: after
 // a pause of the whole host, they run until the host notices that it has no lease.
-func (f *forwarder) waitForLease(ctx context.Context, expectedEpoch uint64) error {
+func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 	for {
 		switch epoch, isValid := f.pool.getLease(); {
 		case epoch != expectedEpoch:
@@ -95,8 +88,8 @@ func (f *forwarder) waitForLease(ctx context.Context, expectedEpoch uint64) erro
 		}
 		select {
 		case <-time.After(leasePollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-f.ctx.Done():
+			return f.ctx.Err()
 		}
 	}
 }

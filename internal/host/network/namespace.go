@@ -23,8 +23,10 @@ var getHostNamespace = sync.OnceValues(netns.Get)
 
 // namespace is a network namespace that no process is in.
 type namespace struct {
-	handle    netns.NsHandle
-	addresses []netip.Addr // added to the loopback interface
+	handle          netns.NsHandle
+	addresses       []netip.Addr    // added to the loopback interface
+	routingRules    []*netlink.Rule // added by allowDatagrams
+	deniesDatagrams bool
 }
 
 func createNamespace() (*namespace, error) {
@@ -84,8 +86,9 @@ func (n *namespace) addAddress(address netip.Addr) error {
 	return nil
 }
 
-func (n *namespace) removeAddresses() error {
-	if len(n.addresses) == 0 {
+// removeSandboxState undoes addAddress and allowDatagrams.
+func (n *namespace) removeSandboxState() error {
+	if len(n.addresses)+len(n.routingRules) == 0 {
 		return nil
 	}
 	return n.run(func() error {
@@ -93,7 +96,10 @@ func (n *namespace) removeAddresses() error {
 		for _, address := range n.addresses {
 			errs = append(errs, netlink.AddrDel(loopback, convertAddress(address)))
 		}
-		n.addresses = nil
+		for _, added := range n.routingRules {
+			errs = append(errs, netlink.RuleDel(added))
+		}
+		n.addresses, n.routingRules = nil, nil
 		return errors.Join(errs...)
 	})
 }

@@ -2,7 +2,7 @@
 // Runtime API and its function's egress allowlist.
 //
 // The network is a namespace with a loopback interface and no route out. For
-// each allowed address the host listens inside it and forwards connections from
+// each allowed address the host listens inside it and forwards TCP and UDP from
 // its own namespace, so nothing else is reachable by construction.
 //
 // A machine creates only about 2,000 namespaces a second, so sandboxes do not
@@ -16,12 +16,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -38,6 +43,7 @@ var runtimeAPIAddress = netip.MustParseAddrPort(runtimeapi.Address)
 type Pool struct {
 	logger   *slog.Logger
 	getLease LeaseFunc
+	dial     func(ctx context.Context, network, address string) (net.Conn, error)
 
 	mu       sync.Mutex
 	idle     []*namespace
@@ -49,13 +55,13 @@ type Pool struct {
 // once its epoch has ended, because its run may have started again elsewhere.
 type LeaseFunc func() (epoch uint64, isValid bool)
 
-// NewPool returns an empty pool. Using it needs CAP_SYS_ADMIN and CAP_NET_ADMIN.
+// NewPool returns an empty pool. Using it needs CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_NET_RAW.
 // A nil getLease is a lease that never expires.
 func NewPool(logger *slog.Logger, getLease LeaseFunc) *Pool {
 	if getLease == nil {
 		getLease = func() (uint64, bool) { return 0, true }
 	}
-	return &Pool{logger: logger, getLease: getLease}
+	return &Pool{logger: logger, getLease: getLease, dial: (&net.Dialer{Timeout: dialTimeout}).DialContext}
 }
 
 // Close releases the unused namespaces, and the others as their networks close.
@@ -96,11 +102,14 @@ type Network struct {
 	allowlist       Allowlist
 	serveRuntimeAPI func(net.Conn)
 
-	mu        sync.Mutex
-	isClosed  bool
-	namespace *namespace // nil until the first socket
-	listeners []net.Listener
-	stop      context.CancelFunc
+	mu             sync.Mutex
+	isClosed       bool
+	namespace      *namespace // nil until the first socket
+	forwarder      *forwarder
+	listeners      []io.Closer
+	datagrams      *datagramRelay // nil until the first UDP socket
+	boundPorts     []uint16
+	allowsAllPorts bool
 }
 
 // NewNetwork returns a network that holds no resource until it is used. It
@@ -114,7 +123,8 @@ func (p *Pool) NewNetwork(allowlist Allowlist, serveRuntimeAPI func(net.Conn)) *
 // descriptor, which the caller owns. It allows only Unix, TCP and UDP sockets.
 // If the sandbox's call should fail, the error wraps the unix.Errno.
 func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
-	if err := checkSocket(domain, socketType&^(unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK), protocol); err != nil {
+	baseType := socketType &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
+	if err := checkSocket(domain, baseType, protocol); err != nil {
 		return -1, err
 	}
 	n.mu.Lock()
@@ -124,15 +134,50 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 	}
 	if n.namespace == nil {
 		if err := n.openLocked(); err != nil {
-			return -1, fmt.Errorf("set up the sandbox's network: %w", err)
+			return -1, fmt.Errorf("set up the sandbox's network: %v", err) //nolint:errorlint // its errno is not the call's
 		}
 	}
 	fd := -1
 	err := n.namespace.run(func() (err error) {
+		if baseType == unix.SOCK_DGRAM && domain != unix.AF_UNIX && n.datagrams == nil {
+			if err := n.openDatagramsLocked(); err != nil {
+				return fmt.Errorf("set up UDP: %v", err) //nolint:errorlint // its errno is not the call's
+			}
+		}
 		fd, err = unix.Socket(domain, socketType|unix.SOCK_CLOEXEC, protocol)
 		return err
 	})
 	return fd, err
+}
+
+// openDatagramsLocked must run inside the namespace.
+func (n *Network) openDatagramsLocked() error {
+	n.datagrams = newDatagramRelay(n.forwarder)
+	errs := []error{n.namespace.denyDatagrams()}
+	for _, rule := range n.allowlist.rules {
+		port := rule.listenAddress.Port()
+		errs = append(errs, n.datagrams.listen(rule), n.namespace.allowDatagrams(rule.listenAddress.Addr(), netlink.RulePortRange{Start: port, End: port}))
+	}
+	return errors.Join(errs...)
+}
+
+// AllowLocalPort lets the sandbox send datagrams to a port that it is about to bind. It calls readPort
+// only for a sandbox that uses UDP, and allows every port if that fails.
+func (n *Network) AllowLocalPort(readPort func() (uint16, error)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.datagrams == nil || n.allowsAllPorts {
+		return nil
+	}
+	port, err := readPort()
+	ports := netlink.RulePortRange{Start: port, End: port}
+	if err != nil || len(n.boundPorts) == maxBoundPorts {
+		ports, n.allowsAllPorts = netlink.RulePortRange{Start: 1, End: math.MaxUint16}, true
+	} else if port == 0 || slices.Contains(n.boundPorts, port) {
+		return nil
+	}
+	n.boundPorts = append(n.boundPorts, port)
+	return n.namespace.run(func() error { return n.namespace.allowDatagrams(netip.Addr{}, ports) })
 }
 
 // checkSocket matters because the socket is created with the host's privileges.
@@ -159,7 +204,7 @@ func (n *Network) Close() {
 		return
 	}
 	n.closeListenersLocked()
-	if err := n.namespace.removeAddresses(); err != nil {
+	if err := n.namespace.removeSandboxState(); err != nil {
 		n.pool.logger.Warn("discarding a network namespace", "error", err)
 		n.namespace.close()
 	} else {
@@ -173,14 +218,11 @@ func (n *Network) openLocked() error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	n.stop = stop
-	forwarder := newForwarder(ctx, n.pool)
+	n.forwarder = newForwarder(n.pool)
 	err = private.run(func() error {
-		errs := []error{n.listenLocked(runtimeAPIAddress, n.serveRuntimeAPI)}
+		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}
 		for _, rule := range n.allowlist.rules {
-			forward := func(conn net.Conn) { forwarder.start(conn, rule.destination) }
-			errs = append(errs, private.addAddress(rule.listenAddress.Addr()), n.listenLocked(rule.listenAddress, forward))
+			errs = append(errs, private.addAddress(rule.listenAddress.Addr()), n.openGateLocked(rule))
 		}
 		return errors.Join(errs...)
 	})
@@ -193,9 +235,19 @@ func (n *Network) openLocked() error {
 	return nil
 }
 
+// openGateLocked must run inside the namespace.
+func (n *Network) openGateLocked(allowed rule) error {
+	gate, err := openGate(n.forwarder, allowed)
+	if err != nil {
+		return err
+	}
+	n.listeners = append(n.listeners, gate.raw)
+	return n.listenLocked(allowed.listenAddress, dropUnadmittedSYNs, gate.accept)
+}
+
 // listenLocked must run inside the namespace.
-func (n *Network) listenLocked(address netip.AddrPort, serve func(net.Conn)) error {
-	config := net.ListenConfig{KeepAlive: -1}
+func (n *Network) listenLocked(address netip.AddrPort, control func(string, string, syscall.RawConn) error, serve func(net.Conn)) error {
+	config := net.ListenConfig{KeepAlive: -1, Control: control}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
@@ -222,6 +274,9 @@ func (n *Network) closeListenersLocked() {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
-	n.listeners = nil
-	n.stop()
+	n.forwarder.stop()
+	if n.datagrams != nil {
+		n.datagrams.close()
+	}
+	n.listeners, n.datagrams = nil, nil
 }

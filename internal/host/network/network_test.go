@@ -34,7 +34,7 @@ func openNetwork(t testing.TB, pool *Pool, entries ...string) *Network {
 }
 
 // startServer listens on the host's loopback.
-func startServer(t *testing.T, serve func(*net.TCPConn)) netip.AddrPort {
+func startServer(t testing.TB, serve func(*net.TCPConn)) netip.AddrPort {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: localhost.AsSlice()})
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -53,7 +53,7 @@ func echoAfterEOF(conn *net.TCPConn) {
 }
 
 // exchange connects as the sandbox would, sends request and reads to the end.
-func exchange(t *testing.T, private *Network, address netip.AddrPort, request string) (string, error) {
+func exchange(t testing.TB, private *Network, address netip.AddrPort, request string) (string, error) {
 	fd, err := private.OpenSocket(unix.AF_INET, unix.SOCK_STREAM, 0)
 	require.NoError(t, err)
 	socket := os.NewFile(uintptr(fd), "socket")
@@ -211,6 +211,27 @@ func TestInvalidEntriesAreNamed(t *testing.T) {
 		_, err := ParseAllowlist([]string{entry})
 		assert.ErrorContains(t, err, strconv.Quote(entry))
 	}
+}
+
+// BenchmarkConnect measures a connection to an allowed address, until the server's close arrives.
+func BenchmarkConnect(b *testing.B) {
+	server := startServer(b, func(*net.TCPConn) {})
+	pool := openPool(b)
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			private := openNetwork(b, pool, server.String())
+			_, err := exchange(b, private, server, "")
+			require.NoError(b, err)
+			private.Close()
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		private := openNetwork(b, pool, server.String())
+		for b.Loop() {
+			_, err := exchange(b, private, server, "")
+			require.NoError(b, err)
+		}
+	})
 }
 
 // BenchmarkFirstSocket measures a sandbox's first socket call and its Close.

@@ -19,7 +19,7 @@ var requiredCapabilities = []struct {
 	{"CAP_SYS_ADMIN", unix.CAP_SYS_ADMIN}, {"CAP_SYS_PTRACE", unix.CAP_SYS_PTRACE}, {"CAP_SYS_CHROOT", unix.CAP_SYS_CHROOT},
 	{"CAP_SYS_TIME", unix.CAP_SYS_TIME}, {"CAP_NET_ADMIN", unix.CAP_NET_ADMIN}, {"CAP_MKNOD", unix.CAP_MKNOD},
 	{"CAP_SETUID", unix.CAP_SETUID}, {"CAP_SETGID", unix.CAP_SETGID}, {"CAP_KILL", unix.CAP_KILL},
-	{"CAP_DAC_OVERRIDE", unix.CAP_DAC_OVERRIDE},
+	{"CAP_DAC_OVERRIDE", unix.CAP_DAC_OVERRIDE}, {"CAP_NET_RAW", unix.CAP_NET_RAW},
 }
 
 // CheckPrerequisites returns an error that names each thing that this machine

@@ -1,14 +1,17 @@
 package sandbox
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
 
@@ -28,6 +31,8 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 	case unix.SYS_SOCKET:
 		m.metrics.socketCalls.Inc()
 		complete = s.openSocket
+	case unix.SYS_BIND:
+		complete = s.prepareBind
 	case unix.SYS_MADVISE, unix.SYS_MREMAP:
 		m.metrics.memoryCalls.Inc()
 		if s.mayTouchSnapshotMemory(call) {
@@ -64,4 +69,41 @@ func (s *Sandbox) openSocket(call *seccomp.Notification) {
 	}
 	defer unix.Close(descriptor)
 	call.ReturnDescriptor(descriptor, socketType&unix.SOCK_CLOEXEC != 0)
+}
+
+// prepareBind tells the network the port of a bind call. The port only decides which sends fail, so the
+// process gains nothing by changing it after it has been read.
+func (s *Sandbox) prepareBind(call *seccomp.Notification) {
+	err := s.network.AllowLocalPort(func() (uint16, error) {
+		var address [4]byte // the family and the port
+		err := readResidentMemory(call.ThreadID, call.Args[1], address[:])
+		if family := binary.NativeEndian.Uint16(address[:]); family != unix.AF_INET && family != unix.AF_INET6 {
+			return 0, err
+		}
+		return binary.BigEndian.Uint16(address[2:]), err
+	})
+	if err != nil {
+		s.fail(fmt.Errorf("bind a socket: %w", err))
+		return
+	}
+	call.Continue()
+}
+
+// readResidentMemory fails unless the memory is mapped in and within one page, because this process
+// must not wait for a page that it serves itself.
+func readResidentMemory(tid int, address uint64, buffer []byte) error {
+	const entryBytes, presentBit = 8, 1 << 63
+	pageMap, err := os.Open("/proc/" + strconv.Itoa(tid) + "/pagemap")
+	if err != nil {
+		return err
+	}
+	defer pageMap.Close()
+	var entry [entryBytes]byte
+	_, _ = pageMap.ReadAt(entry[:], int64(address/stub.PageSize*entryBytes))
+	if binary.NativeEndian.Uint64(entry[:])&presentBit == 0 || address%stub.PageSize+uint64(len(buffer)) > stub.PageSize {
+		return fmt.Errorf("address %#x of thread %d is not in one resident page", address, tid)
+	}
+	local, remote := unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}, unix.RemoteIovec{Base: uintptr(address), Len: len(buffer)}
+	_, err = unix.ProcessVMReadv(tid, []unix.Iovec{local}, []unix.RemoteIovec{remote}, 0)
+	return err
 }

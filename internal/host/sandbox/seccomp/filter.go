@@ -39,7 +39,7 @@ const allowedCalls = `
 	eventfd eventfd2 signalfd signalfd4 timerfd_create timerfd_settime timerfd_gettime
 	inotify_init inotify_init1 inotify_add_watch inotify_rm_watch
 	brk mmap munmap mprotect msync mincore mlock mlock2 munlock mlockall munlockall membarrier
-	bind listen accept accept4 connect shutdown getsockname getpeername getsockopt setsockopt
+	listen accept accept4 connect shutdown getsockname getpeername getsockopt setsockopt
 	sendto sendmsg sendmmsg recvfrom recvmsg recvmmsg
 	fork vfork execve execveat exit exit_group wait4 waitid pidfd_open
 	futex futex_waitv set_tid_address set_robust_list get_robust_list rseq arch_prctl
@@ -91,6 +91,7 @@ var conditionalCalls = []conditionalCall{
 		buildConditional(bpf.JumpNotEqual, unix.AF_NETLINK, fail(unix.EAFNOSUPPORT)),
 		loadArgument(2), buildConditional(bpf.JumpEqual, unix.NETLINK_ROUTE, allow), fail(unix.EPROTONOSUPPORT),
 	}},
+	{unix.SYS_BIND, []block{notify}},
 	// The host must know which deaths by SIGKILL a sandbox has caused itself.
 	{unix.SYS_KILL, notifyIfKill(1)},
 	{unix.SYS_TKILL, notifyIfKill(1)},

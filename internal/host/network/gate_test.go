@@ -1,0 +1,109 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// These exist only inside a namespace. The tests replace Pool.dial.
+var innerAddresses = []netip.AddrPort{
+	netip.MustParseAddrPort("127.0.0.1:5432"), netip.MustParseAddrPort("192.0.2.7:5432"), netip.MustParseAddrPort("[2001:db8::7]:5432"),
+}
+
+// openSocket returns a socket of the sandbox, and address in its form.
+func openSocket(t *testing.T, private *Network, socketType int, address netip.AddrPort) (int, unix.Sockaddr) {
+	domain, converted := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())})
+	if address.Addr().Is4() {
+		domain, converted = unix.AF_INET, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+	}
+	fd, err := private.OpenSocket(domain, socketType, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { unix.Close(fd) })
+	return fd, converted
+}
+
+// startConnect returns a non-blocking socket whose connect is in progress.
+func startConnect(t *testing.T, private *Network, address netip.AddrPort) int {
+	fd, converted := openSocket(t, private, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, address)
+	require.ErrorIs(t, unix.Connect(fd, converted), unix.EINPROGRESS)
+	return fd
+}
+
+// waitForConnect returns the outcome of a non-blocking connect, or EINPROGRESS after timeout.
+func waitForConnect(t *testing.T, fd int, timeout time.Duration) unix.Errno {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		if readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 10); readyCount > 0 {
+			errno, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+			require.NoError(t, err)
+			return unix.Errno(errno)
+		}
+	}
+	return unix.EINPROGRESS
+}
+
+func TestConnectHasTheOutcomeOfTheDial(t *testing.T) {
+	server := startServer(t, echoAfterEOF)
+	for dialErr, expected := range map[error]unix.Errno{
+		nil:                             0,
+		unix.ECONNREFUSED:               unix.ECONNREFUSED,
+		unix.EHOSTUNREACH:               unix.EHOSTUNREACH,
+		unix.ENETUNREACH:                unix.EHOSTUNREACH,
+		&net.DNSError{IsNotFound: true}: unix.EHOSTUNREACH,
+	} {
+		pool := openPool(t)
+		pool.dial = func(_ context.Context, network, _ string) (net.Conn, error) {
+			if dialErr != nil {
+				return nil, &net.OpError{Op: "dial", Err: dialErr}
+			}
+			return net.Dial(network, server.String())
+		}
+		for _, address := range innerAddresses {
+			private := openNetwork(t, pool, address.String())
+			assert.Equal(t, expected, waitForConnect(t, startConnect(t, private, address), time.Minute), "%v to %v", dialErr, address)
+
+			fd, converted := openSocket(t, private, unix.SOCK_STREAM, address)
+			actual, _ := unix.Connect(fd, converted).(unix.Errno) //nolint:errorlint // a bare errno
+			assert.Equal(t, expected, actual, "blocking, %v to %v", dialErr, address)
+		}
+	}
+}
+
+func TestConnectToASilentServerWaitsAndIsRetried(t *testing.T) {
+	server, pool := startServer(t, echoAfterEOF), openPool(t)
+	var isAnswering atomic.Bool
+	pool.dial = func(_ context.Context, network, address string) (net.Conn, error) {
+		if !isAnswering.Load() {
+			return nil, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
+		}
+		return net.Dial(network, address)
+	}
+	fd := startConnect(t, openNetwork(t, pool, server.String()), server)
+	require.Equal(t, unix.EINPROGRESS, waitForConnect(t, fd, 200*time.Millisecond))
+	isAnswering.Store(true)
+	require.Zero(t, waitForConnect(t, fd, time.Minute))
+}
+
+func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
+	pool, address := openPool(t), innerAddresses[0]
+	var dialCount atomic.Int64
+	pool.dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		dialCount.Add(1)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	private := openNetwork(t, pool, address.String())
+	for range maxEgressConnections {
+		startConnect(t, private, address)
+	}
+	require.Eventually(t, func() bool { return dialCount.Load() == maxEgressConnections }, time.Minute, time.Millisecond)
+	require.Equal(t, unix.ECONNREFUSED, waitForConnect(t, startConnect(t, private, address), time.Minute))
+}

@@ -1,0 +1,86 @@
+package network
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Offsets and flags of a TCP header.
+const (
+	tcpSequenceOffset = 4
+	tcpFlagsOffset    = 13
+	tcpChecksumOffset = 16
+	tcpHeaderBytes    = 20
+
+	flagSYN = 0x02
+	flagRST = 0x04
+	flagACK = 0x10
+
+	hopLimit = 64
+)
+
+// synSegment is the first segment of a connection. Its methods return IP packets.
+type synSegment struct {
+	client, server netip.AddrPort
+	data           []byte // at least tcpHeaderBytes
+}
+
+// encode returns the segment itself. Loopback had left its checksum incomplete.
+func (s synSegment) encode() []byte {
+	return encodePacket(s.client.Addr(), s.server.Addr(), unix.IPPROTO_TCP, s.data, tcpChecksumOffset)
+}
+
+// encodeReset returns the answer of a closed port.
+func (s synSegment) encodeReset() []byte {
+	header := binary.BigEndian.AppendUint16(nil, s.server.Port())
+	header = binary.BigEndian.AppendUint16(header, s.client.Port())
+	header = binary.BigEndian.AppendUint32(header, 0)
+	header = binary.BigEndian.AppendUint32(header, binary.BigEndian.Uint32(s.data[tcpSequenceOffset:])+1)
+	header = append(header, tcpHeaderBytes/4<<4, flagRST|flagACK, 0, 0, 0, 0, 0, 0)
+	return encodePacket(s.server.Addr(), s.client.Addr(), unix.IPPROTO_TCP, header, tcpChecksumOffset)
+}
+
+// encodeUnreachable returns the ICMP error that fails a connect with EHOSTUNREACH.
+func (s synSegment) encodeUnreachable() []byte {
+	const icmpChecksumOffset = 2
+	protocol, header := byte(unix.IPPROTO_ICMP), [8]byte{3, 1} // type and code
+	if s.server.Addr().Is6() {
+		protocol, header = unix.IPPROTO_ICMPV6, [8]byte{1, 3}
+	}
+	return encodePacket(s.server.Addr(), s.client.Addr(), protocol, append(header[:], s.encode()...), icmpChecksumOffset)
+}
+
+// encodePacket prefixes payload with an IP header, and fills in the payload's checksum. The kernel
+// fills in that of an IPv4 header.
+func encodePacket(source, destination netip.Addr, protocol byte, payload []byte, checksumOffset int) []byte {
+	const ipv4HeaderBytes = 20
+	addresses := append(source.AsSlice(), destination.AsSlice()...)
+	length := binary.BigEndian.AppendUint16(nil, uint16(len(payload)))
+	pseudoHeader := slices.Concat(addresses, []byte{0, protocol}, length)
+	if protocol == unix.IPPROTO_ICMP {
+		pseudoHeader = nil
+	}
+	payload = slices.Clone(payload)
+	binary.BigEndian.PutUint16(payload[checksumOffset:], 0)
+	binary.BigEndian.PutUint16(payload[checksumOffset:], computeChecksum(append(pseudoHeader, payload...)))
+	if source.Is6() {
+		return slices.Concat([]byte{0x60, 0, 0, 0}, length, []byte{protocol, hopLimit}, addresses, payload)
+	}
+	binary.BigEndian.PutUint16(length, uint16(ipv4HeaderBytes+len(payload)))
+	return slices.Concat([]byte{0x45, 0}, length, []byte{0, 0, 0, 0, hopLimit, protocol, 0, 0}, addresses, payload)
+}
+
+// computeChecksum returns the Internet checksum of RFC 1071.
+func computeChecksum(data []byte) uint16 {
+	var sum uint32
+	for index, value := range data {
+		sum += uint32(value) << (8 * (1 - index%2))
+	}
+	for sum > 0xffff {
+		sum = sum>>16 + sum&0xffff
+	}
+	return ^uint16(sum)
+}
