@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/bench"
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // diagnosis is the outcome of one check.
@@ -60,7 +65,7 @@ func diagnose(ctx context.Context, slots int) (diagnoses []diagnosis) {
 		}
 		diagnoses = append(diagnoses, result)
 	}
-	add("this machine can run sandboxes", false, errors.Join(sandbox.CheckPrerequisites(), checkFUSE()))
+	add("this machine can run sandboxes", false, checkSandboxes(ctx))
 	add("it can limit their memory", false, cgroup.Check())
 	add(fmt.Sprintf("its limits allow %d sandboxes", slots), false, bench.CheckLimits(1, slots))
 	for _, program := range []string{"python3", "node"} {
@@ -74,12 +79,36 @@ func diagnose(ctx context.Context, slots int) (diagnoses []diagnosis) {
 	return diagnoses
 }
 
-func checkFUSE() error {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		return fmt.Errorf("%w: run modprobe fuse, or pass the device to the container", err)
+// checkSandboxes executes this program again, so it must precede all output.
+func checkSandboxes(ctx context.Context) error {
+	if err := sandbox.CheckPrerequisites(); err != nil {
+		return err
 	}
-	return device.Close()
+	if err := imagefs.EnterMountNamespace(); err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "burst-doctor-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	example := examples.Payment
+	if err := example.WritePackage(directory); err != nil {
+		return err
+	}
+	var archive bytes.Buffer
+	if err := bundle.Write(ctx, &archive, bundle.Options{Path: directory, Runtime: example.Runtime}); err != nil {
+		return err
+	}
+	// The function never connects to its egress address, but the host must be able to listen on it.
+	spec := &wire.BuildSpec{
+		Function: example.Name, Env: example.BuildEnvironment(1, 1),
+		Config: &wire.FunctionConfig{Runtime: example.Runtime, AllowEgress: []string{"localhost:9"}},
+	}
+	if err := host.RunTrialBuild(ctx, spec, &archive); err != nil {
+		return fmt.Errorf("snapshot and restore a function: %w", err)
+	}
+	return nil
 }
 
 func checkCluster(ctx context.Context) error {

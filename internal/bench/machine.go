@@ -17,7 +17,7 @@ import (
 
 // Lower estimates of what a local cluster needs.
 const (
-	threadsPerSandbox     = 4
+	threadsPerSandbox     = 6
 	threadsPerNode        = 50
 	descriptorsPerSandbox = 4
 	descriptorsPerNode    = 500

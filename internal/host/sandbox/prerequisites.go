@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
 // The first kernel with SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV.
@@ -34,7 +36,7 @@ func CheckPrerequisites() error {
 		}
 	}
 	for _, setting := range []struct{ name, blockingValue, fix string }{
-		{"user.max_user_namespaces", "0", "100000"}, {"kernel.yama.ptrace_scope", "3", "2"}, {"vm.memfd_noexec", "2", "0"},
+		{"user.max_user_namespaces", "0", "100000"}, {"kernel.yama.ptrace_scope", "3", "2"}, {"vm.memfd_noexec", "2", "1"},
 	} {
 		value, _ := os.ReadFile("/proc/sys/" + strings.ReplaceAll(setting.name, ".", "/"))
 		if strings.TrimSpace(string(value)) == setting.blockingValue {
@@ -45,13 +47,7 @@ func CheckPrerequisites() error {
 }
 
 func checkKernelVersion() error {
-	var system unix.Utsname
-	if err := unix.Uname(&system); err != nil {
-		return os.NewSyscallError("uname", err)
-	}
-	release := unix.ByteSliceToString(system.Release[:])
-	var major, minor int
-	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err == nil && major<<8|minor < minKernelMajor<<8|minKernelMinor {
+	if release, isRecent := launcher.CheckKernelRelease(minKernelMajor, minKernelMinor); !isRecent {
 		return fmt.Errorf("kernel %s is too old for sandboxes: upgrade to Linux %d.%d or later", release, minKernelMajor, minKernelMinor)
 	}
 	return nil

@@ -97,7 +97,11 @@ func startProcess(shared *Shared) (*Launcher, error) {
 }
 
 func createExecutable() (*os.File, error) {
-	descriptor, err := unix.MemfdCreate("burst-stub", unix.MFD_CLOEXEC)
+	// MFD_EXEC overrides vm.memfd_noexec=1. Kernels without that setting reject it.
+	descriptor, err := unix.MemfdCreate("burst-stub", unix.MFD_CLOEXEC|unix.MFD_EXEC)
+	if errors.Is(err, unix.EINVAL) {
+		descriptor, err = unix.MemfdCreate("burst-stub", unix.MFD_CLOEXEC)
+	}
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
