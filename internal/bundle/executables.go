@@ -6,7 +6,9 @@ import (
 	"context"
 	"debug/elf"
 	"fmt"
+	"regexp"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 var (
 	byteOrderMark = []byte("\uFEFF")
 	shebang       = []byte("#!")
+	// interpreterPattern excludes the formats that only begin like a script, such as AMR audio and Rust's #![...].
+	interpreterPattern = regexp.MustCompile(`^\x{FEFF}?#![ \t]*[\w.-]*/`)
 )
 
 // repairExecutables makes every ELF file and script executable, because many
@@ -55,17 +59,43 @@ func repairExecutables(ctx context.Context, files tree) (elfNames []string, err 
 func isELF(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte(elf.ELFMAG)) }
 
 // repairScript removes a byte order mark, and converts the line endings if the
-// first line ends in CRLF or CR. The kernel refuses to execute either form.
+// first line ends in CRLF or CR. The kernel refuses to execute either form. A file
+// whose first line names no interpreter, or that holds binary data, keeps every byte.
 func repairScript(file entry, prefix []byte) (entry, error) {
-	firstLine, _, _ := bytes.Cut(prefix, []byte("\n"))
-	hasCR := bytes.Contains(firstLine, []byte("\r"))
-	if file.size > maxScriptBytes || !hasCR && !bytes.HasPrefix(prefix, byteOrderMark) {
+	ending := findForeignLineEnding(prefix)
+	needsRepair := ending != nil || bytes.HasPrefix(prefix, byteOrderMark)
+	if !needsRepair || file.size > maxScriptBytes || !interpreterPattern.Match(prefix) {
 		return file, nil
 	}
 	content, err := file.readPrefix(file.size)
-	content = bytes.TrimPrefix(content, byteOrderMark)
-	if hasCR {
-		content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
+	if err != nil || !isText(content, ending) {
+		return file, err
 	}
-	return newContentEntry(content), err
+	content = bytes.TrimPrefix(content, byteOrderMark)
+	if ending != nil {
+		content = []byte(strings.NewReplacer("\r\n", "\n", string(ending), "\n").Replace(string(content)))
+	}
+	return newContentEntry(content), nil
+}
+
+// findForeignLineEnding returns the first line's ending if it is CRLF or CR, and otherwise nil.
+func findForeignLineEnding(content []byte) []byte {
+	index := bytes.IndexAny(content, "\r\n")
+	switch {
+	case index < 0 || content[index] == '\n':
+		return nil
+	case bytes.HasPrefix(content[index:], []byte("\r\n")):
+		return []byte("\r\n")
+	default:
+		return []byte("\r")
+	}
+}
+
+// isText reports whether content has no control characters besides white space and escape. Text in
+// another encoding than UTF-8 must also end every line with ending.
+func isText(content, ending []byte) bool {
+	if bytes.ContainsFunc(content, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\f\r\x1b", r) }) {
+		return false
+	}
+	return utf8.Valid(content) || !bytes.ContainsAny(bytes.ReplaceAll(content, ending, nil), "\r\n")
 }

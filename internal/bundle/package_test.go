@@ -168,6 +168,30 @@ func TestScriptsAndBinariesBecomeExecutable(t *testing.T) {
 	assert.Equal(t, expected, describeTask(t, writeDirectory(t, members...), RuntimeProvided, ""))
 }
 
+func TestBinaryDataAfterAShebangKeepsItsBytes(t *testing.T) {
+	main := member{"main.py", "", 0}
+	for _, content := range []string{
+		"#!/usr/bin/env python3\r\nPK\x03\x04\r\n\r\x00", // a zipapp
+		"\uFEFF#!/bin/sh\nexit\n\x1f\x8b\x08\r\n",
+		"#!/bin/sh\r\nexit\r\n\xff\r\xfe\r\n",
+		"#!SILK_V3\r\n\r", // audio
+		"#![doc = include_str!(\"../README\")]\r\n",
+	} {
+		assert.Equal(t, "executable "+content, describeTask(t, writeZip(t, main, member{"data", content, 0}), RuntimePython, "main.handler")["data"])
+	}
+	requireRefusal(t, Options{Path: writeZip(t, member{"bootstrap", "#!/bin/sh\r\n\x00", 0}), Runtime: RuntimeProvided}, "carriage return")
+}
+
+func TestOnlyLineEndingsOfAScriptAreConverted(t *testing.T) {
+	for content, expected := range map[string]string{
+		"#!/bin/sh\r\nprintf 'a\rb'\r\necho\n": "#!/bin/sh\nprintf 'a\rb'\necho\n",
+		"#! /bin/sh\r\n# caf\xe9\r\n":          "#! /bin/sh\n# caf\xe9\n",
+		"#!/bin/sh\recho\r\n":                  "#!/bin/sh\necho\n",
+	} {
+		assert.Equal(t, "executable "+expected, describeTask(t, writeZip(t, member{"bootstrap", content, 0}), RuntimeProvided, "")["bootstrap"])
+	}
+}
+
 func TestBadPackagesAreRefusedWithTheirCause(t *testing.T) {
 	main := member{"main.py", "", 0}
 	for expected, members := range map[string][]member{

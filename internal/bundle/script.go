@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -27,6 +28,9 @@ func inspectBootstrap(files tree) (script, error) {
 	switch {
 	case err != nil:
 		return script{}, fmt.Errorf("read %s: %w", bootstrapName, err)
+	case bytes.HasPrefix(content, shebang) && findForeignLineEnding(content) != nil, bytes.HasPrefix(content, slices.Concat(byteOrderMark, shebang)):
+		return script{}, newInvalidError("%s has a byte order mark or a carriage return in its #! line, and cannot be converted: "+
+			"it names no interpreter's path, holds binary data or exceeds %d MiB; save that line with a plain LF", bootstrapName, maxScriptBytes>>20)
 	case bytes.HasPrefix(content, shebang):
 		return parseScript(content), nil
 	case !isELF(content):
