@@ -35,6 +35,8 @@ type layerKey struct {
 // first zstd frame of a bundle. A cached layer is immutable.
 type layer struct {
 	files tree
+	// interpreterPath is as in libraryResolver.
+	interpreterPath []string
 	// frame is nil unless the layer is cached.
 	frame []byte
 }
@@ -84,7 +86,10 @@ func listLayer(ctx context.Context, key layerKey) (*layer, error) {
 	case key.runtime == RuntimeNode:
 		err = b.addNode(ctx, key.interpreter)
 	}
-	return &layer{files: b.root}, err
+	if err == nil {
+		err = b.libraries.addRuntimeLoadedLibraries()
+	}
+	return &layer{files: b.root, interpreterPath: b.libraries.interpreterPath}, err
 }
 
 func (l *layer) write(ctx context.Context, w io.Writer) error {
@@ -98,6 +103,7 @@ func (l *layer) write(ctx context.Context, w io.Writer) error {
 // buildOverlay returns the entries that addEntries adds to the layer. It cannot replace any.
 func (l *layer) buildOverlay(addEntries func(*rootBuilder) error) (tree, error) {
 	b := newRootBuilder(maps.Clone(l.files))
+	b.libraries.interpreterPath = l.interpreterPath
 	err := addEntries(b)
 	for name := range l.files {
 		delete(b.root, name)

@@ -31,6 +31,10 @@ type libraryResolver struct {
 	// visited has each library name that was looked up, and whether a program's
 	// own search path supplied it.
 	visited map[string]bool
+	// interpreterPath is the interpreter's own search path, such as a conda environment's lib.
+	interpreterPath []string
+	// sources has the resolved path on this machine of each library that was added as a file.
+	sources map[string]string
 }
 
 func newLibraryResolver(root tree) *libraryResolver {
@@ -44,7 +48,7 @@ func newLibraryResolver(root tree) *libraryResolver {
 			}
 		}
 	}
-	return &libraryResolver{root: root, directories: append(directories, defaultLibraryDirectories...), visited: map[string]bool{}}
+	return &libraryResolver{root: root, directories: append(directories, defaultLibraryDirectories...), visited: map[string]bool{}, sources: map[string]string{}}
 }
 
 // addMachineProgram adds the executable or library at filePath, stripped, as
@@ -70,6 +74,9 @@ func (r *libraryResolver) addMachineProgram(name, filePath string) error {
 	for index, directory := range parsed.searchPath {
 		parsed.searchPath[index] = origin.Replace(directory)
 	}
+	if name == pythonExecutable || name == nodeExecutable {
+		r.interpreterPath = parsed.searchPath
+	}
 	if strings.HasPrefix(path.Base(name), "libcrypto.so") {
 		if err := r.addOpenSSLModules(filepath.Dir(filePath)); err != nil {
 			return err
@@ -91,12 +98,12 @@ func (r *libraryResolver) addOpenSSLModules(libcryptoDirectory string) error {
 }
 
 func (r *libraryResolver) addRuntimeLoadedLibraries() error {
-	return r.addNeeds(&program{needed: runtimeLoadedLibraries})
+	return r.addNeeds(&program{needed: runtimeLoadedLibraries, searchPath: r.interpreterPath})
 }
 
 // addPackageNeeds adds the libraries that the package's ELF files need and the
 // package does not contain. A package is untrusted, so its search paths do not
-// select files on this machine.
+// select files on this machine. The interpreter's do: extensions are built against its libraries.
 func (r *libraryResolver) addPackageNeeds(files tree, elfNames []string) error {
 	vendored := map[string]bool{}
 	for name := range files {
@@ -109,7 +116,7 @@ func (r *libraryResolver) addPackageNeeds(files tree, elfNames []string) error {
 		} else if err != nil {
 			return fmt.Errorf("read entry %q: %w", name, err)
 		}
-		parsed.searchPath = nil
+		parsed.searchPath = r.interpreterPath
 		parsed.needed = slices.DeleteFunc(parsed.needed, func(library string) bool { return vendored[library] })
 		if err := r.addNeeds(parsed); err != nil {
 			return err
@@ -147,11 +154,32 @@ func (r *libraryResolver) addLibrary(library string, searchPath []string) error 
 	}
 	for index, directory := range directories {
 		r.visited[library] = index < len(searchPath)
-		err := r.addMachineProgram(path.Join(libraryDirectory, library), filepath.Join(directory, library))
+		err := r.addLibraryFile(library, filepath.Join(directory, library))
 		if _, isUnreadable := errors.AsType[*fs.PathError](err); !isUnreadable && !errors.Is(err, errForeignProgram) {
 			return err
 		}
 	}
 	r.visited[library] = false
 	return nil
+}
+
+// addLibraryFile makes a second name for one file a link, so that the dynamic linker loads it once.
+// conda's libblas, libcblas and liblapack are all OpenBLAS.
+func (r *libraryResolver) addLibraryFile(library, filePath string) error {
+	filePath, err := filepath.EvalSymlinks(filePath)
+	if err != nil {
+		return err
+	}
+	name := path.Join(libraryDirectory, library)
+	for other, source := range r.sources {
+		if source == filePath && other != library {
+			delete(r.sources, library)
+			return r.root.add(name, newLinkEntry(other))
+		}
+	}
+	r.sources[library] = filePath
+	if err = r.addMachineProgram(name, filePath); err != nil {
+		delete(r.sources, library)
+	}
+	return err
 }

@@ -97,7 +97,6 @@ func (b *rootBuilder) addBaseSystem() error {
 	}
 	isRedundantZone := func(name string) bool { return name == "posix" || name == "right" || name == "localtime" }
 	return errors.Join(append(errs,
-		b.libraries.addRuntimeLoadedLibraries(),
 		b.addFirstFile(certificateFile, machineCertificateFiles...),
 		b.addFirstFile("etc/localtime", zoneDirectory+"/UTC"),
 		b.addFirstFile("etc/services", "/etc/services"),
