@@ -53,8 +53,9 @@ func Command(runtime, handler string, memoryMB int) (argv, env []string, err err
 func getNodeArguments(memoryMB int) []string {
 	// Each thread adds to every restore. Bytecode that the snapshot lacks would
 	// be compiled in every copy, so V8 compiles all of it at load and keeps it.
+	// The memory reducer would read the whole heap in a copy, whose clock has jumped.
 	// The bootstrap calls gc before the snapshot.
-	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-lazy", "--no-flush-bytecode", "--expose-gc"}
+	argv := []string{nodeExecutable, "--v8-pool-size=1", "--no-lazy", "--no-flush-bytecode", "--no-memory-reducer", "--expose-gc"}
 	if memoryMB > 0 {
 		// V8 cannot see the limit and would grow past it instead of collecting.
 		semiSpaceMB := min(max(memoryMB/32, 1), 16)

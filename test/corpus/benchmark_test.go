@@ -54,8 +54,10 @@ func BenchmarkFirstInvocation(b *testing.B) {
 // BenchmarkReuse measures the Runtime API and the bootstraps without the cluster.
 func BenchmarkReuse(b *testing.B) {
 	for name, f := range map[string]*function{
-		"python": python.newInlineFunction(b, ".py", "def handler(event, context): return event"),
-		"node":   node.newInlineFunction(b, ".js", "exports.handler = async (event) => event;"),
+		"python":               python.newInlineFunction(b, ".py", "def handler(event, context): return event"),
+		"node":                 node.newInlineFunction(b, ".js", "exports.handler = async (event) => event;"),
+		"node-value":           node.newInlineFunction(b, ".js", "exports.handler = (event) => event;"),
+		"node-value-busy-loop": node.newInlineFunction(b, ".js", "setInterval(() => {}, 1e6); exports.handler = (event) => event;"),
 	} {
 		restored := f.takeSnapshot()()
 		for size, event := range map[string]string{"small": `{"seat": 12}`, "6MB": `"` + strings.Repeat("x", 6e6) + `"`} {

@@ -42,7 +42,17 @@ def handler(event, c):
     return [event, c.aws_request_id, c.function_name, c.memory_limit_in_mb, c.invoked_function_arn,
             c.client_context.custom, 1000 < c.get_remaining_time_in_millis() <= 180000]`,
 			`["é", "a/\"b", "corpus", "1024", "arn", {"k": 1}, true]`},
-		"python decimal":         {".py", "import decimal\ndef handler(e, c): return decimal.Decimal('1.5')", `1.5`},
+		"python context attributes": {".py", `def handler(e, c): return [repr(c), list(vars(c)), c.w3c()]`, `[
+			"LambdaContext([aws_request_id=a/\"b,log_group_name=/aws/lambda/corpus,log_stream_name=burst,function_name=corpus,memory_limit_in_mb=1024,function_version=$LATEST,invoked_function_arn=arn,client_context=ClientContext([custom={'k': 1},env=None,client=None]),identity=CognitoIdentity([cognito_identity_id=None,cognito_identity_pool_id=None]),tenant_id=None])",
+			["aws_request_id", "log_group_name", "log_stream_name", "function_name", "memory_limit_in_mb", "function_version", "invoked_function_arn",
+			 "tenant_id", "_w3c_fields", "client_context", "identity", "_epoch_deadline_time_in_ms"], {}]`},
+		"node environment": {".js", `const { locale, timeZone } = Intl.DateTimeFormat().resolvedOptions();
+			exports.handler = () => [process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs" + parseInt(process.versions.node) + ".x", locale, timeZone];`,
+			`[true, "en-US", "UTC"]`},
+		"node value with a busy event loop": {".js", `setInterval(() => {}, 1000); exports.handler = (e, c) => c.functionName;`, `"corpus"`},
+		"node returns a timer":              {".js", `exports.handler = (e, c) => setTimeout(() => c.succeed("real"), 10);`, `"real"`},
+		"node returns a queue length": {".js", `const contexts = []; setInterval(() => contexts.shift()?.succeed("real"), 200);
+			exports.handler = (...args) => contexts.push(args[1]);`, `"real"`},
 		"python none":            {".py", "\uFEFFdef handler(e, c):\r\n    pass\r\n", `null`},
 		"python closes stdout":   {".py", "import sys\ndef handler(e, c): sys.stdout.close(); return 1", `1`},
 		"python default timeout": {".py", "import socket\nsocket.setdefaulttimeout(0)\ndef handler(e, c): return 1", `1`},
@@ -85,6 +95,24 @@ def handler(event, context): return calls`,
 	})
 }
 
+func TestPythonResultKeepsEveryDigit(t *testing.T) {
+	t.Parallel()
+	restored := python.newInlineFunction(t, ".py", `
+from collections import namedtuple
+from decimal import Decimal
+def handler(event, context):
+    return [Decimal("5"), Decimal("12345678901234567891"), Decimal("19.90"), {"body": b"aW1hZ2U="}, namedtuple("Point", "x y")(1, 2), "\ud800"]`).takeSnapshot()()
+	assert.Equal(t, `[5, 12345678901234567891, 19.90, {"body": "aW1hZ2U="}, {"x": 1, "y": 2}, "\ud800"]`, restored.call("{}"))
+}
+
+func TestNodeResultSurvivesALaterRejection(t *testing.T) {
+	t.Parallel()
+	result := node.newInlineFunction(t, ".js", `exports.handler = async () => { Promise.reject(new Error()); return "ok"; };`).takeSnapshot()().invoke("{}")
+	assert.Equal(t, `"ok"`, string(result.Body))
+	assert.Empty(t, result.FunctionError)
+	assert.False(t, result.Reusable)
+}
+
 func TestHandlerErrors(t *testing.T) {
 	const pythonHook = "import snapshot_restore_py as s\ns.register_after_restore(lambda: 1 / 0)\ndef handler(e, c): pass"
 	runInlineCases(t, map[string]inlineCase{
@@ -122,6 +150,7 @@ func TestInitializationErrors(t *testing.T) {
 		"node import":    {".mjs", `import "absent";`, "Runtime.ImportModuleError: .*'absent'"},
 		"node syntax":    {".js", "}", "(?s)Runtime.UserCodeSyntaxError: .*main.js:1"},
 		"node handler":   {".js", "exports.handler = 1;", "Runtime.HandlerNotFound"},
+		"node streaming": {".js", "exports.handler = awslambda.streamifyResponse(async () => {});", "Runtime.StreamingUnsupported: .*streaming is unsupported"},
 		"node hook":      {".js", "require('snapshot-restore').registerBeforeSnapshot(() => null.x); exports.handler = () => 1;", "Runtime.BeforeSnapshotError"},
 	}, func(t *testing.T, f *function, expected string) {
 		_, err := manager.Snapshot(t.Context(), f.directory, f.spec)
@@ -148,6 +177,24 @@ def handler(event, context):
 	})
 }
 
+func TestPythonLogLevelsAndFormats(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ format, level, expected string }{
+		{"", "TRACE", `^\[DEBUG\]\t\S+\tid-1\tfine\n\[WARNING\].*\n\[ERROR\] KeyError: 1\nTraceback`},
+		{"Text", "unknown", `^\[WARNING\]`},
+		{"", "fatal", `^\[ERROR\] KeyError`},
+		{"JSON", "WARN", `^\{"timestamp": "\S+Z", "level": "WARNING", "message": \{"seat": 1\}, "logger": "root", "requestId": "id-1", "row": 2\}\n` +
+			`\{"timestamp": "\S+Z", "level": "ERROR", "errorMessage": "1", "errorType": "KeyError", "requestId": "id-1", "stackTrace": \[.*\]\}\n$`},
+	} {
+		f := python.newInlineFunction(t, ".py", `
+import logging
+def handler(event, context):
+    logging.debug("fine"); logging.warning({"seat": 1}, extra={"row": 2}); {}[1]`)
+		f.spec.Env["AWS_LAMBDA_LOG_FORMAT"], f.spec.Env["AWS_LAMBDA_LOG_LEVEL"] = c.format, c.level
+		assert.Regexp(t, c.expected, string(f.boot().invoke("0").LogTail))
+	}
+}
+
 func TestEventsOfEverySize(t *testing.T) {
 	runInlineCases(t, map[string]inlineCase{
 		"python": {extension: ".py", source: "def handler(event, context): return event"},
@@ -156,7 +203,13 @@ func TestEventsOfEverySize(t *testing.T) {
 		restored := f.takeSnapshot()()
 		assert.Equal(t, "{}", restored.call(""))
 		assert.Equal(t, "1", restored.call("\uFEFF1\r\n"))
-		assert.Equal(t, "Runtime.UnmarshalError", restored.invoke("{").FunctionError)
+		assert.Equal(t, "\"\uFFFD\"", restored.call("\"\uFFFD\""))
+		for _, event := range []string{"{", "NaN", "\"\xff\"", "\"\uFFFD\xc3\"", "\"\xf0\x9f\x98\"", "\"\xed\xa0\x80\""} {
+			assert.Equal(t, "Runtime.UnmarshalError", restored.invoke(event).FunctionError, "event %q", event)
+		}
+		result, err := restored.Invoke(t.Context(), runtimeapi.Invocation{ID: "id-1", Timeout: waitTimeout, ClientContext: "{\"custom\":\"\xff\"}"})
+		require.NoError(t, err)
+		assert.Equal(t, "Runtime.UnmarshalError", result.FunctionError)
 		for _, byteCount := range []int{0, 1900, 2 << 10, 16 << 10, 6<<20 - 2, 1} {
 			event := strconv.Quote(strings.Repeat("x", byteCount))
 			assert.True(t, event == restored.call(event), "event of %d bytes", byteCount)
@@ -230,6 +283,24 @@ func TestProvidedRuntimeHookFailureIsTheFunctionsError(t *testing.T) {
 			assert.Equal(t, expectedType, result.FunctionError)
 			assert.Contains(t, string(result.Body), "After-restore hooks")
 		})
+	}
+}
+
+func TestNodeRunsOverdueTimersBeforeTheHandler(t *testing.T) {
+	t.Parallel()
+	restored := node.newInlineFunction(t, ".js", `
+let isValid;
+function renewToken() {
+	const wasValid = isValid;
+	isValid = true;
+	setTimeout(() => { isValid = false; }, 500).unref();
+	return wasValid;
+}
+renewToken();
+exports.handler = async () => renewToken();`).takeSnapshot()()
+	for range 2 {
+		time.Sleep(600 * time.Millisecond)
+		assert.Equal(t, "false", restored.call("{}"))
 	}
 }
 

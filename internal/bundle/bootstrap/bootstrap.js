@@ -19,13 +19,14 @@ const hooks = require("./snapshot-restore.js");
 const { gc, performance, setImmediate } = globalThis; // the function may replace them
 const getWallTime = Date.now;
 
-const WARM_UP_COUNT = 16; // their replies must fit in the client's first read
+const WARM_UP_COUNT = 64; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
 
 let client;
 let dryHandler;
 let invocation;
+let mayHavePendingCallbacks = true;
 let startErrorPath = "/init/error";
 
 /** Reports a failure to start. The server answers by closing the connection. */
@@ -58,11 +59,24 @@ function exitOnEvent(eventName, heading, exitCode, convertToError) {
   });
 }
 
-/** Receives one event and returns the function that calls the handler. Its result goes to onSettled. */
-function receiveInvocation(connection, handler, onSettled) {
+/** Lets the event loop run the overdue timers, poll for I/O and then run the close callbacks. */
+async function runPendingCallbacks() {
+  await new Promise(setImmediate);
+  await new Promise(setImmediate);
+}
+
+/**
+ * Receives one event. The handler's result goes to onSettled. The event loop has not run since the
+ * snapshot or the last invocation, so timers first expire tokens, and pools drop closed connections.
+ */
+async function startInvocation(connection, handler, onSettled) {
   const reply = connection.receiveReply();
   invocation = new Invocation(reply, onSettled);
-  return () => invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler);
+  if (mayHavePendingCallbacks) {
+    await runPendingCallbacks();
+  }
+  mayHavePendingCallbacks = true;
+  invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler);
 }
 
 /**
@@ -75,7 +89,8 @@ async function warmUp() {
   const descriptor = fs.openSync(path, "r+");
   const cannedClient = new Client(descriptor);
   for (let index = 0; index < WARM_UP_COUNT; index++) {
-    const request = await new Promise((resolve) => receiveInvocation(cannedClient, async (event) => event, resolve)());
+    mayHavePendingCallbacks = index % 2 === 0;
+    const request = await new Promise((resolve) => startInvocation(cannedClient, async (event) => event, resolve));
     await new Promise(setImmediate);
     cannedClient.send(request);
     reseed();
@@ -106,24 +121,18 @@ function serve(handler) {
   const serveNext = () => {
     client.send(INVOCATION_NEXT);
     client.receiveReply();
-    // Connection pools first see which peers have closed their connections since the last invocation.
-    const start = receiveInvocation(client, handler, sendResult);
-    runPendingCallbacks().then(start);
+    startInvocation(client, handler, sendResult);
   };
   client.send(INVOCATION_NEXT);
-  receiveInvocation(client, handler, sendResult)();
+  startInvocation(client, handler, sendResult);
 }
 
-/** Reports whether the function has a socket open besides the Runtime API's. */
-function hasOpenSocket() {
-  const isSocket = (name) => fs.statSync(`/proc/self/fd/${name}`, { throwIfNoEntry: false })?.isSocket();
-  return fs.readdirSync("/proc/self/fd").filter((name) => Number(name) > 2 && isSocket(name)).length > 1;
-}
-
-/** Lets the event loop poll for I/O once and then run the close callbacks. */
-async function runPendingCallbacks() {
-  await new Promise(setImmediate);
-  await new Promise(setImmediate);
+/**
+ * Reports whether the event loop waits for a timer or a socket, referenced or not. Without one, a
+ * copy skips the loop before its first handler call, which saves about 110 page faults.
+ */
+function hasActiveHandle() {
+  return process.report.getReport().libuv.some((handle) => handle.is_active && /^(timer|tcp|pipe|udp|poll)$/.test(handle.type));
 }
 
 /**
@@ -151,7 +160,7 @@ async function waitForRestore() {
   await runPendingCallbacks();
   client.send(formatPost("/init/entropy", reportDraws()));
   client.receiveReply();
-  const hasConnections = hasOpenSocket();
+  mayHavePendingCallbacks = hasActiveHandle() || hooks.afterRestoreHooks.length > 0;
   collectGarbage();
   prepareSnapshot();
   await runPendingCallbacks();
@@ -161,12 +170,10 @@ async function waitForRestore() {
   client.receiveReply();
   startErrorPath = "/restore/error";
   reseed();
-  if (hasConnections) {
-    await runPendingCallbacks(); // connection pools see that their peers are gone
-  }
   if (hooks.afterRestoreHooks.length > 0) {
     client.send(formatPost("/restore/hooks", "")); // from here on, a delay is the function's
     client.receiveReply();
+    await runPendingCallbacks(); // as before a handler
   }
   await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
 }

@@ -8,6 +8,10 @@ import sys
 from json.encoder import encode_basestring
 from typing import Any, NoReturn
 
+# A class statement makes a mutable heap type. The name of any other type includes its module.
+_HEAP_TYPE_FLAG = 1 << 9
+_CLASS_FLAGS = _HEAP_TYPE_FLAG | 1 << 8
+
 
 def _refuse_constant(name: str) -> NoReturn:
     raise ValueError(f"{name} is not a JSON value")
@@ -76,4 +80,7 @@ def _format_key(key: object) -> str:
         return encode_basestring(key if isinstance(key, str) else key.decode())
     if key is None or isinstance(key, (int, float)):
         return f'"{_format_builtin(key)}"'
-    raise TypeError(f"keys must be str, int, float, bool or None, not {type(key).__name__}")
+    kind = type(key)
+    is_qualified = kind.__module__ != "builtins" and kind.__flags__ & _CLASS_FLAGS != _HEAP_TYPE_FLAG
+    name = f"{kind.__module__}.{kind.__name__}" if is_qualified else kind.__name__
+    raise TypeError(f"keys must be str, int, float, bool or None, not {name}")

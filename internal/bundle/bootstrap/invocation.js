@@ -22,8 +22,8 @@ function parseJSON(text) {
   }
 }
 
-/** Reports whether value is a timer, server, socket, request or stream, which is never a result. */
-const isHandle = (value) => typeof value?.on === "function" || typeof value?.unref === "function";
+/** Reports whether value is a function, timer, server, request or stream, which is never a result. */
+const isHandle = (value) => [value, value?.on, value?.unref].some((member) => typeof member === "function");
 
 /** The closure shares no scope with the functions that complete an invocation. */
 const createCountdown = (deadline) => () => deadline - Date.now();
@@ -114,12 +114,16 @@ class Invocation {
   #succeed(value) {
     let body;
     try {
-      body = JSON.stringify(value) ?? "null";
+      body = JSON.stringify(value ?? null);
     } catch (error) {
       this.fail(createStringifyError(error));
       return;
     }
-    this.#settle("response", body);
+    if (body === undefined) {
+      this.fail(new TypeError("Wrong arguments")); // Lambda's error for a function or a symbol
+    } else {
+      this.#settle("response", body);
+    }
   }
 
   #settle(action, body) {
