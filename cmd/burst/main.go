@@ -50,6 +50,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(),
 		newBackupCommand(), newRestoreCommand(), newCertCommand(), newDoctorCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
+	root.AddCommand(newReportExitCommand())
 	addArgumentChecks(root)
 	return root
 }

@@ -82,6 +82,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch the chunks of a hot version only on faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
 	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory limits with cgroups")
+	flags.StringVar(&config.InstanceID, "instance-id", "", "host: unique ID of this start, for a supervisor that runs \"burst report-exit\" (default: random)")
 	return flags
 }
 

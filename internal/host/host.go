@@ -69,6 +69,8 @@ type Config struct {
 	// Cell is a rack or zone label. If it is empty, the catalog assigns a cell.
 	Cell    string
 	HTTPURL string
+	// InstanceID identifies this process in membership.ReportExit.
+	InstanceID string
 	// CPUFeatures is what the host advertises. Zero means what its CPU has.
 	CPUFeatures cpufeature.Set
 	// UseCgroups enforces each function's memory limit with cgroups.
@@ -119,6 +121,7 @@ func New(config Config) (*Host, error) {
 	h.sessions = session.New(session.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
 	h.lease = membership.NewLease(membership.LeaseConfig{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
+		InstanceID: config.InstanceID,
 		Member: &wire.Member{
 			Role: wire.Role_ROLE_HOST, Cell: config.Cell, Slots: uint32(config.Slots),
 			CpuFeatures: uint64(config.CPUFeatures), CanHideCpuFeatures: checkpoint.CanMaskCPU(), HttpUrl: config.HTTPURL,
@@ -214,11 +217,11 @@ func (h *Host) CheckReady() error {
 }
 
 // DropCaches discards all idle sandboxes, open versions and cached chunks.
-func (h *Host) DropCaches(context.Context, *wire.Empty) (*wire.Empty, error) {
+func (h *Host) DropCaches(context.Context) error {
 	h.slots.EvictIdle(h.config.Slots)
 	h.versions.Drop()
 	h.filler.Reset()
-	return &wire.Empty{}, h.swarm.DropCache()
+	return h.swarm.DropCache()
 }
 
 func (h *Host) getLease() (epoch uint64, isValid bool) {

@@ -43,6 +43,8 @@ type LeaseConfig struct {
 	Members *Watcher
 	// Member describes the role. Its name and address default to the endpoint's.
 	Member *wire.Member
+	// InstanceID lets ReportExit end the epoch.
+	InstanceID string
 	// OnChange is called with each new state, one call at a time. It must return quickly.
 	OnChange func(State)
 	Logger   *slog.Logger
@@ -97,7 +99,7 @@ func (l *Lease) Run(ctx context.Context) error {
 
 // register repeats the registration until it succeeds. It returns false if ctx ends first.
 func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, ok bool) {
-	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64()}
+	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64(), InstanceId: l.config.InstanceID}
 	for {
 		err := callCatalog(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
 			response, err = client.Register(ctx, request)
@@ -202,6 +204,15 @@ func (l *Lease) update(next func() (State, time.Time)) {
 	if current != previous && l.config.OnChange != nil {
 		l.config.OnChange(current)
 	}
+}
+
+// ReportExit ends the epochs that were registered with instanceID, without a wait for their leases. The
+// caller must have seen that process exit.
+func ReportExit(ctx context.Context, groups GroupCaller, instanceID string) error {
+	return callCatalog(ctx, groups, func(ctx context.Context, client wire.MembershipClient) error {
+		_, err := client.ReportExit(ctx, &wire.ExitReport{InstanceId: instanceID})
+		return err
+	})
 }
 
 func renewAtCatalog(ctx context.Context, groups GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {

@@ -1,7 +1,7 @@
 // Package membership gives a node its view of the cluster's members and keeps its own lease.
 //
 // The catalog owns the list of members. Each registration starts an epoch, a number that is never
-// used again. An epoch ends when its process is confirmed gone, when its name registers again, or
+// used again. A host's epoch ends when its machine reports its exit, when its name registers again, or
 // when its lease has expired. A Lease always reports the lapse before the catalog ends the epoch, so
 // a host that obeys it runs nothing once its invocations may be run elsewhere.
 package membership

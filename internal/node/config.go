@@ -60,6 +60,8 @@ type Config struct {
 	DisableFill bool
 	Cell        string
 	UseCgroups  bool
+	// InstanceID must differ for every start of a process.
+	InstanceID string
 }
 
 // HasRole reports whether the node has a role.

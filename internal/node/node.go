@@ -2,7 +2,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,6 +59,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	config.InstanceID = cmp.Or(config.InstanceID, rand.Text())
 	if nice := config.getNice(); nice != 0 {
 		if err := setNice(nice); err != nil {
 			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
@@ -119,12 +122,8 @@ func (n *node) addClusterView() (err error) {
 	if n.stores, err = n.config.ParseStores(); err != nil {
 		return err
 	}
-	seeds := make([]string, len(n.stores))
-	for index, store := range n.stores {
-		seeds[index] = store.Address
-	}
 	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
-	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
+	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: listAddresses(n.stores), IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})
@@ -136,6 +135,14 @@ func (n *node) addClusterView() (err error) {
 		return nil
 	})
 	return nil
+}
+
+func listAddresses(stores []*wire.Store) []string {
+	addresses := make([]string, len(stores))
+	for index, store := range stores {
+		addresses[index] = store.Address
+	}
+	return addresses
 }
 
 func (n *node) addKeyPair(listener string, pair *pki.KeyPair) {

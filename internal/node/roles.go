@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -116,17 +115,14 @@ func (n *node) addHost() error {
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, DataDirectory: n.config.DataDirectory,
 		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, ChunkSize: n.config.ChunkSize,
 		DisableFill: n.config.DisableFill, OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell,
-		HTTPURL: n.httpURL, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
+		HTTPURL: n.httpURL, InstanceID: n.config.InstanceID, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
 	})
 	if err != nil {
 		return err
 	}
-	n.tasks = append(n.tasks, service.Run)
+	n.tasks = append(n.tasks, service.Run, n.runExitReporter)
 	n.readinessChecks = append(n.readinessChecks, service.CheckReady)
-	n.addFault("drop-caches", func(ctx context.Context) error {
-		_, err := service.DropCaches(ctx, &wire.Empty{})
-		return err
-	})
+	n.addFault("drop-caches", service.DropCaches)
 	return nil
 }
 

@@ -230,9 +230,9 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 	return e.config.Link.WrapConn(conn, &e.isolation), nil
 }
 
-// IsProcessGone reports whether the machine at address refuses connections to the port, which
-// proves that the process that listened there has exited. A timeout or a reset proves nothing.
-func (e *Endpoint) IsProcessGone(ctx context.Context, address string) bool {
+// IsConnectionRefused reports whether a connection to address is refused. That suggests that its process has
+// exited, but a firewall's REJECT rule has the same effect, so no safety property may depend on it.
+func (e *Endpoint) IsConnectionRefused(ctx context.Context, address string) bool {
 	conn, err := e.dial(ctx, address)
 	if err == nil {
 		_ = conn.Close()

@@ -44,10 +44,10 @@ func TestConnectionReachesRestartedServer(t *testing.T) {
 	name, err := getName(t.Context(), caller, server.Address())
 	require.NoError(t, err)
 	require.Equal(t, "first", name)
-	require.False(t, caller.IsProcessGone(t.Context(), server.Address()))
+	require.False(t, caller.IsConnectionRefused(t.Context(), server.Address()))
 
 	stop()
-	require.True(t, caller.IsProcessGone(t.Context(), server.Address()))
+	require.True(t, caller.IsConnectionRefused(t.Context(), server.Address()))
 
 	startServer(t, "second", transporttest.WithAddress(server.Address()))
 	require.Eventually(t, func() bool {
@@ -97,7 +97,7 @@ func TestIsolationIsSilentUntilHealed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		_, err := getName(ctx, caller, server.Address())
 		require.Equal(t, codes.DeadlineExceeded, status.Code(err))
-		require.False(t, caller.IsProcessGone(ctx, server.Address()))
+		require.False(t, caller.IsConnectionRefused(ctx, server.Address()))
 		cancel()
 
 		isolated.SetIsolated(false)

@@ -650,12 +650,10 @@ const file_host_proto_rawDesc = "" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +
 	"\x17RELEASE_STATUS_REJECTED\x10\x02\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_WRONG_EPOCH\x10\x03\x12\x1d\n" +
-	"\x19RELEASE_STATUS_STALE_TERM\x10\x042\xb2\x01\n" +
+	"\x19RELEASE_STATUS_STALE_TERM\x10\x042\x82\x01\n" +
 	"\x04Host\x12>\n" +
 	"\aRelease\x12\x18.burst.v1.ReleaseRequest\x1a\x19.burst.v1.ReleaseResponse\x12:\n" +
-	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01\x12.\n" +
-	"\n" +
-	"DropCaches\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.EmptyB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -684,7 +682,6 @@ var file_host_proto_goTypes = []any{
 	(*RunID)(nil),           // 9: burst.v1.RunID
 	(*Version)(nil),         // 10: burst.v1.Version
 	(*FunctionConfig)(nil),  // 11: burst.v1.FunctionConfig
-	(*Empty)(nil),           // 12: burst.v1.Empty
 }
 var file_host_proto_depIdxs = []int32{
 	9,  // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
@@ -698,12 +695,10 @@ var file_host_proto_depIdxs = []int32{
 	7,  // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
 	1,  // 9: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
 	4,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	12, // 11: burst.v1.Host.DropCaches:input_type -> burst.v1.Empty
-	2,  // 12: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
-	5,  // 13: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	12, // 14: burst.v1.Host.DropCaches:output_type -> burst.v1.Empty
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
+	2,  // 11: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
+	5,  // 12: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

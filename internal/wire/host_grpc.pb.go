@@ -19,9 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Host_Release_FullMethodName    = "/burst.v1.Host/Release"
-	Host_Build_FullMethodName      = "/burst.v1.Host/Build"
-	Host_DropCaches_FullMethodName = "/burst.v1.Host/DropCaches"
+	Host_Release_FullMethodName = "/burst.v1.Host/Release"
+	Host_Build_FullMethodName   = "/burst.v1.Host/Build"
 )
 
 // HostClient is the client API for Host service.
@@ -36,8 +35,6 @@ type HostClient interface {
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[BuildRequest, BuildResponse], error)
-	// DropCaches discards all chunks and idle sandboxes.
-	DropCaches(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type hostClient struct {
@@ -71,16 +68,6 @@ func (c *hostClient) Build(ctx context.Context, opts ...grpc.CallOption) (grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Host_BuildClient = grpc.ClientStreamingClient[BuildRequest, BuildResponse]
 
-func (c *hostClient) DropCaches(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Host_DropCaches_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // HostServer is the server API for Host service.
 // All implementations must embed UnimplementedHostServer
 // for forward compatibility.
@@ -93,8 +80,6 @@ type HostServer interface {
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error
-	// DropCaches discards all chunks and idle sandboxes.
-	DropCaches(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedHostServer()
 }
 
@@ -110,9 +95,6 @@ func (UnimplementedHostServer) Release(context.Context, *ReleaseRequest) (*Relea
 }
 func (UnimplementedHostServer) Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error {
 	return status.Error(codes.Unimplemented, "method Build not implemented")
-}
-func (UnimplementedHostServer) DropCaches(context.Context, *Empty) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method DropCaches not implemented")
 }
 func (UnimplementedHostServer) mustEmbedUnimplementedHostServer() {}
 func (UnimplementedHostServer) testEmbeddedByValue()              {}
@@ -160,24 +142,6 @@ func _Host_Build_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Host_BuildServer = grpc.ClientStreamingServer[BuildRequest, BuildResponse]
 
-func _Host_DropCaches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(HostServer).DropCaches(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Host_DropCaches_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HostServer).DropCaches(ctx, req.(*Empty))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Host_ServiceDesc is the grpc.ServiceDesc for Host service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -188,10 +152,6 @@ var Host_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Host_Release_Handler,
-		},
-		{
-			MethodName: "DropCaches",
-			Handler:    _Host_DropCaches_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

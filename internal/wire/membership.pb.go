@@ -25,7 +25,9 @@ type RegisterRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// Random. A repeated request with the same token returns the same epoch while that epoch lasts.
-	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Unique to one run of a process whose exit will be reported.
+	InstanceId    string `protobuf:"bytes,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,57 @@ func (x *RegisterRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *RegisterRequest) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
+}
+
+type ExitReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceId    string                 `protobuf:"bytes,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExitReport) Reset() {
+	*x = ExitReport{}
+	mi := &file_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExitReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExitReport) ProtoMessage() {}
+
+func (x *ExitReport) ProtoReflect() protoreflect.Message {
+	mi := &file_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
+func (*ExitReport) Descriptor() ([]byte, []int) {
+	return file_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExitReport) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
+}
+
 type RegisterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -84,7 +137,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_membership_proto_msgTypes[1]
+	mi := &file_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +149,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[1]
+	mi := &file_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +162,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{1}
+	return file_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RegisterResponse) GetEpoch() uint64 {
@@ -135,7 +188,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_membership_proto_msgTypes[2]
+	mi := &file_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +200,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[2]
+	mi := &file_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +213,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{2}
+	return file_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RenewRequest) GetEpochs() []uint64 {
@@ -181,7 +234,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_membership_proto_msgTypes[3]
+	mi := &file_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +246,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[3]
+	mi := &file_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +259,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{3}
+	return file_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewResponse) GetEndedEpochs() []uint64 {
@@ -227,7 +280,7 @@ type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Revision of the view that the caller has; zero for none.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The caller's address. When the stream breaks, the catalog checks whether that process is gone.
+	// The caller's address. When the stream breaks, the catalog probes that port.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -235,7 +288,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_membership_proto_msgTypes[4]
+	mi := &file_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +300,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[4]
+	mi := &file_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +313,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{4}
+	return file_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchRequest) GetRevision() uint64 {
@@ -293,7 +346,7 @@ type ViewUpdate struct {
 
 func (x *ViewUpdate) Reset() {
 	*x = ViewUpdate{}
-	mi := &file_membership_proto_msgTypes[5]
+	mi := &file_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +358,7 @@ func (x *ViewUpdate) String() string {
 func (*ViewUpdate) ProtoMessage() {}
 
 func (x *ViewUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_membership_proto_msgTypes[5]
+	mi := &file_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +371,7 @@ func (x *ViewUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUpdate.ProtoReflect.Descriptor instead.
 func (*ViewUpdate) Descriptor() ([]byte, []int) {
-	return file_membership_proto_rawDescGZIP(), []int{5}
+	return file_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ViewUpdate) GetRevision() uint64 {
@@ -360,10 +413,16 @@ var File_membership_proto protoreflect.FileDescriptor
 
 const file_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x10membership.proto\x12\bburst.v1\x1a\fcommon.proto\"Q\n" +
+	"\x10membership.proto\x12\bburst.v1\x1a\fcommon.proto\"r\n" +
 	"\x0fRegisterRequest\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"<\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x1f\n" +
+	"\vinstance_id\x18\x03 \x01(\tR\n" +
+	"instanceId\"-\n" +
+	"\n" +
+	"ExitReport\x12\x1f\n" +
+	"\vinstance_id\x18\x01 \x01(\tR\n" +
+	"instanceId\"<\n" +
 	"\x10RegisterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\"&\n" +
@@ -382,11 +441,13 @@ const file_membership_proto_rawDesc = "" +
 	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12*\n" +
 	"\amembers\x18\x04 \x03(\v2\x10.burst.v1.MemberR\amembers\x12!\n" +
-	"\fended_epochs\x18\x05 \x03(\x04R\vendedEpochs2\xc2\x01\n" +
+	"\fended_epochs\x18\x05 \x03(\x04R\vendedEpochs2\xf7\x01\n" +
 	"\n" +
 	"Membership\x12A\n" +
 	"\bRegister\x12\x19.burst.v1.RegisterRequest\x1a\x1a.burst.v1.RegisterResponse\x128\n" +
-	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse\x127\n" +
+	"\x05Renew\x12\x16.burst.v1.RenewRequest\x1a\x17.burst.v1.RenewResponse\x123\n" +
+	"\n" +
+	"ReportExit\x12\x14.burst.v1.ExitReport\x1a\x0f.burst.v1.Empty\x127\n" +
 	"\x05Watch\x12\x16.burst.v1.WatchRequest\x1a\x14.burst.v1.ViewUpdate0\x012J\n" +
 	"\n" +
 	"LeaseRelay\x12<\n" +
@@ -404,29 +465,33 @@ func file_membership_proto_rawDescGZIP() []byte {
 	return file_membership_proto_rawDescData
 }
 
-var file_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_membership_proto_goTypes = []any{
 	(*RegisterRequest)(nil),  // 0: burst.v1.RegisterRequest
-	(*RegisterResponse)(nil), // 1: burst.v1.RegisterResponse
-	(*RenewRequest)(nil),     // 2: burst.v1.RenewRequest
-	(*RenewResponse)(nil),    // 3: burst.v1.RenewResponse
-	(*WatchRequest)(nil),     // 4: burst.v1.WatchRequest
-	(*ViewUpdate)(nil),       // 5: burst.v1.ViewUpdate
-	(*Member)(nil),           // 6: burst.v1.Member
+	(*ExitReport)(nil),       // 1: burst.v1.ExitReport
+	(*RegisterResponse)(nil), // 2: burst.v1.RegisterResponse
+	(*RenewRequest)(nil),     // 3: burst.v1.RenewRequest
+	(*RenewResponse)(nil),    // 4: burst.v1.RenewResponse
+	(*WatchRequest)(nil),     // 5: burst.v1.WatchRequest
+	(*ViewUpdate)(nil),       // 6: burst.v1.ViewUpdate
+	(*Member)(nil),           // 7: burst.v1.Member
+	(*Empty)(nil),            // 8: burst.v1.Empty
 }
 var file_membership_proto_depIdxs = []int32{
-	6, // 0: burst.v1.RegisterRequest.member:type_name -> burst.v1.Member
-	6, // 1: burst.v1.ViewUpdate.members:type_name -> burst.v1.Member
+	7, // 0: burst.v1.RegisterRequest.member:type_name -> burst.v1.Member
+	7, // 1: burst.v1.ViewUpdate.members:type_name -> burst.v1.Member
 	0, // 2: burst.v1.Membership.Register:input_type -> burst.v1.RegisterRequest
-	2, // 3: burst.v1.Membership.Renew:input_type -> burst.v1.RenewRequest
-	4, // 4: burst.v1.Membership.Watch:input_type -> burst.v1.WatchRequest
-	2, // 5: burst.v1.LeaseRelay.Renew:input_type -> burst.v1.RenewRequest
-	1, // 6: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
-	3, // 7: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
-	5, // 8: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
-	3, // 9: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
+	3, // 3: burst.v1.Membership.Renew:input_type -> burst.v1.RenewRequest
+	1, // 4: burst.v1.Membership.ReportExit:input_type -> burst.v1.ExitReport
+	5, // 5: burst.v1.Membership.Watch:input_type -> burst.v1.WatchRequest
+	3, // 6: burst.v1.LeaseRelay.Renew:input_type -> burst.v1.RenewRequest
+	2, // 7: burst.v1.Membership.Register:output_type -> burst.v1.RegisterResponse
+	4, // 8: burst.v1.Membership.Renew:output_type -> burst.v1.RenewResponse
+	8, // 9: burst.v1.Membership.ReportExit:output_type -> burst.v1.Empty
+	6, // 10: burst.v1.Membership.Watch:output_type -> burst.v1.ViewUpdate
+	4, // 11: burst.v1.LeaseRelay.Renew:output_type -> burst.v1.RenewResponse
+	7, // [7:12] is the sub-list for method output_type
+	2, // [2:7] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -444,7 +509,7 @@ func file_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_membership_proto_rawDesc), len(file_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Membership_Register_FullMethodName = "/burst.v1.Membership/Register"
-	Membership_Renew_FullMethodName    = "/burst.v1.Membership/Renew"
-	Membership_Watch_FullMethodName    = "/burst.v1.Membership/Watch"
+	Membership_Register_FullMethodName   = "/burst.v1.Membership/Register"
+	Membership_Renew_FullMethodName      = "/burst.v1.Membership/Renew"
+	Membership_ReportExit_FullMethodName = "/burst.v1.Membership/ReportExit"
+	Membership_Watch_FullMethodName      = "/burst.v1.Membership/Watch"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -34,6 +35,8 @@ type MembershipClient interface {
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Renew extends leases by a whole lease duration, counted from the moment that it was called.
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
+	// ReportExit ends the epochs of a process. Only the machine on which it has exited may call it.
+	ReportExit(ctx context.Context, in *ExitReport, opts ...grpc.CallOption) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ViewUpdate], error)
 }
@@ -60,6 +63,16 @@ func (c *membershipClient) Renew(ctx context.Context, in *RenewRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RenewResponse)
 	err := c.cc.Invoke(ctx, Membership_Renew_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) ReportExit(ctx context.Context, in *ExitReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Membership_ReportExit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +108,8 @@ type MembershipServer interface {
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Renew extends leases by a whole lease duration, counted from the moment that it was called.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
+	// ReportExit ends the epochs of a process. Only the machine on which it has exited may call it.
+	ReportExit(context.Context, *ExitReport) (*Empty, error)
 	// Watch sends what changed since a revision, then every later change.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error
 	mustEmbedUnimplementedMembershipServer()
@@ -112,6 +127,9 @@ func (UnimplementedMembershipServer) Register(context.Context, *RegisterRequest)
 }
 func (UnimplementedMembershipServer) Renew(context.Context, *RenewRequest) (*RenewResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
+}
+func (UnimplementedMembershipServer) ReportExit(context.Context, *ExitReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportExit not implemented")
 }
 func (UnimplementedMembershipServer) Watch(*WatchRequest, grpc.ServerStreamingServer[ViewUpdate]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -173,6 +191,24 @@ func _Membership_Renew_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_ReportExit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExitReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ReportExit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ReportExit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ReportExit(ctx, req.(*ExitReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -198,6 +234,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Renew",
 			Handler:    _Membership_Renew_Handler,
+		},
+		{
+			MethodName: "ReportExit",
+			Handler:    _Membership_ReportExit_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

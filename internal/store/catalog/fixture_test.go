@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"testing"
 	"time"
@@ -137,8 +138,9 @@ func (f *fixture) waitUntil(condition func() bool) {
 
 // testMember is a process with one role.
 type testMember struct {
-	endpoint *transport.Endpoint
-	lease    *membership.Lease
+	endpoint   *transport.Endpoint
+	lease      *membership.Lease
+	instanceID string
 	// epoch is the first one.
 	epoch uint64
 	stop  func()
@@ -150,8 +152,8 @@ func (f *fixture) startMember(name string, member *wire.Member) *testMember {
 	config := membership.Config{Endpoint: endpoint, Router: stores}
 	watcher := membership.NewWatcher(config)
 	membership.RegisterRelay(config)
-	m := &testMember{endpoint: endpoint}
-	m.lease = membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: stores, Members: watcher, Member: member})
+	m := &testMember{endpoint: endpoint, instanceID: rand.Text()}
+	m.lease = membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: stores, Members: watcher, Member: member, InstanceID: m.instanceID})
 	m.stop = transporttest.Start(f.t, endpoint.Serve, watcher.Run, m.lease.Run)
 	f.waitUntil(func() bool {
 		state := m.lease.State()

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -140,20 +139,25 @@ func (l *leader) expireLeases() {
 			l.leases.forgetEnded(l.state.isEpochLive)
 		default:
 		}
-		l.endEpochs(l.leases.takeExpired(members, time.Now()), "lease_expired")
+		_ = l.endEpochs(l.leases.takeExpired(members, time.Now()), "lease_expired") // The next check repeats it.
 	}
 }
 
-// endEpochsIfGone ends the epochs of the process at address if its port refuses connections. It probes
-// several times, because a dying process closes its listener and its connections in no fixed order.
-func (l *leader) endEpochsIfGone(address string) {
+// endEpochsIfRefusing ends the epochs of the gateway and scheduler at address if its port refuses
+// connections. A firewall can cause that too, which costs these roles only a new registration. It never ends
+// a host's epoch, because that starts reruns.
+//
+// It probes several times, because a dying process closes its listener and its connections in no fixed order.
+func (l *leader) endEpochsIfRefusing(address string) {
 	// The members are listed before the probe, so a process that starts after it keeps its epochs.
-	members := l.listMembersAt(address)
+	members := l.state.findMembers(func(row *wire.RegisterRequest) bool {
+		return row.Member.Address == address && row.Member.Role != wire.Role_ROLE_HOST
+	})
 	ctx, cancel := context.WithTimeout(l.termCtx, probeTimeout)
 	defer cancel()
 	for delay := firstProbeDelay; len(members) > 0; delay *= 2 {
-		if l.config.Endpoint.IsProcessGone(ctx, address) {
-			l.endEpochs(members, "process_gone")
+		if l.config.Endpoint.IsConnectionRefused(ctx, address) {
+			_ = l.endEpochs(members, "connection_refused") // Lease expiry repeats it.
 			return
 		}
 		if !membership.SleepWithJitter(ctx, delay) {
@@ -162,24 +166,21 @@ func (l *leader) endEpochsIfGone(address string) {
 	}
 }
 
-func (l *leader) listMembersAt(address string) []*wire.Member {
-	return slices.DeleteFunc(l.state.listMembers(), func(member *wire.Member) bool { return member.Address != address })
-}
-
-// endEpochs commits the end of members' epochs. If it fails, lease expiry repeats it.
-func (l *leader) endEpochs(members []*wire.Member, cause string) {
+// endEpochs commits the end of members' epochs.
+func (l *leader) endEpochs(members []*wire.Member, cause string) error {
 	if len(members) == 0 {
-		return
+		return nil
 	}
 	command := new(wire.CatalogCommand_EndEpochs)
 	for _, member := range members {
 		command.Epochs = append(command.Epochs, member.Epoch)
 	}
 	if _, err := l.propose(l.termCtx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_EndEpochs_{EndEpochs: command}}); err != nil {
-		return
+		return err
 	}
 	l.endedEpochs.WithLabelValues(cause).Add(float64(len(members)))
 	for _, member := range members {
 		l.config.Logger.Info("ended epoch", "member", member.Name, "epoch", member.Epoch, "cause", cause)
 	}
+	return nil
 }

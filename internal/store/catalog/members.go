@@ -130,6 +130,17 @@ func (s *state) listMembersLocked() []*wire.Member {
 	return members
 }
 
+func (s *state) findMembers(isMatch func(*wire.RegisterRequest) bool) (members []*wire.Member) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, row := range s.members.rows {
+		if isMatch(row) {
+			members = append(members, row.Member)
+		}
+	}
+	return members
+}
+
 func (s *state) isEpochLive(epoch uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

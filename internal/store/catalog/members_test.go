@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -31,8 +32,25 @@ func TestCrashEndsTheEpochWithoutWaitingForTheLease(t *testing.T) {
 	f := startFixture(t, longLease)
 	crashed, healthy := f.startHost("a"), f.startHost("b")
 	crashed.stop()
+	require.NoError(t, membership.ReportExit(t.Context(), f.router, crashed.instanceID))
 	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(crashed.epoch) })
 	require.False(t, f.members.View().IsEpochEnded(healthy.epoch))
+
+	successor := f.startHost("a")
+	require.NoError(t, membership.ReportExit(t.Context(), f.router, crashed.instanceID))
+	f.startHost("c")
+	require.False(t, f.members.View().IsEpochEnded(successor.epoch), "a late report ended the next process's epoch")
+}
+
+// Closing a live process's endpoint resets its connections and refuses new ones, as a REJECT rule does.
+func TestRefusedConnectionEndsNoHostsEpoch(t *testing.T) {
+	f := startFixture(t, longLease)
+	host := f.startHost("a")
+	scheduler := f.startMember("a", &wire.Member{Role: wire.Role_ROLE_SCHEDULER, Address: host.endpoint.Address()})
+	host.endpoint.Close()
+	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(scheduler.epoch) })
+	require.True(t, host.lease.State().Valid)
+	require.False(t, f.members.View().IsEpochEnded(host.epoch))
 }
 
 func TestIsolatedHostLosesItsLeaseBeforeItsEpochEnds(t *testing.T) {

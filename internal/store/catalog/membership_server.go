@@ -56,15 +56,31 @@ func (s membershipServer) Renew(ctx context.Context, request *wire.RenewRequest)
 	return &wire.RenewResponse{EndedEpochs: ended, LeaseMs: uint32(s.config.LeaseDuration.Milliseconds())}, nil
 }
 
-// Watch implements wire.MembershipServer. The stream doubles as the crash detector: the kernel resets
-// it when the watcher's process dies.
+// ReportExit implements wire.MembershipServer.
+func (s membershipServer) ReportExit(ctx context.Context, report *wire.ExitReport) (*wire.Empty, error) {
+	if report.InstanceId == "" {
+		return nil, status.Error(codes.InvalidArgument, "report exit: instance ID is empty")
+	}
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	members := s.state.findMembers(func(row *wire.RegisterRequest) bool { return row.InstanceId == report.InstanceId })
+	if len(members) == 0 { // A deposed leader may lack the registration.
+		return &wire.Empty{}, l.group.ConfirmLeader(ctx)
+	}
+	return &wire.Empty{}, l.endEpochs(members, "process_gone")
+}
+
+// Watch implements wire.MembershipServer. The stream doubles as the crash detector of gateways and
+// schedulers: the kernel resets it when the watcher's process dies.
 func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membership_WatchServer) error {
 	ctx := stream.Context()
 	l, err := s.getLeader()
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { l.endEpochsIfGone(request.Address) })
+	context.AfterFunc(ctx, func() { l.endEpochsIfRefusing(request.Address) })
 	// A deposed leader's view could be older than the watcher's.
 	if err := l.group.ConfirmLeader(ctx); err != nil {
 		return err

@@ -66,7 +66,7 @@ func New(config Config) (*Service, error) {
 		state:  newState(),
 		endedEpochs: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_catalog_ended_epochs_total",
-			Help: "Epochs that this store ended as the catalog's leader, by cause: process_gone or lease_expired.",
+			Help: "Epochs that this store ended as the catalog's leader, by cause: process_gone, connection_refused or lease_expired.",
 		}, []string{"cause"}),
 	}
 	if config.Metrics != nil {

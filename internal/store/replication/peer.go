@@ -133,7 +133,7 @@ func (p *peer) attach(stream *inboundStream) {
 	p.engine.needsAnnouncement = true
 }
 
-// detach handles the end of an inbound stream. If the peer's process is gone, its groups elect new
+// detach handles the end of an inbound stream. If the peer's port refuses connections, its groups elect new
 // leaders without waiting for the timeout.
 func (p *peer) detach(stream *inboundStream) {
 	if p.inbound != stream {
@@ -145,7 +145,7 @@ func (p *peer) detach(stream *inboundStream) {
 		// A dying process may close its connections before its listener, so one probe is not enough.
 		ctx, cancel := context.WithTimeout(e.ctx, e.config.FailureTimeout)
 		defer cancel()
-		for !e.config.Endpoint.IsProcessGone(ctx, address) {
+		for !e.config.Endpoint.IsConnectionRefused(ctx, address) {
 			if !clock.Sleep(ctx, tickInterval/4) {
 				return
 			}
