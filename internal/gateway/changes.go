@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -31,6 +32,10 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 			if id, err = strconv.ParseUint(text, 10, 64); err != nil || id == 0 {
 				return problem.New(http.StatusBadRequest, "%s is %.40q, expected a positive ID from POST /v1/changes", api.HeaderChangeID, text)
 			}
+		} else if !g.Lease.State().Valid {
+			// The request may have waited in a socket while the process was paused, and a new ID would order
+			// it after the changes made meanwhile.
+			return errors.New("this gateway holds no lease from the catalog; send the request again")
 		}
 		if id, err = g.resolveChangeID(r.Context(), id); err != nil {
 			return err

@@ -34,10 +34,12 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	Router   *router.Router
 	Members  *membership.Watcher
-	Clock    *clock.Clock
-	Tokens   auth.Tokens
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// Lease is the gateway's own.
+	Lease   *membership.Lease
+	Clock   *clock.Clock
+	Tokens  auth.Tokens
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Gateway handles HTTP requests.

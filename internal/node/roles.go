@@ -97,9 +97,9 @@ func (n *node) addScheduler() error {
 
 func (n *node) addGateway() error {
 	gateway.Mount(n.mux, gateway.Config{
+		Lease:    n.addLease(wire.Role_ROLE_GATEWAY),
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
-	n.addLease(wire.Role_ROLE_GATEWAY)
 	// A draining gateway goes on serving, but tells its load balancer to stop sending.
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if n.members.View().Member(n.config.Name).GetDraining() {
@@ -127,7 +127,7 @@ func (n *node) addHost() error {
 }
 
 // addLease makes a role a member of the cluster. The host role keeps its own lease.
-func (n *node) addLease(role wire.Role) {
+func (n *node) addLease(role wire.Role) *membership.Lease {
 	lease := membership.NewLease(membership.LeaseConfig{
 		Endpoint: n.endpoint, Router: n.router, Member: &wire.Member{Role: role, HttpUrl: n.httpURL}, Logger: n.logger,
 	})
@@ -138,6 +138,7 @@ func (n *node) addLease(role wire.Role) {
 		}
 		return nil
 	})
+	return lease
 }
 
 func (n *node) getPlacementOptions() policy.Options {

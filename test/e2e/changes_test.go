@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,5 +173,25 @@ func TestDelayedAndRepeatedChangesDoNotUndoLaterOnes(t *testing.T) {
 			response, body := c.sendRequest(t, http.MethodDelete, "/v1/functions/echo", http.Header{"Burst-Change-Id": {id}}, "")
 			require.Equal(t, http.StatusBadRequest, response.StatusCode, body)
 		}
+	})
+
+	t.Run("a request without a change ID waits in a paused gateway", func(t *testing.T) {
+		config := c.ClientConfig()
+		applyFaults(t, "gateway-0", c.Pause)
+		conn, err := net.Dial("tcp", strings.TrimPrefix(config.Endpoints[0], "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "DELETE /v1/functions/echo HTTP/1.1\r\nHost: burst\r\nAuthorization: Bearer %s\r\n\r\n", config.Token)
+		require.NoError(t, err)
+		c.waitForStatus(t, func(status api.Status) bool {
+			return !slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Name == "gateway-0" })
+		})
+		later := c.deploy(t, deployment)
+		applyFaults(t, "gateway-0", c.Resume)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		require.Equal(t, later.Version, c.listVersionIDs(t, "echo")[0])
 	})
 }
