@@ -27,6 +27,8 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 	if err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
+	// 100 Continue has been sent, so an early response must discard the body as for any other client.
+	r.Header.Del("Expect")
 	ctx := r.Context()
 	release, err := g.deploys.acquire(ctx, w.Header())
 	if err != nil {
