@@ -31,18 +31,28 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check the promises while nodes fail under load.
 
 Concurrent clients invoke, retry and read while functions are redeployed and a seeded schedule of
-faults hits every role. The recorded history is then checked against each promise.
+faults hits every role, the stores' files and administrative requests. The recorded history is
+then checked against each promise.
 
 With BURST_ENDPOINT set, the load goes to that cluster for --duration, and the faults must come from
 outside. With --dir, the local cluster that runs there is used. Otherwise a temporary one is started.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return run.execute(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			var err error
+			if run.options.FaultKinds, err = verify.SelectFaultKinds(run.options.FaultKinds); err != nil {
+				return err
+			}
+			if !command.Flags().Changed("faults") {
+				run.options.FaultCount = len(run.options.FaultKinds)
+			}
+			return run.execute(command.Context())
+		},
 	}
 	o, flags := &run.options, command.Flags()
 	flags.SortFlags = false
 	flags.Uint64Var(&o.Seed, "seed", 0, "selects the faults and the clients' choices (default: random)")
-	flags.IntVar(&o.FaultCount, "faults", len(verify.ListFaultKinds()), "faults to inject into a local cluster")
-	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", verify.ListFaultKinds(), "faults to draw from")
+	flags.IntVar(&o.FaultCount, "faults", 0, "faults to inject into a local cluster (default: each kind once)")
+	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", []string{"*"}, "faults to draw from, as ROLE:ACTION with * as a wildcard; see docs/guarantees.md")
 	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time")
 	flags.IntVar(&o.MinInvocationCount, "invocations", 0, "go on until this many invocations were made")
 	flags.DurationVar(&o.MinDuration, "duration", 30*time.Second, "go on for at least this long")

@@ -125,9 +125,9 @@ func (c *caller) revisit(ctx context.Context, route int) {
 	}
 }
 
-// readFinalStates reads each invocation until it has a result or is known not to exist.
-func (c *caller) readFinalStates(ctx context.Context) {
-	for index, invocation := range c.invocations {
+// readStates reads each invocation until it has a result or is known not to exist.
+func (c *caller) readStates(ctx context.Context, invocations []*history.Invocation) {
+	for index, invocation := range invocations {
 		deadline := time.Now().Add(recoveryTimeout)
 		for route := index; ctx.Err() == nil; route++ {
 			status := c.send(ctx, invocation, history.OperationGet, route, requestWait).Status
@@ -155,7 +155,7 @@ func (c *caller) send(ctx context.Context, invocation *history.Invocation, opera
 		event.Key++
 	}
 	call := c.getElapsed()
-	response := send(ctx, route, probe.Request{Function: invocation.Function, ID: invocation.ID, Event: workload.EncodeEvent(event, 0), Wait: wait})
+	response := send(ctx, route, probe.Request{Function: invocation.Function, ID: invocation.ID, Event: workload.EncodeEvent(event, invocation.EventBytes), Wait: wait})
 	c.exchangesMu.Lock()
 	defer c.exchangesMu.Unlock()
 	exchange := history.Exchange{

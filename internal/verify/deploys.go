@@ -19,13 +19,15 @@ const (
 	// cappedConcurrency is low enough that the load often reaches it.
 	cappedConcurrency = 4
 	deployTimeout     = 3 * time.Minute
+	// reusedFunctionIndex is that of the function that reuses its sandboxes and has no cap.
+	reusedFunctionIndex = 1
 )
 
 // listFunctions covers both runtimes, restores and reuse, preseeded and cold versions, and a cap.
 func listFunctions(runName string, stateMB int, witnessAddress string) []workload.Function {
 	functions := []workload.Function{
 		{Example: examples.SeatHold, NoReuse: true, NoPreseed: true},
-		{Example: examples.Payment, WarmupEvent: &workload.Event{}},
+		reusedFunctionIndex: {Example: examples.Payment, WarmupEvent: &workload.Event{}},
 		{Example: examples.SeatHold, MaxConcurrency: cappedConcurrency},
 	}
 	for index := range functions {

@@ -1,13 +1,13 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -34,23 +34,49 @@ const (
 
 // ListFaultKinds returns every fault as ROLE:ACTION.
 func ListFaultKinds() []string {
-	kinds := []string{history.RoleAll + ":" + history.ActionKill}
-	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
-		actions := []string{history.ActionKill, history.ActionPause, history.ActionIsolate}
-		if role == api.RoleStore || role == api.RoleHost {
-			actions = append(actions, history.ActionWipe, history.ActionCorrupt, history.ActionRollback)
-		}
+	var kinds []string
+	appendKinds := func(role string, actions ...string) {
 		for _, action := range actions {
 			kinds = append(kinds, role+":"+action)
 		}
 	}
+	appendKinds(history.RoleAll, history.ActionKill)
+	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
+		appendKinds(role, history.ActionKill, history.ActionPause, history.ActionIsolate)
+		if role == api.RoleStore || role == api.RoleHost {
+			appendKinds(role, history.ActionWipe, history.ActionCorrupt, history.ActionRollback)
+		}
+	}
+	appendKinds(api.RoleHost, history.ActionStop)
+	appendKinds(api.RoleStore, history.ActionStop, history.ActionCleanRollback)
+	appendKinds(api.RoleStore, listFileActions()...)
+	appendKinds(history.RoleAdmin, listChangeActions()...)
 	return kinds
+}
+
+// SelectFaultKinds returns the kinds that match any of the patterns, which are those of path.Match.
+func SelectFaultKinds(patterns []string) ([]string, error) {
+	isMatch := func(pattern, kind string) bool {
+		isMatch, _ := path.Match(pattern, kind) // a malformed pattern matches nothing
+		return isMatch
+	}
+	kinds := ListFaultKinds()
+	for _, pattern := range patterns {
+		if !slices.ContainsFunc(kinds, func(kind string) bool { return isMatch(pattern, kind) }) {
+			return nil, fmt.Errorf("fault kind %q must match one of %s", pattern, strings.Join(kinds, ", "))
+		}
+	}
+	return slices.DeleteFunc(kinds, func(kind string) bool {
+		return !slices.ContainsFunc(patterns, func(pattern string) bool { return isMatch(pattern, kind) })
+	}), nil
 }
 
 // plannedFault is a fault and the time for which it lasts.
 type plannedFault struct {
 	history.Fault
 	duration time.Duration
+	// random makes the choices within the fault.
+	random *rand.Rand
 }
 
 // planFaults draws faultCount faults. Every kind occurs once before any occurs again.
@@ -60,6 +86,7 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 	for len(plan) < faultCount {
 		for _, index := range random.Perm(len(kinds)) {
 			fault := plannedFault{duration: time.Duration(random.Int64N(int64(maxShortFault))) + time.Duration(random.IntN(2))*minLongFault}
+			fault.random = rand.New(rand.NewPCG(seed, ^uint64(len(plan))))
 			fault.Role, fault.Action, _ = strings.Cut(kinds[index], ":")
 			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node localcluster.Node) bool { return !node.HasRole(fault.Role) })
 			if len(candidates) > 0 {
@@ -84,9 +111,9 @@ func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []histo
 			break
 		}
 		fault.Began = s.getElapsed()
-		fmt.Fprintf(s.options.Progress, "%6.1f s  fault %d/%d: %s %s for %.1f s; %d invocations so far\n", fault.Began.Seconds(),
-			index+1, len(plan), fault.Action, cmp.Or(fault.Node, "every node"), fault.duration.Seconds(), s.invocationCount.Load())
-		err := s.injectFault(ctx, fault)
+		fmt.Fprintf(s.options.Progress, "%6.1f s  fault %d/%d: %s; %d invocations so far\n", fault.Began.Seconds(),
+			index+1, len(plan), fault.Describe(), s.invocationCount.Load())
+		err := s.injectFault(ctx, &fault)
 		if err == nil {
 			err = s.waitForRecovery(ctx)
 		}
@@ -104,27 +131,12 @@ func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []histo
 type step func(ctx context.Context, node string) error
 
 // injectFault applies a fault and undoes it.
-func (s *session) injectFault(ctx context.Context, fault plannedFault) error {
-	cluster := s.options.Cluster
-	wait := func(ctx context.Context, _ string) error {
-		probe.Sleep(ctx, fault.duration)
-		return ctx.Err()
+func (s *session) injectFault(ctx context.Context, fault *plannedFault) error {
+	if fault.Role == history.RoleAdmin {
+		return s.injectChangeFault(ctx, fault)
 	}
-	waitForRecovery := func(ctx context.Context, _ string) error { return s.waitForRecovery(ctx) }
-	steps := map[string][]step{
-		history.ActionKill:    {cluster.Kill, wait, cluster.Restart},
-		history.ActionPause:   {cluster.Pause, wait, cluster.Resume},
-		history.ActionIsolate: {cluster.Isolate, wait, cluster.Heal},
-		history.ActionWipe:    {cluster.Kill, cluster.Wipe, wait, cluster.Restart},
-		history.ActionCorrupt: {cluster.Kill, cluster.Corrupt, wait, cluster.Restart},
-		history.ActionUpgrade: s.listUpgradeSteps(fault),
-		history.ActionRollback: {
-			cluster.Kill, s.saveDisk, cluster.Restart, waitForRecovery, wait,
-			cluster.Kill, s.restoreDisk, cluster.Restart,
-		},
-	}[fault.Action]
-	nodes := slices.DeleteFunc(cluster.ListNodes(), func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
-	for _, step := range steps {
+	nodes := slices.DeleteFunc(s.options.Cluster.ListNodes(), func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
+	for _, step := range s.listSteps(fault) {
 		var group errgroup.Group
 		for _, node := range nodes {
 			group.Go(func() error { return step(ctx, node.Name) })
@@ -134,6 +146,43 @@ func (s *session) injectFault(ctx context.Context, fault plannedFault) error {
 		}
 	}
 	return nil
+}
+
+func (s *session) listSteps(fault *plannedFault) []step {
+	cluster := s.options.Cluster
+	wait := func(ctx context.Context, _ string) error {
+		probe.Sleep(ctx, fault.duration)
+		return ctx.Err()
+	}
+	listRollbackSteps := func(stop step) []step {
+		return []step{stop, s.saveDisk, cluster.Restart, s.waitForNodeRecovery, wait, stop, s.restoreDisk, cluster.Restart}
+	}
+	switch fault.Action {
+	case history.ActionKill:
+		return []step{cluster.Kill, wait, cluster.Restart}
+	case history.ActionStop:
+		return []step{cluster.Stop, wait, cluster.Restart}
+	case history.ActionPause:
+		return []step{cluster.Pause, wait, cluster.Resume}
+	case history.ActionIsolate:
+		return []step{cluster.Isolate, wait, cluster.Heal}
+	case history.ActionWipe:
+		return []step{cluster.Kill, cluster.Wipe, wait, cluster.Restart}
+	case history.ActionCorrupt:
+		return []step{cluster.Kill, cluster.Corrupt, wait, cluster.Restart}
+	case history.ActionRollback:
+		return listRollbackSteps(cluster.Kill)
+	case history.ActionCleanRollback:
+		return listRollbackSteps(cluster.Stop)
+	case history.ActionUpgrade:
+		return s.listUpgradeSteps(fault)
+	default:
+		return s.listFileFaultSteps(fault)
+	}
+}
+
+func (s *session) waitForNodeRecovery(ctx context.Context, _ string) error {
+	return s.waitForRecovery(ctx)
 }
 
 func (s *session) getSavedDiskPath(node string) string {

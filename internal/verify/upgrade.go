@@ -21,7 +21,7 @@ func planUpgrade(seed uint64, nodes []localcluster.Node) (plan []plannedFault) {
 }
 
 // listUpgradeSteps follows docs/operations.md, but stops a drained node without waiting for its work.
-func (s *session) listUpgradeSteps(fault plannedFault) []step {
+func (s *session) listUpgradeSteps(fault *plannedFault) []step {
 	cluster := s.options.Cluster
 	restart := func(ctx context.Context, node string) error {
 		return cluster.RestartWithBinary(ctx, node, s.options.UpgradeBinary)

@@ -9,9 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +31,7 @@ type Options struct {
 	// UpgradeBinary, if set, replaces the executable of each node of Cluster in turn, before the faults.
 	UpgradeBinary string
 	Seed          uint64
-	// FaultKinds is a subset of ListFaultKinds.
+	// FaultKinds comes from SelectFaultKinds.
 	FaultKinds         []string
 	FaultCount         int
 	MinInvocationCount int
@@ -51,11 +49,6 @@ type Options struct {
 
 // Validate rejects options that Run cannot use.
 func (o Options) Validate() error {
-	for _, kind := range o.FaultKinds {
-		if !slices.Contains(ListFaultKinds(), kind) {
-			return fmt.Errorf("fault kind %q must be one of %s", kind, strings.Join(ListFaultKinds(), ", "))
-		}
-	}
 	if min(o.ClientCount, o.MaxRate, o.StateMB, len(o.FaultKinds)) < 1 || o.FaultCount < 0 {
 		return fmt.Errorf("--clients %d, --rate %d, --state-mb %d and the number of --fault-kinds must be at least 1, and --faults %d at least 0",
 			o.ClientCount, o.MaxRate, o.StateMB, o.FaultCount)
@@ -72,6 +65,8 @@ type session struct {
 	cluster   *client.Client
 	pool      *probe.Pool
 	functions []workload.Function
+	// faultCaller makes the invocations that are part of a fault.
+	faultCaller *caller
 
 	invocationCount     atomic.Int64
 	finishedDeployCount atomic.Int64
@@ -125,6 +120,7 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 		return nil, err
 	}
 	defer deploys.deployer.Close()
+	s.faultCaller = newCaller(s, s.options.ClientCount+1)
 
 	// Requests in flight when the load ends run to their end, so they use ctx and not loadCtx.
 	loadCtx, stopLoad := context.WithCancel(ctx)
@@ -149,8 +145,8 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 	record.Duration = s.getElapsed()
 
 	fmt.Fprintf(s.options.Progress, "%6.1f s  reading the final state of %d invocations\n", record.Duration.Seconds(), s.invocationCount.Load())
-	for _, caller := range append(callers, deploys.caller) {
-		load.Go(func() { caller.readFinalStates(ctx) })
+	for _, caller := range append(callers, deploys.caller, s.faultCaller) {
+		load.Go(func() { caller.readStates(ctx, caller.invocations) })
 		record.Invocations = append(record.Invocations, caller.invocations...)
 	}
 	load.Wait()

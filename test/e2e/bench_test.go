@@ -97,7 +97,7 @@ func TestOnsaleMergesPartsFromRemoteGenerators(t *testing.T) {
 // TestPromisesHoldUnderEveryFault injects each kind of fault once.
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	actual := decodeJSON[history.Summary](t, runOnTemporaryCluster(t,
-		"verify --seed 1 --hosts 3 --clients 8 --rate 40 --state-mb 4 --deploy-interval 10s --ignore-timing --json"))
+		"verify --fault-kinds *:kill,*:pause,*:isolate,*:wipe,*:corrupt,*:rollback --seed 1 --hosts 3 --clients 8 --rate 40 --state-mb 4 --deploy-interval 10s --ignore-timing --json"))
 	require.Equal(t, 19, actual.FaultCount)
 }
 

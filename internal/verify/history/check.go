@@ -33,6 +33,8 @@ const (
 	RuleRerunCause   Rule = "2: only a host fault causes a rerun"
 	RuleAnswer       Rule = "3: every answer is right for its version"
 	RuleCurrent      Rule = "3: new invocations start on the acknowledged version"
+	RuleSuperseded   Rule = "3: a superseded change never takes effect"
+	RuleIdempotent   Rule = "3: a retried change succeeds, and takes effect once"
 	RuleOrigin       Rule = "4: origin reads stay under 3x"
 	RuleEgress       Rule = "a saved run could reach its allowed address"
 	RuleLimits       Rule = "no host exceeds its slots, and no function its max concurrency"
@@ -155,12 +157,27 @@ func (c *checker) checkRun() {
 	}
 	for _, fault := range c.history.Faults {
 		if fault.Error != "" {
-			c.summary.addViolation(RuleRecovers, fmt.Sprintf("%s %s at %s: %s", fault.Action, fault.Node, fault.Began, fault.Error))
+			c.summary.addViolation(RuleRecovers, fmt.Sprintf("%s at %s: %s", fault.Describe(), fault.Began, fault.Error))
+		}
+		if fault.Change != nil {
+			c.checkChange(fmt.Sprintf("%s at %s", fault.Describe(), fault.Began), *fault.Change)
 		}
 	}
 	// A witness that misses most runs would make the rules about runs pass for no reason.
 	if s := c.summary; s.CompletedCount == 0 || c.history.HasWitness && s.WitnessedCount <= s.CompletedCount/2 {
 		s.addViolation(RuleExercised, fmt.Sprintf("%d results, of which the witness saw %d", s.CompletedCount, s.WitnessedCount))
+	}
+}
+
+func (c *checker) checkChange(description string, change ChangeOutcome) {
+	if change.ActualState != change.ExpectedState {
+		c.summary.addViolation(RuleSuperseded, fmt.Sprintf("%s: the late request got %d; expected: %s; actual: %s",
+			description, change.LateStatus, change.ExpectedState, change.ActualState))
+	}
+	if change.RetryError != "" {
+		c.summary.addViolation(RuleIdempotent, fmt.Sprintf("%s: %s", description, change.RetryError))
+	} else if change.AddedVersionCount > 1 {
+		c.summary.addViolation(RuleIdempotent, fmt.Sprintf("%s: one deploy made %d versions", description, change.AddedVersionCount))
 	}
 }
 
@@ -328,8 +345,8 @@ func (c *checker) checkCurrent(s *subject) error {
 		return errors.New("the answer precedes its version's deploy")
 	}
 	for _, later := range c.history.Deploys[index+1:] {
-		if used.Version != "" && later.Function == s.Function && later.Version != "" && later.Return < s.firstEffectiveCall {
-			return fmt.Errorf("submitted at %s and ran version %s, which was replaced at %s", s.firstEffectiveCall, used.Version, later.Return)
+		if later.Function == s.Function && later.Version != "" && later.Return < s.firstEffectiveCall {
+			return fmt.Errorf("submitted at %s and ran version %s, which was replaced at %s", s.firstEffectiveCall, s.result.Version, later.Return)
 		}
 	}
 	return nil

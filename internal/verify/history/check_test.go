@@ -87,6 +87,21 @@ func TestCheckNamesEachViolation(t *testing.T) {
 		"failed deploy has no effect": {func(h *History, _ *Invocation) {
 			h.Deploys[1].Return, h.Deploys[1].Version = 11*second, ""
 		}, nil},
+		"failed deploy takes effect late": {func(h *History, _ *Invocation) {
+			h.Deploys[0].Version, h.Deploys[1].Return = "", 11*second
+		}, []Rule{RuleCurrent}},
+		"late change is refused": {func(h *History, _ *Invocation) {
+			h.Faults[0].Change = &ChangeOutcome{AddedVersionCount: 1, ExpectedState: "v2", ActualState: "v2"}
+		}, nil},
+		"late change takes effect": {func(h *History, _ *Invocation) {
+			h.Faults[0].Change = &ChangeOutcome{ExpectedState: "v2", ActualState: "v1"}
+		}, []Rule{RuleSuperseded}},
+		"retried deploy makes two versions": {func(h *History, _ *Invocation) { h.Faults[0].Change = &ChangeOutcome{AddedVersionCount: 2} }, []Rule{RuleIdempotent}},
+		"retried change fails":              {func(h *History, _ *Invocation) { h.Faults[0].Change = &ChangeOutcome{RetryError: "404"} }, []Rule{RuleIdempotent}},
+		"slow decision of a paused store that is a gateway too": {func(h *History, i *Invocation) {
+			i.Exchanges[1].Decision = second
+			h.Faults = append(h.Faults, Fault{Role: "store", NodeRoles: []string{"store", "gateway"}, Action: ActionPause, Began: 12 * second, Recovered: 13 * second})
+		}, nil},
 		"origin is read three times": {func(h *History, _ *Invocation) { h.Deploys[0].Use.OriginReadBytes++ }, []Rule{RuleOrigin}},
 		"cap is exceeded": {func(h *History, i *Invocation) {
 			h.Invocations, h.Limits.ByFunction = append(h.Invocations, i), map[string]int{"f": 1}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/bench/report"
@@ -68,6 +69,8 @@ type Invocation struct {
 	Function string         `json:"function"`
 	ID       string         `json:"id"`
 	Event    workload.Event `json:"event"`
+	// EventBytes is the size to which the event is padded.
+	EventBytes int `json:"event_bytes,omitempty"`
 	// Exchanges are in the order of their return. The last one is the read after all faults.
 	Exchanges []Exchange `json:"exchanges"`
 	// Runs are in the order of their first report.
@@ -85,16 +88,21 @@ type Deploy struct {
 	Seed     uint64        `json:"seed"`
 	Call     time.Duration `json:"call_ns"`
 	Return   time.Duration `json:"return_ns"`
-	// Version is empty unless the deploy was acknowledged. A failed deploy may still take effect.
+	// Version is empty unless the deploy was acknowledged. A failed deploy may still take effect,
+	// until a later one is acknowledged.
 	Version string            `json:"version,omitempty"`
 	Error   string            `json:"error,omitempty"`
 	Use     report.VersionUse `json:"use"`
 }
 
-// RoleAll is the role of a fault that hits every node.
-const RoleAll = "all"
+const (
+	// RoleAll is the role of a fault that hits every node.
+	RoleAll = "all"
+	// RoleAdmin is the role of a fault that hits an administrative request, and no node.
+	RoleAdmin = "admin"
+)
 
-// The fault actions.
+// The actions on whole nodes. Other actions name a kind of file or of administrative request.
 const (
 	ActionKill     = "kill"
 	ActionPause    = "pause"
@@ -102,7 +110,10 @@ const (
 	ActionWipe     = "wipe"
 	ActionCorrupt  = "corrupt"
 	ActionRollback = "rollback"
-	ActionUpgrade  = "upgrade"
+	ActionStop     = "stop"
+	// ActionCleanRollback returns to a copy of the disk that was taken after an orderly stop.
+	ActionCleanRollback = "clean-rollback"
+	ActionUpgrade       = "upgrade"
 )
 
 // Fault is one injected fault. Faults do not overlap and are listed in order.
@@ -117,6 +128,34 @@ type Fault struct {
 	Recovered time.Duration `json:"recovered_ns"`
 	// Error is set if the cluster did not recover, or a node exited by itself.
 	Error string `json:"error,omitempty"`
+	// Damage describes what was done to a file.
+	Damage string `json:"damage,omitempty"`
+	// Change is set for RoleAdmin.
+	Change *ChangeOutcome `json:"change,omitempty"`
+	// IsSkipped is set if the fault tested nothing, such as when no file of its kind existed.
+	IsSkipped bool `json:"skipped,omitempty"`
+}
+
+// ChangeOutcome is what followed when an administrative request arrived after a later change was acknowledged.
+type ChangeOutcome struct {
+	// RetryError is set if the earlier call failed although only its first try was disturbed.
+	RetryError string `json:"retry_error,omitempty"`
+	// AddedVersionCount is the number of versions that the earlier call made, if it was a deploy.
+	AddedVersionCount int `json:"added_versions,omitempty"`
+	// LateStatus is the HTTP status of the late request.
+	LateStatus int `json:"late_status"`
+	// ExpectedState is what the later change established, and ActualState was read after the late request.
+	ExpectedState string `json:"expected_state"`
+	ActualState   string `json:"actual_state"`
+}
+
+// Describe names the fault's kind, its node and any damage.
+func (f Fault) Describe() string {
+	description := strings.TrimSpace(f.Role + ":" + f.Action + " " + f.Node)
+	if f.Damage != "" {
+		description += " (" + f.Damage + ")"
+	}
+	return description
 }
 
 func (f Fault) hasRole(role string) bool { return f.Role == role || slices.Contains(f.NodeRoles, role) }

@@ -22,11 +22,13 @@ const (
 
 var allRules = []Rule{
 	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleLinearizable,
-	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
+	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleSuperseded, RuleIdempotent,
+	RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
 }
 
 var (
 	rulesThatNeedFaults  = []Rule{RuleRecovers, RuleSuspended, RuleRerunCause, RuleEgress}
+	rulesThatNeedChanges = []Rule{RuleSuperseded, RuleIdempotent}
 	rulesThatNeedWitness = []Rule{RuleRefusedIdle, RuleFenced, RuleSuspended, RuleEgress, RuleLimits}
 )
 
@@ -63,6 +65,8 @@ type Summary struct {
 	FaultCount        int     `json:"faults"`
 	DeployCount       int     `json:"deploys"`
 	FailedDeployCount int     `json:"failed_deploys"`
+	// SkippedFaults are part of FaultCount, but tested nothing.
+	SkippedFaults []string `json:"skipped_faults,omitempty"`
 	// LateReportCount superseded runs reached the witness just after a pause of their host.
 	LateReportCount int           `json:"late_reports_after_pause"`
 	MaxOriginRatio  float64       `json:"max_origin_ratio"`
@@ -72,9 +76,17 @@ type Summary struct {
 
 func newSummary(history *History) *Summary {
 	s := &Summary{Seed: history.Seed, DurationSeconds: history.Duration.Seconds(), FaultCount: len(history.Faults), DeployCount: len(history.Deploys)}
+	hasChanges := false
+	for _, fault := range history.Faults {
+		hasChanges = hasChanges || fault.Change != nil
+		if fault.IsSkipped {
+			s.SkippedFaults = append(s.SkippedFaults, fault.Describe())
+		}
+	}
 	for _, rule := range allRules {
 		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
-			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule)
+			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule) ||
+			!hasChanges && slices.Contains(rulesThatNeedChanges, rule)
 		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
 	for _, deploy := range history.Deploys {
@@ -171,6 +183,9 @@ func (s *Summary) ListViolatedRules(ignoreTiming bool) []Rule {
 func (s *Summary) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Run\tseed %d, %.0f s, %d faults, %d deploys (%d failed)\n", s.Seed, s.DurationSeconds, s.FaultCount, s.DeployCount, s.FailedDeployCount)
+	if len(s.SkippedFaults) > 0 {
+		fmt.Fprintf(table, "Skipped\t%s\n", strings.Join(s.SkippedFaults, ", "))
+	}
 	fmt.Fprintf(table, "Invocations\t%d in %d requests; %d completed, %d of them witnessed\n", s.InvocationCount, s.RequestCount, s.CompletedCount, s.WitnessedCount)
 	fmt.Fprintf(table, "Reruns\t%d; %d superseded runs reached the witness just after a pause\n", s.RerunCount, s.LateReportCount)
 	fmt.Fprintf(table, "Origin reads\tat most %.2fx of a version\n\n", s.MaxOriginRatio)
