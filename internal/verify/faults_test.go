@@ -21,3 +21,13 @@ func TestPlanFaultsIsSeededAndCoversEveryKind(t *testing.T) {
 	}
 	require.ElementsMatch(t, kinds, actual)
 }
+
+func TestSelectFaultKinds(t *testing.T) {
+	actual, err := SelectFaultKinds([]string{"admin:stall-*", "*:wipe"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"store:wipe", "host:wipe", "admin:stall-deploy"}, actual)
+	for _, pattern := range []string{"gateway:wipe", "[", ""} {
+		_, err = SelectFaultKinds([]string{"*", pattern})
+		require.ErrorContains(t, err, "must match one of")
+	}
+}

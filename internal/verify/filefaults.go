@@ -24,14 +24,13 @@ const (
 	// tailBytes is shorter than any record of a MANIFEST or a log.
 	tailBytes = 12
 
-	// Before a database file is damaged, savedResultCount results are saved and the store restarts,
-	// which moves them into a table. Then come up to maxLargeEventCount events: at the low end of
-	// the range the Raft logs are compacted, and at the high end the memtables are flushed too.
-	savedResultCount   = 200
-	minLargeEventCount = 400
-	maxLargeEventCount = 1600
-	largeEventBytes    = 15_000
-	batchConcurrency   = 8
+	savedResultCount = 200
+	// compactingEventCount large events make 12 shards compact their Raft logs, which then no longer
+	// hold the saved results. flushingEventCount also makes the database flush its memtables.
+	compactingEventCount = 900
+	flushingEventCount   = 1500
+	largeEventBytes      = 15_000
+	batchConcurrency     = 8
 )
 
 // fileKind selects files of a store's data directory.
@@ -100,9 +99,15 @@ func (s *session) listFileFaultSteps(fault *plannedFault) []step {
 	if !strings.HasPrefix(kind.pattern, "raft/") {
 		return []step{stop, damageFile, cluster.Restart}
 	}
+	// Each start writes a table. The first one is compacted at once, and the second, with the saved
+	// results, is the last record of the MANIFEST until the next flush.
+	eventCount := compactingEventCount
+	if !kind.isTailOnly && fault.random.IntN(2) == 0 {
+		eventCount = flushingEventCount
+	}
 	return []step{
-		invoke(savedResultCount, 0), stop, cluster.Restart, s.waitForNodeRecovery,
-		invoke(minLargeEventCount+fault.random.IntN(maxLargeEventCount-minLargeEventCount), largeEventBytes),
+		stop, cluster.Restart, s.waitForNodeRecovery, invoke(savedResultCount, 0),
+		stop, cluster.Restart, s.waitForNodeRecovery, invoke(eventCount, largeEventBytes),
 		stop, damageFile, cluster.Restart, s.waitForNodeRecovery, readResults,
 	}
 }
