@@ -69,10 +69,34 @@ func (e *RefusedError) Unwrap() error { return e.Problem }
 
 // Submit sends request once, and waits up to wait for its result.
 func (c *Client) Submit(ctx context.Context, request Request, wait time.Duration) (*Invocation, error) {
-	return c.submitOnce(ctx, c.newRotation()(), request, wait)
+	return readInvocation(c.sendSubmit(ctx, c.newRotation()(), request, wait))
 }
 
-func (c *Client) submitOnce(ctx context.Context, endpoint string, request Request, wait time.Duration) (*Invocation, error) {
+// submitUntilSilent fails when the gateway stays silent, but lets a large result take any time to arrive.
+func (c *Client) submitUntilSilent(ctx context.Context, endpoint string, request Request, wait time.Duration) (*Invocation, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(wait+pollSlack, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	response, err := c.sendSubmit(ctx, endpoint, request, wait) //nolint:bodyclose // readInvocation closes it
+	if err == nil {
+		response.Body = timerResettingBody{response.Body, timer}
+	}
+	return readInvocation(response, err)
+}
+
+// timerResettingBody gives each Read pollSlack on timer.
+type timerResettingBody struct {
+	io.ReadCloser
+	timer *time.Timer
+}
+
+func (b timerResettingBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(pollSlack)
+	return b.ReadCloser.Read(buffer)
+}
+
+func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Request, wait time.Duration) (*http.Response, error) {
 	header := http.Header{}
 	if request.ID != "" {
 		if err := api.ValidateInvocationID(request.ID); err != nil {
@@ -81,7 +105,7 @@ func (c *Client) submitOnce(ctx context.Context, endpoint string, request Reques
 		header.Set(api.HeaderIdempotencyKey, request.ID)
 	}
 	path := formatFunctionPath(request.Function) + "/invocations" + formatWait(wait)
-	return readInvocation(c.send(ctx, http.MethodPost, endpoint, path, header, bytes.NewReader(request.Event)))
+	return c.send(ctx, http.MethodPost, endpoint, path, header, bytes.NewReader(request.Event))
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.
@@ -120,10 +144,7 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 	nextEndpoint := c.newRotation()
 	var unreachableSince time.Time
 	for {
-		attemptCtx, cancel := context.WithTimeout(ctx, wait+pollSlack)
-		invocation, err := c.submitOnce(attemptCtx, nextEndpoint(), request, wait)
-		cancel()
-
+		invocation, err := c.submitUntilSilent(ctx, nextEndpoint(), request, wait)
 		var delay time.Duration
 		switch refused, isRefused := errors.AsType[*RefusedError](err); {
 		case err == nil && (invocation.Completed || wait == 0):
