@@ -478,6 +478,8 @@ type StoreSpace struct {
 	QuotaBytes  int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// The large results that are expected from the unfinished invocations of the shards that it leads.
 	ExpectedBytes int64 `protobuf:"varint,5,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	// Free space above the reserve that is kept for the results of accepted invocations.
+	MarginBytes   int64 `protobuf:"varint,6,opt,name=margin_bytes,json=marginBytes,proto3" json:"margin_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +545,13 @@ func (x *StoreSpace) GetQuotaBytes() int64 {
 func (x *StoreSpace) GetExpectedBytes() int64 {
 	if x != nil {
 		return x.ExpectedBytes
+	}
+	return 0
+}
+
+func (x *StoreSpace) GetMarginBytes() int64 {
+	if x != nil {
+		return x.MarginBytes
 	}
 	return 0
 }
@@ -2134,7 +2143,7 @@ const file_ledger_proto_rawDesc = "" +
 	"part_index\x18\x05 \x01(\rR\tpartIndex\" \n" +
 	"\n" +
 	"ResultPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xbb\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xde\x01\n" +
 	"\n" +
 	"StoreSpace\x12\x1d\n" +
 	"\n" +
@@ -2143,7 +2152,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fresult_bytes\x18\x03 \x01(\x03R\vresultBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
-	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\"\xe2\x02\n" +
+	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
+	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"\xe2\x02\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +

@@ -16,9 +16,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Every store polls the free space of every store. New invocations are refused below two reserves, which
-// leaves one for the results of accepted ones. Large results wait below one reserve, which leaves that for
-// compactions and for the commits that expire results. journal/result-space.md has the reasons.
+// Every store polls the free space of every store. Large results wait while that is below the reserve,
+// which is for compactions and for the commits that expire results. New invocations are refused a margin
+// earlier, which is for the results of accepted ones. journal/result-space.md has the reasons.
 const (
 	spacePollInterval = 100 * time.Millisecond
 	// spacePollTimeout is how long a silent store delays a poll.
@@ -26,11 +26,13 @@ const (
 	// lastSpaceLifetime outlasts a busy store's delay. After it, the others go on without a silent store.
 	lastSpaceLifetime = 5 * time.Second
 
-	// The reserve is baseReserveBytes, or 1/diskReserveDivisor of a disk that is too small for that. It grows
-	// to 1/resultReserveDivisor of the results, because compactions grow with the database.
-	baseReserveBytes     = 1 << 30
-	diskReserveDivisor   = 4
-	resultReserveDivisor = 20
+	// The margin is maxMarginBytes, or 1/diskMarginDivisor of a smaller disk.
+	maxMarginBytes    = 1 << 30
+	diskMarginDivisor = 8
+	// One compaction can rewrite all of a database up to wholeCompactionBytes, and
+	// 1/compactionDivisor of a larger one, before it deletes its input.
+	wholeCompactionBytes = 1 << 30
+	compactionDivisor    = 20
 )
 
 // spaceVerdict is what the stores' space allows. The zero value allows everything.
@@ -42,7 +44,7 @@ type spaceVerdict struct {
 }
 
 func countAvailableDiskBytes(space *wire.StoreSpace) int64 {
-	return space.GetFreeBytes() - 2*space.GetReserveBytes()
+	return space.GetFreeBytes() - space.GetReserveBytes() - space.GetMarginBytes()
 }
 
 func countAvailableQuotaBytes(space *wire.StoreSpace) int64 {
@@ -60,8 +62,7 @@ func evaluateSpace(stores []*wire.Store, spaces []*wire.StoreSpace) (verdict spa
 		case space == nil:
 		case countAvailableDiskBytes(space) <= expectedBytes:
 			verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
-			verdict.shortage = fmt.Sprintf("the disk of store %s has less than %s free for new results; add space or lower --result-retention",
-				stores[index].Name, humanize.IBytes(uint64(2*space.ReserveBytes)))
+			verdict.shortage = fmt.Sprintf("the disk of store %s has no room for new results; add space or lower --result-retention", stores[index].Name)
 		case countAvailableQuotaBytes(space) <= expectedBytes:
 			verdict.shortage = fmt.Sprintf("store %s has reached its --result-quota of %s; raise it or lower --result-retention",
 				stores[index].Name, humanize.IBytes(uint64(space.QuotaBytes)))
@@ -132,7 +133,10 @@ func (s *Service) measureSpace() (*wire.StoreSpace, error) {
 	for _, value := range s.shards.Range {
 		space.ResultBytes += value.(*shard).ledger.CountResultBytes()
 	}
-	space.ReserveBytes = max(min(baseReserveBytes, int64(disk.Blocks)*disk.Frsize/diskReserveDivisor), space.ResultBytes/resultReserveDivisor)
+	space.MarginBytes = min(maxMarginBytes, int64(disk.Blocks)*disk.Frsize/diskMarginDivisor)
+	// A compaction's input also holds log entries that repeat the results.
+	compactionBytes := max(min(space.ResultBytes*3/2, wholeCompactionBytes), space.ResultBytes/compactionDivisor)
+	space.ReserveBytes = space.MarginBytes + compactionBytes
 	for _, value := range s.leaders.Range {
 		l := value.(*leader)
 		l.startStep(func() { space.ExpectedBytes += l.coordinator.EstimateResultBytes() })

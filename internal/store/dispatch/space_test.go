@@ -16,10 +16,10 @@ func TestSpaceVerdict(t *testing.T) {
 		expectedShortage         string
 		expectedIsReserveReached bool
 	}{
-		"room":                      {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10, ResultBytes: 5, QuotaBytes: 20}, 9, "", false},
-		"room is promised":          {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10}, 10, "disk of store a", false},
-		"room for accepted work":    {&wire.StoreSpace{FreeBytes: 10, ReserveBytes: 10}, 0, "disk of store a", false},
-		"room for compactions only": {&wire.StoreSpace{FreeBytes: 9, ReserveBytes: 10}, 0, "disk of store a", true},
+		"room":                      {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10, MarginBytes: 10, ResultBytes: 5, QuotaBytes: 20}, 9, "", false},
+		"room is promised":          {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10, MarginBytes: 10}, 10, "disk of store a", false},
+		"room for accepted work":    {&wire.StoreSpace{FreeBytes: 10, ReserveBytes: 10, MarginBytes: 10}, 0, "disk of store a", false},
+		"room for compactions only": {&wire.StoreSpace{FreeBytes: 9, ReserveBytes: 10, MarginBytes: 10}, 0, "disk of store a", true},
 		"quota is promised":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 5, QuotaBytes: 20}, 15, "store a has reached", false},
 		"quota is exceeded":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 50, QuotaBytes: 20}, 0, "store a has reached", false},
 	} {
