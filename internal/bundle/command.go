@@ -46,6 +46,11 @@ func Command(runtime, handler string, memoryMB int) (argv, env []string, err err
 		// Go would start threads for every core of the building host, and
 		// every copy would restore them all.
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(max((memoryMB+memoryMBPerCore-1)/memoryMBPerCore, 2), 6)))
+		if memoryMB > 0 {
+			// Neither collector sees the limit, and each would grow past it instead of collecting.
+			// .NET gets the share that it takes in a container.
+			env = append(env, fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMB*9/10), fmt.Sprintf("DOTNET_GCHeapHardLimit=%#x", memoryMB<<20*3/4))
+		}
 		return []string{TaskRoot + "/" + bootstrapName}, env, nil
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/burst-runtime/burst/internal/bundle"
 )
 
@@ -52,4 +54,18 @@ func TestJavaMatchesFresh(t *testing.T) {
 
 func TestDotnetMatchesFresh(t *testing.T) {
 	comparePrograms(t, dotnet, []string{"threads"})
+}
+
+func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	const memoryMB = 256
+	for name, language := range map[string]*suite{"java": java, "dotnet": dotnet} {
+		f := language.newFunction(t, "heap_limit")
+		f.spec.MemoryMB = memoryMB
+		heapMB := decodeJSON[int](t, f.takeSnapshot()().call("0")) >> 20
+		require.True(t, memoryMB/5 < heapMB && heapMB <= memoryMB, "the heap limit of %s is %d MB", name, heapMB)
+	}
+	f := dotnet.newFunction(t, "large_objects")
+	f.spec.MemoryMB = 200
+	compareWithFresh(t, f, 2)
 }

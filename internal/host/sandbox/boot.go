@@ -164,7 +164,7 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 	if entry.Size() > launcher.MaxProgramBytes {
 		return nil, nil, &InitError{Type: ErrorTypeInvalidSpec, Message: fmt.Sprintf("the environment exceeds %d bytes", launcher.MaxProgramBytes)}
 	}
-	if err := allowlist.WriteHostsFile(root); err != nil {
+	if err := errors.Join(allowlist.WriteHostsFile(root), writeMeminfo(root, spec.MemoryMB)); err != nil {
 		return nil, nil, err
 	}
 	mounts, err := m.createMounts(ctx, nil, launcher.NewMountsEntry(root, ""))

@@ -38,6 +38,10 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 		if s.mayTouchSnapshotMemory(call) {
 			complete = s.completeMemoryCall
 		}
+	case unix.SYS_SYSINFO:
+		if s.memoryMB > 0 {
+			complete = s.completeSysinfo
+		}
 	default:
 		s.killTargets.add(findKillTarget(call))
 	}

@@ -72,3 +72,14 @@ func newCache() handler {
 		return []any{checksum, len(cache)}
 	}
 }
+
+// newLargeHeap keeps 120 MB, and replaces it 5 times at each step.
+func newLargeHeap() handler {
+	blocks := make([][]byte, 120)
+	return func(step int) any {
+		for index := range 5 * len(blocks) {
+			blocks[index%len(blocks)] = bytes.Repeat([]byte{byte(step)}, 1_000_000)
+		}
+		return blocks[0][0]
+	}
+}

@@ -12,6 +12,9 @@ import (
 
 const temporaryMountOptions = "size=512m,nr_inodes=65536,mode=1777"
 
+// MeminfoPath, if a root has that file, is mounted over /proc/meminfo.
+const MeminfoPath = "/etc/meminfo"
+
 // Mounts is a mount namespace that holds a function's root and /dev. Sandboxes
 // copy it, because every mount operation on a machine takes the same lock, and
 // a copy is one operation.
@@ -108,6 +111,7 @@ func (e *Entry) appendPrivateMounts(files []checkpoint.TemporaryFile) {
 	temporary := p.String("/tmp")
 	p.Call(unix.SYS_CHDIR, temporary) // stays in the lower layer
 	p.CallPrivileged(unix.SYS_MOUNT, p.String("proc"), p.String("/proc"), p.String("proc"), flags|unix.MS_NOEXEC, p.String("hidepid=2"))
+	p.CallPrivileged(unix.SYS_MOUNT, p.String(MeminfoPath), p.String("/proc/meminfo"), 0, unix.MS_BIND).IgnoreFailure()
 	p.CallPrivileged(unix.SYS_MOUNT, p.String("tmp"), temporary, p.String("tmpfs"), flags, p.String(temporaryMountOptions))
 	if checkpoint.HasLargeFiles(files) {
 		// With metacopy, a file's data is copied only when it is opened for

@@ -53,7 +53,7 @@ const allowedCalls = `
 	getrlimit setrlimit prlimit64 getrusage getpriority setpriority
 	sched_yield sched_getaffinity sched_setaffinity sched_getparam sched_setparam sched_getscheduler
 	sched_setscheduler sched_get_priority_max sched_get_priority_min sched_rr_get_interval
-	getcpu getrandom sysinfo uname
+	getcpu getrandom uname
 `
 
 const forbiddenCloneFlags = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC |
@@ -92,6 +92,7 @@ var conditionalCalls = []conditionalCall{
 		loadArgument(2), buildConditional(bpf.JumpEqual, unix.NETLINK_ROUTE, allow), fail(unix.EPROTONOSUPPORT),
 	}},
 	{unix.SYS_BIND, []block{notify}},
+	{unix.SYS_SYSINFO, []block{notify}},
 	// The host must know which deaths by SIGKILL a sandbox has caused itself.
 	{unix.SYS_KILL, notifyIfKill(1)},
 	{unix.SYS_TKILL, notifyIfKill(1)},

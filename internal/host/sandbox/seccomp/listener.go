@@ -14,7 +14,7 @@ import (
 const InstallFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 
 // Notification is a system call that waits for the host. Exactly one of
-// Continue, Fail and ReturnDescriptor must be called. They have no effect if
+// Continue, Succeed, Fail and ReturnDescriptor must be called. They have no effect if
 // the thread has been killed.
 type Notification struct {
 	ThreadID int
@@ -96,6 +96,9 @@ func (n *Notification) IsPending() bool {
 func (n *Notification) Continue() {
 	n.respond(responseMessage{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
 }
+
+// Succeed makes the system call return 0.
+func (n *Notification) Succeed() { n.respond(responseMessage{id: n.id}) }
 
 // Fail makes the system call return errno.
 func (n *Notification) Fail(errno syscall.Errno) {

@@ -8,6 +8,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "garbage_collection" => NewGarbageCollection(),
     "threads" => SumOnThreadPool,
     "random" => Draw,
+    "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
 };
@@ -39,6 +40,18 @@ static Func<int, object> NewGarbageCollection()
         GC.Collect();
         return rows.Values.Sum(row => row.Length);
     };
+}
+
+// Keeps 100 MB, and replaces it 10 times.
+static object AllocateLargeObjects(int step)
+{
+    var blocks = new byte[100][];
+    for (var index = 0; index < 1000; index++)
+    {
+        blocks[index % blocks.Length] = new byte[1_000_000];
+        Array.Fill(blocks[index % blocks.Length], (byte)step);
+    }
+    return blocks.Sum(block => block[^1]);
 }
 
 static object SumOnThreadPool(int step) =>
