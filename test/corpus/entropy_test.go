@@ -146,3 +146,21 @@ const token = createToken();
 const shard = Math.random(), startedAt = Date.now();
 exports.handler = async () => {};`).listEntropyCallSites())
 }
+
+func TestGoCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
+	t.Parallel()
+	requireUniqueDraws(t, golang.newFunction(t, "variable_seeds"))
+}
+
+func TestGoCopiesKeepKeysAndGeneratorsWithConstantSeeds(t *testing.T) {
+	t.Parallel()
+	compareWithFresh(t, golang.newFunction(t, "constant_seeds"), defaultStepCount)
+}
+
+func TestGoDeployNamesEntropyCallSites(t *testing.T) {
+	t.Parallel()
+	callSites := golang.newFunction(t, "random").listEntropyCallSites()
+	require.Len(t, callSites, 3)
+	require.Regexp(t, `^main\.newRandom\S* \(platform\.go:\d+\) from main\.main \(main\.go:\d+\)$`, callSites[0])
+	require.Empty(t, golang.newFunction(t, "variable_seeds").listEntropyCallSites())
+}

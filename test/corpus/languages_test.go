@@ -67,5 +67,5 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 	}
 	f := dotnet.newFunction(t, "large_objects")
 	f.spec.MemoryMB = 200
-	compareWithFresh(t, f, 2)
+	require.Equal(t, "100", f.boot().call("1"))
 }

@@ -31,6 +31,12 @@ var (
 	})
 )
 
+func newGoSurvey(buildFlags ...string) *suite {
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return runCommand("go", append([]string{"build", "-C", "testdata/go_libraries", "-o", filepath.Join(directory, "bootstrap")}, buildFlags...)...)
+	})
+}
+
 // TestLibrariesDrawUniqueValues runs programs that use each library during initialization.
 func TestLibrariesDrawUniqueValues(t *testing.T) {
 	t.Parallel()
@@ -41,6 +47,11 @@ func TestLibrariesDrawUniqueValues(t *testing.T) {
 		"nodejs":          {nodeLibraries, "survey.handler"},
 		"nodejs_bundled":  {nodeSurveyBundles, "plain.handler"},
 		"nodejs_minified": {nodeSurveyBundles, "minified.handler"},
+		"python":          {pythonSurvey, "survey.handler"},
+		"go":              {newGoSurvey("-ldflags=-s -w", "-trimpath"), ""},
+		"go_pie":          {newGoSurvey("-ldflags=-s -w -linkmode=external", "-buildmode=pie"), ""},
+		"ruby":            {ruby, "random"},
+		"dotnet":          {dotnet, "random"},
 		"java":            {java, "random"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/goentropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
@@ -32,6 +33,8 @@ type Target struct {
 	LogInode uint64
 	// Metadata is stored as Process.Metadata.
 	Metadata json.RawMessage
+	// Entropy has observed the process since its start.
+	Entropy *goentropy.Tracker
 }
 
 // capture is the state of one call to Capture.
@@ -93,6 +96,7 @@ func (c *capture) captureAll(tracer *tracee.Tracer) (err error) {
 		{"attributes", c.captureAttributes},
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.prepareGoRuntime},
+		{"Go generators", c.prepareGoGenerators},
 		{"Ruby runtime state", c.findRubyOwnerFields},
 		{"memory", c.captureMemory},
 	} {

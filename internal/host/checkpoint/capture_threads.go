@@ -172,7 +172,7 @@ func (c *capture) captureKernelState(thread *tracee.Thread, state *Thread) error
 	if err != nil {
 		return err
 	}
-	state.ID, state.Name, state.PendingSignals = status.getLastNumber("NSpid"), status.getText("Name"), status.getNumber("SigPnd", 16)
+	state.ID, state.Name, state.PendingSignals = status.getLastNumber("NSpid"), status.getText("Name"), status.getNumber("SigPnd", 16)&^tracee.FaultSignals
 
 	var robustList [2]uint64 // head and length
 	var rseq struct {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/goentropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 )
@@ -29,6 +30,8 @@ type CPUMask struct {
 	tracer   *tracee.Tracer
 	pid      int
 	features cpufeature.Set
+	// Entropy shares the tracer with the mask. It belongs in the Target of the capture.
+	Entropy goentropy.Tracker
 }
 
 // NewCPUMask attaches to pid, which has one thread. The mask takes effect when
@@ -36,7 +39,7 @@ type CPUMask struct {
 func NewCPUMask(tracer *tracee.Tracer, pid int, features cpufeature.Set) (*CPUMask, error) {
 	const options = unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
 	_, err := tracer.Seize(pid, options)
-	return &CPUMask{tracer, pid, features&cpufeature.Detect() | cpufeature.SnapshotFormat2}, err
+	return &CPUMask{tracer: tracer, pid: pid, features: features&cpufeature.Detect() | cpufeature.SnapshotFormat2}, err
 }
 
 // GetVisibleFeatures returns the features that the process has been shown. They
@@ -73,12 +76,16 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		if err := thread.StepToSyscallStop(); err != nil {
 			return err
 		}
-		if err := m.setCPUIDEnabled(thread, 0); err != nil {
+		if err := errors.Join(m.setCPUIDEnabled(thread, 0), m.Entropy.Reset(thread)); err != nil {
 			return err
 		}
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
 		// A new subprocess is not part of the checkpoint.
 		return errors.Join(m.setCPUIDEnabled(thread, 1), thread.Detach(0))
+	case stop.Event == unix.PTRACE_EVENT_STOP:
+		return errors.Join(m.Entropy.SetBreakpoints(thread), thread.Continue(0))
+	case stop.Event == 0 && stop.Signal == unix.SIGTRAP:
+		return m.Entropy.HandleTrap(thread)
 	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
 		return m.emulateCPUID(thread)
 	case stop.Event == 0:

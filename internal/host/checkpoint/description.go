@@ -83,6 +83,8 @@ type Process struct {
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
+	// EntropyCallSites drew values that no copy renews. They are not stored.
+	EntropyCallSites []string `json:"-"`
 	// ClosedPeers are the remote addresses of the connections that a copy finds closed. They are not stored.
 	ClosedPeers []netip.AddrPort `json:"-"`
 }

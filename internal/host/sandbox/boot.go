@@ -97,7 +97,10 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 			return err
 		}
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
-		process, err = s.capture(ctx, tracer, directory, logInfo.Sys().(*syscall.Stat_t).Ino, poll, metadata{
+		target := checkpoint.Target{
+			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, Entropy: &mask.Entropy,
+		}
+		process, err = s.capture(ctx, tracer, directory, target, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
 			ClosesConnection: poll.ClosesConnection,
 			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
@@ -111,7 +114,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	}
 	allowlist, err := network.ParseAllowlist(spec.AllowEgress)
 	info.Output, info.ClosedConnections = s.session.TakeInitOutput(), allowlist.DescribePeers(process.ClosedPeers)
-	info.EntropyCallSites = s.session.EntropyCallSites()
+	info.EntropyCallSites = slices.Concat(s.session.EntropyCallSites(), process.EntropyCallSites)
 	return info, err
 }
 
@@ -128,12 +131,12 @@ func (s *Sandbox) initializeWithMask(ctx context.Context, spec Spec, mask *check
 	return poll, err
 }
 
-func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory string, logInode uint64, poll runtimeapi.Poll, settings metadata) (*checkpoint.Process, error) {
+func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory string, target checkpoint.Target, settings metadata) (*checkpoint.Process, error) {
 	encoded, err := json.Marshal(settings)
 	if err != nil {
 		return nil, err
 	}
-	target := checkpoint.Target{PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInode, Metadata: encoded}
+	target.Metadata = encoded
 	defer context.AfterFunc(ctx, s.Kill)()
 	process, err := checkpoint.Capture(ctx, tracer, target, directory)
 	if err != nil {

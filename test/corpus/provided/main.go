@@ -23,6 +23,9 @@ var programs = map[string]func() handler{
 	"zstd":               newZstd,
 	"pebble":             newPebble,
 	"random":             newRandom,
+	"variable_seeds":     newVariableSeeds,
+	"constant_seeds":     newConstantSeeds,
+	"large_heap":         newLargeHeap,
 	"hooks":              newHooks,
 	"egress":             newEgress,
 }

@@ -134,8 +134,8 @@ func (t *Thread) WaitInterrupted() error {
 		if err != nil || stop.Event == unix.PTRACE_EVENT_STOP {
 			return err
 		}
-		if stop.Event != 0 || stop.Signal == unix.SIGSEGV {
-			stop.Signal = 0 // a fault recurs when the thread next runs
+		if stop.Event != 0 || FaultSignals&(1<<stop.Signal>>1) != 0 {
+			stop.Signal = 0
 		}
 		if err := errors.Join(t.Interrupt(), t.Continue(stop.Signal)); err != nil {
 			return err

@@ -1,0 +1,113 @@
+package goentropy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math"
+	"math/rand"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// math/rand.rngSource is two indexes and then a ring of its last outputs.
+	ringOffset, ringLength, tapDistance = 16, 607, 273
+	// maxReplayCount bounds the outputs that are computed to recognize a source.
+	maxReplayCount = 1 << 24
+
+	// maxArgumentDistance is the length of the code that allocates a source and calls Seed, in bytes.
+	maxArgumentDistance = 96
+	maxClockSeedAge     = 3 * time.Minute
+	// The default generator of oklog/ulid reads its source through a buffer that is allocated next.
+	ulidPackage                           = "github.com/oklog/ulid"
+	ulidBufferBytes, ulidSearchRangeBytes = 4096, 4 << 20
+)
+
+// source is a math/rand.rngSource whose seed differs between fresh processes.
+type source struct {
+	seed   int64
+	isULID bool
+	// drawIndexes select the elements of Tracker.draws that its renewal covers.
+	drawIndexes []int
+}
+
+func (t *Tracker) recordSeed(memory io.ReaderAt, address uint64, seed int64, frames []frame) {
+	delete(t.sources, address)
+	if len(frames) == 0 {
+		return
+	}
+	seeded := source{seed: seed, isULID: strings.HasPrefix(frames[0].function.Name, ulidPackage), drawIndexes: []int{len(t.draws)}}
+	if !isClockReading(seed) {
+		last := len(t.draws) - 1
+		if last < 0 || !t.draws[last].isOriginOf(memory, seed, frames[0]) {
+			return
+		}
+		seeded.drawIndexes = append(seeded.drawIndexes, last)
+	}
+	t.sources[address] = seeded
+	t.draws = append(t.draws, draw{frames: frames})
+}
+
+// isOriginOf reports whether seed, which call passes to a source, is the value that d drew.
+func (d draw) isOriginOf(memory io.ReaderAt, seed int64, call frame) bool {
+	if math.MinInt32 <= seed && seed <= math.MaxUint32 {
+		return false
+	}
+	if d.buffer != 0 {
+		const signBit = 1 << 63
+		drawn := readBytes(memory, d.buffer, 8)
+		return (binary.LittleEndian.Uint64(drawn)^uint64(seed))&^signBit == 0 || (binary.BigEndian.Uint64(drawn)^uint64(seed))&^signBit == 0
+	}
+	// The result of a top-level function is not visible, so it must be the source's argument: NewSource(rand.Int63()).
+	return d.isNumber && call.returnAddress-d.frames[0].returnAddress < maxArgumentDistance
+}
+
+func isClockReading(seed int64) bool {
+	return slices.ContainsFunc([]time.Time{time.Unix(seed, 0), time.UnixMilli(seed), time.UnixMicro(seed), time.Unix(0, seed)},
+		func(reading time.Time) bool { return time.Since(reading).Abs() < maxClockSeedAge })
+}
+
+// locate returns nothing unless address still holds the source, which the collector may have freed.
+func (s source) locate(memory io.ReaderAt, address uint64) []Span {
+	var state struct {
+		Tap, Feed uint64
+		Ring      [ringLength]uint64
+	}
+	if binary.Read(io.NewSectionReader(memory, int64(address), ringOffset+8*ringLength), binary.LittleEndian, &state) != nil ||
+		state.Tap >= ringLength || state.Feed != (state.Tap+ringLength-tapDistance)%ringLength {
+		return nil
+	}
+	// The whole ring must continue the seed's sequence.
+	var next [ringLength]uint64
+	for index := range next {
+		state.Tap, state.Feed = (state.Tap+ringLength-1)%ringLength, (state.Feed+ringLength-1)%ringLength
+		state.Ring[state.Feed] += state.Ring[state.Tap]
+		next[index] = state.Ring[state.Feed]
+	}
+	reference := rand.New(rand.NewSource(s.seed))
+	for outputCount := 0; reference.Uint64() != next[0]; outputCount++ {
+		if outputCount == maxReplayCount {
+			return nil
+		}
+	}
+	if slices.ContainsFunc(next[1:], func(output uint64) bool { return output != reference.Uint64() }) {
+		return nil
+	}
+	spans := []Span{{address + ringOffset, 8 * ringLength}}
+	if s.isULID {
+		spans = append(spans, s.locateULIDBuffer(memory, address)...)
+	}
+	return spans
+}
+
+func (s source) locateULIDBuffer(memory io.ReaderAt, sourceAddress uint64) []Span {
+	expected := make([]byte, ulidBufferBytes)
+	_, _ = rand.New(rand.NewSource(s.seed)).Read(expected) // never fails
+	start := sourceAddress &^ (ulidSearchRangeBytes - 1)
+	if offset := bytes.Index(readBytes(memory, start, 2*ulidSearchRangeBytes), expected); offset >= 0 {
+		return []Span{{start + uint64(offset), ulidBufferBytes}}
+	}
+	return nil
+}
