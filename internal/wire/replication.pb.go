@@ -644,7 +644,9 @@ type AppliedState struct {
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Replicas *ReplicaSet            `protobuf:"bytes,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Local to a replica: selects the key prefix that holds the records.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Absent in a state that a binary of cluster version 1 wrote.
+	Checksum      *StateChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,120 @@ func (x *AppliedState) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *AppliedState) GetChecksum() *StateChecksum {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
+// StateChecksum holds sums of the hashes of records.
+type StateChecksum struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Unbucketed uint64                 `protobuf:"fixed64,1,opt,name=unbucketed,proto3" json:"unbucketed,omitempty"`
+	// By bucket ID.
+	Buckets       map[uint64]uint64 `protobuf:"bytes,2,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateChecksum) Reset() {
+	*x = StateChecksum{}
+	mi := &file_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateChecksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateChecksum) ProtoMessage() {}
+
+func (x *StateChecksum) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
+func (*StateChecksum) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StateChecksum) GetUnbucketed() uint64 {
+	if x != nil {
+		return x.Unbucketed
+	}
+	return 0
+}
+
+func (x *StateChecksum) GetBuckets() map[uint64]uint64 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// ChecksumSample is the total of a replica's StateChecksum after the entry at an index.
+type ChecksumSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Total         uint64                 `protobuf:"fixed64,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumSample) Reset() {
+	*x = ChecksumSample{}
+	mi := &file_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumSample) ProtoMessage() {}
+
+func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
+func (*ChecksumSample) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChecksumSample) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ChecksumSample) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type PeerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first frame of a stream only.
@@ -725,7 +841,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +853,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +866,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -815,7 +931,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +943,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +956,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -889,7 +1005,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1017,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1030,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -962,7 +1078,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1090,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1103,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1005,14 +1121,15 @@ type ReplicaReport struct {
 	// The replica has caught up with everything that it may have acknowledged before its start.
 	IsRecovered bool `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	// Leaders only: the configuration equals the placement, and all replicas are recovered and current.
-	IsFullyReplicated bool `protobuf:"varint,5,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
+	IsFullyReplicated bool              `protobuf:"varint,5,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
+	Checksums         []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1141,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1154,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1075,6 +1192,13 @@ func (x *ReplicaReport) GetIsFullyReplicated() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetChecksums() []*ChecksumSample {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 type GroupMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1090,7 +1214,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1226,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1239,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1157,18 +1281,19 @@ func (x *GroupMessage) GetPollAnswer() *RecoveryPoll {
 type RecoveryPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the polling replica at its start and repeated in answers.
-	Nonce         uint64      `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64      `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Replicas      *ReplicaSet `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Nonce         uint64            `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term          uint64            `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm      uint64            `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64            `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Replicas      *ReplicaSet       `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Checksums     []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1305,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1318,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1231,6 +1356,13 @@ func (x *RecoveryPoll) GetReplicas() *ReplicaSet {
 	return nil
 }
 
+func (x *RecoveryPoll) GetChecksums() []*ChecksumSample {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
 type SnapshotPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1244,7 +1376,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1388,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1401,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1307,7 +1439,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1451,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1464,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1381,7 +1513,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1525,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1538,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1439,7 +1571,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1583,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1596,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1483,7 +1615,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1627,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1640,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1531,7 +1663,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1675,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1688,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1603,7 +1735,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1747,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1760,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1693,7 +1825,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1837,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1850,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1809,14 +1941,26 @@ const file_replication_proto_rawDesc = "" +
 	"ReplicaSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x06R\blearners\"\x8a\x01\n" +
+	"\blearners\x18\x03 \x03(\x06R\blearners\"\xbf\x01\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\breplicas\x18\x03 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xc8\x02\n" +
+	"generation\x123\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x17.burst.v1.StateChecksumR\bchecksum\"\xab\x01\n" +
+	"\rStateChecksum\x12\x1e\n" +
+	"\n" +
+	"unbucketed\x18\x01 \x01(\x06R\n" +
+	"unbucketed\x12>\n" +
+	"\abuckets\x18\x02 \x03(\v2$.burst.v1.StateChecksum.BucketsEntryR\abuckets\x1a:\n" +
+	"\fBucketsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"<\n" +
+	"\x0eChecksumSample\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x06R\x05total\"\xc8\x02\n" +
 	"\tPeerFrame\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x125\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x17.burst.v1.PeerHeartbeatR\theartbeat\x126\n" +
@@ -1838,27 +1982,29 @@ const file_replication_proto_rawDesc = "" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\"B\n" +
 	"\vStoreReport\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\xa9\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\xe1\x01\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12.\n" +
-	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\"\xc8\x01\n" +
+	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
+	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\"\xc8\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
 	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\x12*\n" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
-	"pollAnswer\"\xa6\x01\n" +
+	"pollAnswer\"\xde\x01\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
-	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\"s\n" +
+	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x126\n" +
+	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
@@ -1930,7 +2076,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -1943,78 +2089,85 @@ var file_replication_proto_goTypes = []any{
 	(*GroupPlacement)(nil),      // 8: burst.v1.GroupPlacement
 	(*ReplicaSet)(nil),          // 9: burst.v1.ReplicaSet
 	(*AppliedState)(nil),        // 10: burst.v1.AppliedState
-	(*PeerFrame)(nil),           // 11: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 12: burst.v1.PeerHello
-	(*PeerHeartbeat)(nil),       // 13: burst.v1.PeerHeartbeat
-	(*StoreReport)(nil),         // 14: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 15: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 16: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 17: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 18: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 19: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 20: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 21: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 22: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 23: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 24: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 25: burst.v1.GroupStatus
-	nil,                         // 26: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 27: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 28: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 29: burst.v1.StoreDirectory.RemovalsEntry
-	(*Store)(nil),               // 30: burst.v1.Store
-	(*Empty)(nil),               // 31: burst.v1.Empty
+	(*StateChecksum)(nil),       // 11: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),      // 12: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),           // 13: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
+	(*PeerHeartbeat)(nil),       // 15: burst.v1.PeerHeartbeat
+	(*StoreReport)(nil),         // 16: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 17: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 18: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 19: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 20: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 21: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 22: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 23: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 24: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 25: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 26: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 27: burst.v1.GroupStatus
+	nil,                         // 28: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 29: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 30: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 31: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 32: burst.v1.StateChecksum.BucketsEntry
+	(*Store)(nil),               // 33: burst.v1.Store
+	(*Empty)(nil),               // 34: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	30, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	26, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	27, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	33, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	28, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	29, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	6,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	7,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	28, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	29, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	30, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	31, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
 	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	9,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	12, // 9: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	13, // 10: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
-	4,  // 11: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	16, // 12: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	30, // 13: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	6,  // 14: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
-	14, // 15: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	15, // 16: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	17, // 17: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	17, // 18: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	9,  // 19: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	19, // 20: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	10, // 21: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	12, // 22: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	24, // 23: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	25, // 24: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	7,  // 25: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	8,  // 26: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	5,  // 27: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 28: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	31, // 29: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	31, // 30: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	11, // 31: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	18, // 32: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	31, // 33: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	22, // 34: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	21, // 35: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 36: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	31, // 37: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	4,  // 38: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	31, // 39: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	31, // 40: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	23, // 41: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	31, // 42: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	18, // 43: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	36, // [36:44] is the sub-list for method output_type
-	28, // [28:36] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	32, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	14, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	15, // 12: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
+	4,  // 13: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
+	18, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	33, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	6,  // 16: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
+	16, // 17: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 18: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	12, // 19: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	19, // 20: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	19, // 21: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	9,  // 22: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	12, // 23: burst.v1.RecoveryPoll.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 24: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	10, // 25: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 26: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	26, // 27: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	27, // 28: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	7,  // 29: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	8,  // 30: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	5,  // 31: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 32: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	34, // 33: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	34, // 34: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	13, // 35: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	20, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	34, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	24, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	23, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	34, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	4,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	34, // 43: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	34, // 44: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	25, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	34, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	20, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2029,7 +2182,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -2,6 +2,13 @@
 // that a state machine imports neither Raft nor Pebble.
 package kv
 
+// A bucket is the records whose keys start with BucketTable and the same big-endian 64-bit ID. Buckets are
+// for bulk deletion, and a group should have few.
+const (
+	BucketTable       = 'r'
+	BucketPrefixBytes = 1 + 8
+)
+
 // Reader reads the records of one group. It is valid only during the call that received it.
 type Reader interface {
 	// Get returns a copy of the value of key, and whether it exists.
@@ -16,7 +23,8 @@ type ReadWriter interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
-	// DeleteRange deletes the keys that Scan would visit.
+	// DeleteRange deletes the keys that Scan would visit. It reads them, unless start and end are the
+	// prefixes of two successive buckets.
 	DeleteRange(start, end []byte)
 }
 

@@ -94,7 +94,7 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 	}
 	e := group.replica.engine
 	return e.db.runWhileOpen(func() error {
-		return exportState(e.db, &wire.SnapshotHeader{Group: request.Group}, func(part *wire.SnapshotPart) error {
+		return e.exportState(&wire.SnapshotHeader{Group: request.Group}, func(part *wire.SnapshotPart) error {
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
 				return err
 			}

@@ -61,6 +61,8 @@ type Config struct {
 	DeadStoreTimeout time.Duration
 	// MaxLogBytes bounds the log that a group keeps for a lagging replica. The default is 64 MiB.
 	MaxLogBytes int
+	// ScrubInterval is the idle time in one background pass over all records. The default is 1 hour.
+	ScrubInterval time.Duration
 	// TrustDisk lets this store vote without an answer from every peer. It is off because a disk that
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// restarted while another is lost for good. See journal/store-recovery.md.

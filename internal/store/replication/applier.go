@@ -34,7 +34,9 @@ type applier struct {
 
 	// state is replaced, never modified. Writers hold mutex.
 	state atomic.Pointer[wire.AppliedState]
-	mutex sync.Mutex
+	// samples follows state in the same way.
+	samples atomic.Pointer[checksumSamples]
+	mutex   sync.Mutex
 	// needsLoad is set when the machine's memory does not match state. Guarded by mutex.
 	needsLoad bool
 }
@@ -44,6 +46,7 @@ func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
 	state := &wire.AppliedState{}
 	readMessage(db, makeGroupKey(kindApplied, groupID), state)
 	a.state.Store(state)
+	a.samples.Store(newChecksumSamples(state))
 	// Other generations are snapshots whose transfer was interrupted.
 	db.write(pebble.NoSync, func(batch *pebble.Batch) {
 		all, current := makeGroupKey(kindRecord, groupID), makeRecordPrefix(groupID, state.Generation)
@@ -95,7 +98,8 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation}
 	batch := a.db.NewIndexedBatch()
 	defer batch.Close()
-	records := newRecordWriter(batch, prefix)
+	records, samples := newRecordWriter(batch, prefix), *a.samples.Load()
+	records.checksum = decodeChecksum(previous.Checksum)
 	for _, job := range jobs {
 		for _, entry := range job.entries {
 			if entry.GetIndex() != state.Index+1 {
@@ -108,13 +112,16 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 				records.close()
 				return fmt.Errorf("group %d has a command at index %d that this binary cannot apply; upgrade it: %w", a.groupID, state.Index, err)
 			}
+			samples.record(state.Index, records.checksum.getTotal())
 		}
 	}
 	records.close()
 	if state.Index != previous.Index {
+		state.Checksum = records.checksum.encode()
 		writeMessage(batch, makeGroupKey(kindApplied, a.groupID), state)
 		mustSucceed(batch.Commit(pebble.NoSync))
 		a.state.Store(state)
+		a.samples.Store(&samples)
 	}
 	return nil
 }
@@ -145,6 +152,7 @@ func (a *applier) install(state *wire.AppliedState, hardState *raftpb.HardState)
 	defer a.mutex.Unlock()
 	// Concurrent reads compare generations afterwards, so the switch precedes the deletion.
 	previous := a.state.Swap(state)
+	a.samples.Store(newChecksumSamples(state))
 	a.db.write(pebble.NoSync, func(batch *pebble.Batch) {
 		deletePrefix(batch, makeRecordPrefix(a.groupID, previous.Generation))
 		writeBaseState(batch, a.groupID, state, hardState)

@@ -102,7 +102,9 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	for groupID, state := range states {
 		batch := db.NewIndexedBatch()
 		records := newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation))
+		records.checksum = decodeChecksum(state.Checksum)
 		err := amend(groupID, records)
+		state.Checksum = records.checksum.encode()
 		records.close()
 		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
@@ -142,7 +144,7 @@ func importBackup(db *database, input protodelim.Reader) (*wire.BackupHeader, ma
 		} else if current == nil {
 			return nil, nil, errors.New("records precede their group's header")
 		}
-		if err := importPart(db, makeRecordPrefix(current.Group, current.State.Generation), part.Records); err != nil {
+		if err := importPart(db, current, part.Records); err != nil {
 			return nil, nil, err
 		}
 		if part.IsLast {

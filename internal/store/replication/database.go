@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -28,30 +27,32 @@ const (
 	memTableBytes       = 32 << 20
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
-	// verificationTimeout bounds the check of block checksums at start. Later reads check the rest.
-	verificationTimeout = time.Second
 )
 
 var (
-	errStopped       = status.Error(codes.Unavailable, "this store is not running")
-	errUnknownFormat = errors.New("unsupported format")
-	errMarkedCorrupt = fmt.Errorf("an earlier run found a checksum mismatch: %w", pebble.ErrCorruption)
+	errStopped          = status.Error(codes.Unavailable, "this store is not running")
+	errUnknownFormat    = errors.New("unsupported format")
+	errChecksumMismatch = errors.New("checksum mismatch")
 )
 
 // database is the Pebble instance of a store.
 type database struct {
 	*pebble.DB
+	fileSystem vfs.FS
+	path       string
+	// chain is used by one goroutine at a time: the one that starts the store, then the log writer.
+	chain writeChain
 	// clusterVersion is the value of formatKey, or is queued to become it.
 	clusterVersion atomic.Uint32
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
 }
 
-// openOrReplaceDatabase opens the database. If it is damaged and other stores hold copies, it keeps
-// the files under another name for diagnosis and starts empty.
+// openOrReplaceDatabase opens the database. If it is damaged, it keeps the files under another name and
+// starts empty. Such a store can only join its cluster, and never bootstraps one.
 func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error) {
 	db, err := openDatabase(ctx, config)
-	if err == nil || !isDamage(err) || len(config.Stores) < replicaCount {
+	if err == nil || !isDamage(err) {
 		return db, err
 	}
 	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
@@ -67,37 +68,44 @@ func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error
 // Pebble does not mark every parse error as corruption, so this excludes the other causes.
 func isDamage(err error) bool {
 	var errno syscall.Errno
-	isSystemError := errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
-	return !isSystemError && !errors.Is(err, errUnknownFormat)
+	isSystemError := errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
+	return !isSystemError && !errors.Is(err, errUnknownFormat) && !errors.Is(err, context.Canceled)
 }
 
+// openDatabase verifies and opens the database, and adds what data of cluster version 1 lacks.
 func openDatabase(ctx context.Context, config Config) (*database, error) {
-	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
-	markerPath := config.FileSystem.PathJoin(path, corruptionMarkerName)
-	if _, err := config.FileSystem.Stat(markerPath); err == nil {
-		return nil, fmt.Errorf("open database %s: %w", path, errMarkedCorrupt)
-	}
-	var isServing atomic.Bool
-	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		marker, err := config.FileSystem.Create(markerPath, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = marker.Close()
-		}
-		if isServing.Load() {
-			panic(errors.Join(fmt.Errorf("store database is corrupt; restart this store to rebuild it: %s", info), err))
-		}
-	}}
-	instance, err := pebble.Open(path, options)
+	path, startTime := config.FileSystem.PathJoin(config.DataDirectory, databaseName), time.Now()
+	contents, err := verifyDatabase(ctx, config, path)
 	if err != nil {
+		return nil, fmt.Errorf("verify database %s: %w", path, err)
+	}
+	config.Logger.Info("verified the store database", "duration", time.Since(startTime))
+	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
+	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) }}
+	if db.DB, err = pebble.Open(path, options); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
-	db := &database{DB: instance}
-	if err := db.verify(config.SupportedVersion); err != nil {
-		return nil, errors.Join(fmt.Errorf("verify database %s: %w", path, err), db.Close())
+	if file, err := config.FileSystem.OpenReadWrite(config.FileSystem.PathJoin(path, syncedFileName), vfs.WriteCategoryUnspecified); err == nil {
+		db.chain.file = file
 	}
-	isServing.Store(true)
+	db.clusterVersion.Store(max(contents.clusterVersion, clusterversion.Initial))
+	db.write(pebble.Sync, func(batch *pebble.Batch) {
+		writeClusterVersion(batch, db.clusterVersion.Load())
+		for groupID, state := range contents.migratedStates {
+			writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
+		}
+	})
 	return db, nil
+}
+
+// markCorrupt makes the next start discard the database, and returns the error with which to stop.
+func (d *database) markCorrupt(cause error) error {
+	marker, err := d.fileSystem.Create(d.fileSystem.PathJoin(d.path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = marker.Close()
+	}
+	return errors.Join(fmt.Errorf("store database is damaged; restart this store to rebuild it: %w", cause), err)
 }
 
 func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
@@ -113,7 +121,9 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		MaxOpenFiles:                4096,
+		// An idle store must reclaim the space of expired results too.
+		FlushDelayDeleteRange: 5 * time.Second,
+		MaxOpenFiles:          4096,
 	}
 	// Value separation would halve the latency of commits beside 6 MB entries. It is off because Pebble
 	// 2.1.7 panics on a damaged blob file before it reports the corruption, so the store could never be
@@ -127,36 +137,6 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	return options
 }
 
-// verify reads records until verificationTimeout, and checks or sets the format version.
-func (d *database) verify(supportedVersion uint32) error {
-	iterator, err := d.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	deadline := time.Now().Add(verificationTimeout)
-	for isValid := iterator.First(); isValid && time.Now().Before(deadline); isValid = iterator.Next() {
-		if _, err = iterator.ValueAndErr(); err != nil {
-			break
-		}
-	}
-	if err := errors.Join(err, iterator.Close()); err != nil {
-		return err
-	}
-	tag, closer, err := d.Get(formatKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		d.clusterVersion.Store(clusterversion.Initial)
-		return d.Set(formatKey, []byte{clusterversion.Initial}, pebble.Sync)
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	if len(tag) != 1 || uint32(tag[0]) > supportedVersion {
-		return fmt.Errorf("%w: the data has version %v, and this binary supports up to %d; upgrade it", errUnknownFormat, tag, supportedVersion)
-	}
-	d.clusterVersion.Store(uint32(tag[0]))
-	return nil
-}
-
 // runWhileOpen runs function unless the database is closed. Unlike a plain read lock, it never waits.
 func (d *database) runWhileOpen(function func() error) error {
 	if !d.closeMutex.TryRLock() {
@@ -168,6 +148,9 @@ func (d *database) runWhileOpen(function func() error) error {
 
 func (d *database) close() error {
 	d.closeMutex.Lock()
+	if d.chain.file != nil {
+		_ = d.chain.file.Close()
+	}
 	return d.Close()
 }
 
@@ -176,7 +159,18 @@ func (d *database) write(options *pebble.WriteOptions, fill func(*pebble.Batch))
 	batch := d.NewBatch()
 	defer batch.Close()
 	fill(batch)
+	d.commit(batch, options)
+}
+
+// commit makes a synced batch the next write of the chain.
+func (d *database) commit(batch *pebble.Batch, options *pebble.WriteOptions) {
+	if options.Sync {
+		d.chain.extend(batch)
+	}
 	mustSucceed(batch.Commit(options))
+	if options.Sync {
+		d.chain.recordSync()
+	}
 }
 
 // mustSucceed stops the process after a storage error; see the package comment.
@@ -202,9 +196,11 @@ func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
 	iterator, err := reader.NewIter(&lookupOptions)
 	mustSucceed(err)
 	defer func() { mustSucceed(iterator.Close()) }()
-	return seekValue(iterator, key)
+	value, exists := seekValue(iterator, key)
+	return bytes.Clone(value), exists
 }
 
+// seekValue returns the value of key, which is valid until the iterator moves.
 func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool) {
 	if !iterator.SeekPrefixGE(key) {
 		mustSucceed(iterator.Error())
@@ -212,7 +208,7 @@ func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool) {
 	}
 	value, err := iterator.ValueAndErr()
 	mustSucceed(err)
-	return bytes.Clone(value), true
+	return value, true
 }
 
 func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/store/clusterversion"
@@ -33,7 +34,7 @@ func BenchmarkMissingKey(b *testing.B) {
 		db.write(pebble.NoSync, func(batch *pebble.Batch) {
 			for j := range uint64(batchLength) {
 				_, _ = random.Read(value[:100])
-				newRecordWriter(batch, prefix).Set(binary.BigEndian.AppendUint64(nil, (i*batchLength+j)*keyStep), value)
+				newRecordWriter(batch, prefix).insert(binary.BigEndian.AppendUint64(nil, (i*batchLength+j)*keyStep), value)
 			}
 		})
 	}
@@ -61,7 +62,7 @@ func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
 	require.NoError(t, spareLogs.prepare(t.Context(), "/data/"+databaseName))
 	value := make([]byte, 100<<10)
 	for count := range byte(20) { // enough for several memtables, which start small
-		db.write(pebble.Sync, func(batch *pebble.Batch) { newRecordWriter(batch, []byte{kindRecord}).Set([]byte{count}, value) })
+		db.write(pebble.Sync, func(batch *pebble.Batch) { newRecordWriter(batch, []byte{kindRecord}).insert([]byte{count}, value) })
 	}
 	require.Less(t, len(spareLogs.spares), spareLogCount)
 
@@ -81,10 +82,24 @@ func TestStoreWithDamagedDatabaseBootstrapsNoCluster(t *testing.T) {
 	require.ErrorContains(t, node.Run(t.Context()), "restore a backup")
 }
 
+func TestNewerPebbleFormatIsNeitherOpenedNorReplaced(t *testing.T) {
+	disk := vfs.NewMem()
+	config := Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest}
+	db, err := openDatabase(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, db.close())
+	marker, _, err := atomicfs.LocateMarker(disk, db.path, "format-version")
+	require.NoError(t, err)
+	require.NoError(t, marker.Move((pebble.FormatNewest + 1).String()))
+	_, err = openOrReplaceDatabase(t.Context(), config)
+	require.ErrorContains(t, err, "Pebble format")
+	require.ErrorIs(t, err, errUnknownFormat)
+}
+
 func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, openTestDatabase(t, disk, "/data").Set(formatKey, []byte{clusterversion.Latest + 1}, pebble.Sync))
-	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest, Stores: make([]*wire.Store, replicaCount)}
+	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest}
 	_, err := openOrReplaceDatabase(t.Context(), config)
 	require.ErrorIs(t, err, errUnknownFormat)
 }

@@ -96,6 +96,7 @@ func (e *engine) run() error {
 	for _, r := range e.orderedReplicas {
 		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
 	}
+	e.spawn(e.scrub)
 	e.connectMembers()
 	e.runLoop()
 	for _, r := range e.orderedReplicas {
@@ -176,12 +177,14 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	report := &wire.StoreReport{}
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
+			r.discardIfOutvoted(r.getReportedChecksums)
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
 				Group:             r.groupID,
 				Term:              r.getTerm(),
 				IsLeader:          r.leadership != nil,
 				IsRecovered:       r.isRecovered(),
 				IsFullyReplicated: r.leadership != nil && r.reconcile(),
+				Checksums:         r.listChecksums(),
 			})
 		}
 	}

@@ -13,6 +13,7 @@ const (
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindRecord    = 's' // group, generation, state machine key -> value
+	kindChain     = 'w' // number of the last synced write -> nothing
 )
 
 var (

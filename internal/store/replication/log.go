@@ -33,7 +33,7 @@ type logSlot struct {
 // event loop. The first slot, in memory and on disk, is the last compacted entry; only its position
 // is used.
 type stableLog struct {
-	db        *database
+	db        pebble.Reader
 	groupID   uint32
 	baseIndex uint64
 	slots     []logSlot
@@ -43,7 +43,7 @@ type stableLog struct {
 	cachedByteCount int
 }
 
-func loadStableLog(db *database, groupID uint32) *stableLog {
+func loadStableLog(db pebble.Reader, groupID uint32) *stableLog {
 	l := &stableLog{db: db, groupID: groupID}
 	scanRange(db, makeLogKey(groupID, 0), makeLogKey(groupID, math.MaxUint64), func(key, value []byte) bool {
 		index, term := decodeEntryPosition(key, value)

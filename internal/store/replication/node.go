@@ -49,6 +49,7 @@ func completeConfig(config Config) (Config, error) {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, 140*time.Millisecond)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
 	config.SupportedVersion = cmp.Or(config.SupportedVersion, clusterversion.Latest)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
@@ -79,7 +80,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	config, spareLogs := n.config, newSpareLogFS(n.config.FileSystem)
 	config.FileSystem = spareLogs
 	db, err := openOrReplaceDatabase(ctx, config)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.close()) }()

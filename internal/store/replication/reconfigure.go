@@ -22,12 +22,13 @@ func (r *replica) getPlacement() []uint64 {
 	return r.engine.directory.Placements[r.groupID].GetStoreIds()
 }
 
-// listCurrentReplicas returns the replicas that are healthy, recovered and keeping up with the leader.
+// listCurrentReplicas returns the replicas that are healthy, recovered, keeping up with the leader and
+// not known to differ from it.
 func (r *replica) listCurrentReplicas() []uint64 {
 	var ids []uint64
 	for id, progress := range r.getProgress() {
 		isKeepingUp := progress.State == tracker.StateReplicate && progress.Match >= r.leadership.checkedCommitIndex
-		if isKeepingUp && r.engine.isHealthy(id) && (id == r.engine.storeID || r.engine.peers[id].hasRecovered(r.groupID)) {
+		if isKeepingUp && !haveConflict(r.listChecksums(), r.getReportedChecksums(id)) && r.engine.isHealthy(id) && (id == r.engine.storeID || r.engine.peers[id].hasRecovered(r.groupID)) {
 			ids = append(ids, id)
 		}
 	}

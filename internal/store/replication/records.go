@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
 )
 
 // recordReader implements kv.Reader for the keys under prefix.
@@ -28,13 +31,15 @@ func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
 	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
 }
 
-// recordWriter implements kv.ReadWriter. Reading requires an indexed batch, and a call of close afterwards.
+// recordWriter implements kv.ReadWriter on an indexed batch. It needs a call of close afterwards.
 type recordWriter struct {
 	recordReader
 	batch *pebble.Batch
 	// lookups serves every Get, because opening an iterator costs as much as a seek. Its view of the
 	// database stays current, as nothing else writes under prefix.
 	lookups *pebble.Iterator
+	// checksum follows the writes. The caller sets it to that of the records before them.
+	checksum checksum
 }
 
 func newRecordWriter(batch *pebble.Batch, prefix []byte) *recordWriter {
@@ -42,6 +47,12 @@ func newRecordWriter(batch *pebble.Batch, prefix []byte) *recordWriter {
 }
 
 func (w *recordWriter) Get(key []byte) ([]byte, bool) {
+	value, exists := w.lookUp(key)
+	return bytes.Clone(value), exists
+}
+
+// lookUp returns the value of key, which is valid until the next call.
+func (w *recordWriter) lookUp(key []byte) ([]byte, bool) {
 	if w.lookups == nil {
 		var err error
 		w.lookups, err = w.batch.NewIter(&lookupOptions)
@@ -59,6 +70,15 @@ func (w *recordWriter) close() {
 }
 
 func (w *recordWriter) Set(key, value []byte) {
+	if previous, exists := w.lookUp(key); exists {
+		w.checksum.remove(key, previous)
+	}
+	w.insert(key, value)
+}
+
+// insert sets a key that does not exist. It reads nothing, so the batch need not be indexed.
+func (w *recordWriter) insert(key, value []byte) {
+	w.checksum.add(key, value)
 	operation := w.batch.SetDeferred(len(w.prefix)+len(key), len(value))
 	copy(operation.Key[copy(operation.Key, w.prefix):], key)
 	copy(operation.Value, value)
@@ -66,10 +86,24 @@ func (w *recordWriter) Set(key, value []byte) {
 }
 
 func (w *recordWriter) Delete(key []byte) {
-	mustSucceed(w.batch.Delete(slices.Concat(w.prefix, key), nil))
+	if previous, exists := w.lookUp(key); exists {
+		w.checksum.remove(key, previous)
+		mustSucceed(w.batch.Delete(slices.Concat(w.prefix, key), nil))
+	}
 }
 
 func (w *recordWriter) DeleteRange(start, end []byte) {
+	scanStart := start
+	startID, isStartBucketed := findBucket(start)
+	endID, isEndBucketed := findBucket(end)
+	if isStartBucketed && isEndBucketed && len(start) == kv.BucketPrefixBytes && startID < endID {
+		delete(w.checksum.buckets, startID)
+		scanStart = makePrefixEnd(start)
+	}
+	w.Scan(scanStart, end, func(key, value []byte) bool {
+		w.checksum.remove(key, value)
+		return true
+	})
 	lower, upper := w.makeBounds(start, end)
 	deleteRange(w.batch, lower, upper)
 }

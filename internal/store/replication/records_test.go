@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"testing"
@@ -8,7 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
 )
 
 func TestRecordWriterBehavesLikeAMap(t *testing.T) {
@@ -19,7 +23,15 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 		generation--
 		records, expected := newRecordWriter(db.NewIndexedBatch(), prefix), map[string]string{}
 		defer func() { records.close() }()
-		keys := rapid.StringOfN(rapid.RuneFrom([]rune("abc")), 0, 2, -1)
+		makeBucketPrefix := func(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id)) }
+		bucketIDs, shortKeys := rapid.Uint64Range(254, 257), rapid.StringOfN(rapid.RuneFrom([]rune("abrs")), 0, 2, -1)
+		keys := rapid.OneOf(shortKeys, rapid.Just(makeBucketPrefix(256)[:8]), rapid.Custom(func(t *rapid.T) string {
+			return makeBucketPrefix(bucketIDs.Draw(t, "bucket")) + shortKeys.Draw(t, "suffix")
+		}))
+		deleteRange := func(start, end string) {
+			records.DeleteRange([]byte(start), []byte(end))
+			maps.DeleteFunc(expected, func(key, _ string) bool { return start <= key && key < end })
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := keys.Draw(t, "key"), keys.Draw(t, "value")
@@ -32,9 +44,18 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 				delete(expected, key)
 			},
 			"delete range": func(t *rapid.T) {
-				start, end := keys.Draw(t, "start"), keys.Draw(t, "end")+"a"
-				records.DeleteRange([]byte(start), []byte(end))
-				maps.DeleteFunc(expected, func(key, _ string) bool { return start <= key && key < end })
+				deleteRange(keys.Draw(t, "start"), keys.Draw(t, "end")+"a")
+			},
+			"delete bucket": func(t *rapid.T) {
+				id := bucketIDs.Draw(t, "bucket")
+				deleteRange(makeBucketPrefix(id), makeBucketPrefix(id+1))
+			},
+			"": func(t *rapid.T) {
+				var sum checksum
+				for key, value := range expected {
+					sum.add([]byte(key), []byte(value))
+				}
+				require.True(t, proto.Equal(sum.encode(), records.checksum.encode()), "the checksum must follow every write")
 			},
 			"get": func(t *rapid.T) {
 				for _, key := range rapid.SliceOfN(keys, 1, 6).Draw(t, "keys") {
@@ -50,7 +71,9 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 				if rapid.Bool().Draw(t, "flush") {
 					require.NoError(t, db.Flush())
 				}
+				sum := records.checksum
 				records = newRecordWriter(db.NewIndexedBatch(), prefix)
+				records.checksum = sum
 			},
 			"scan": func(t *rapid.T) {
 				actual := map[string]string{}

@@ -59,11 +59,13 @@ func (r *replica) isHeld() bool {
 }
 
 func (r *replica) tickRecovery() {
-	if !r.isHeld() {
+	// After a discard, the responses to earlier writes must precede the poll.
+	if !r.isHeld() || r.raw == nil && r.pendingInstallCount > 0 {
 		return
 	}
 	r.recovery.observeReplicas(r.replicas)
 	if r.isRemoved() {
+		r.logger.Info("deleting a replica that has moved to another store")
 		r.discard()
 		return
 	}
@@ -93,7 +95,7 @@ func (r *replica) listPollTargets() []uint64 {
 }
 
 func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
-	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas}
+	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas, Checksums: r.listChecksums()}
 }
 
 func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
@@ -143,7 +145,8 @@ func (r *replica) evaluateAnswers() {
 		}
 	}
 	r.recovery.floor = floor
-	if r.raw != nil {
+	getChecksums := func(id uint64) []*wire.ChecksumSample { return r.recovery.answers[id].GetChecksums() }
+	if r.raw != nil || r.pendingApplyCount > 0 || r.discardIfOutvoted(getChecksums) {
 		return
 	}
 	// A vote for itself, without a campaign, is a vote that nobody can use.
@@ -190,11 +193,11 @@ func (r *replica) isRemoved() bool {
 // discard deletes the log and the state. The term and the newest configuration stay, so that polls
 // from outdated replicas are still answered correctly.
 func (r *replica) discard() {
-	r.logger.Info("deleting a replica that has moved to another store")
 	r.endLeadership()
 	state := &wire.AppliedState{Replicas: r.recovery.newestReplicas, Generation: rand.Uint64()}
 	r.raw, r.recovery, r.election = nil, newRecovery(state.Replicas), election{}
 	r.softState, r.replicatedIndex = raft.SoftState{}, 0
+	clear(r.emptyAppends)
 	r.hardState = &raftpb.HardState{Term: r.hardState.Term}
 	r.adoptState(state)
 	r.queueWrite(&logWrite{replica: r, installed: state, hardState: r.hardState})

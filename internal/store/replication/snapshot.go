@@ -27,59 +27,64 @@ const (
 	snapshotRetryDelay  = 100 * time.Millisecond
 )
 
-// exportState passes a consistent copy of a group's state to send, as header and further parts.
-func exportState(db *database, header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
-	view := db.NewSnapshot()
+// exportState passes a consistent copy of a group's state to send, as header and further parts. It sends
+// the last part only if the records match their checksum.
+func (e *engine) exportState(header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
+	view := e.db.NewSnapshot()
 	defer view.Close()
-	header.State, header.ClusterVersion = &wire.AppliedState{}, db.clusterVersion.Load()
-	if readMessage(view, makeGroupKey(kindApplied, header.Group), header.State); header.State.Index == 0 {
+	state := &wire.AppliedState{}
+	if readMessage(view, makeGroupKey(kindApplied, header.Group), state); state.Index == 0 {
 		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
 	}
+	// The receiver computes its own checksum. One of cluster version 1 would save this one without updating it.
+	header.State = &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas}
+	header.ClusterVersion = e.db.clusterVersion.Load()
 	if err := send(&wire.SnapshotPart{Header: header}); err != nil {
 		return err
 	}
 	var records []byte
-	var err error
-	reader := recordReader{source: view, prefix: makeRecordPrefix(header.Group, header.State.Generation)}
-	reader.Scan(nil, nil, func(key, value []byte) bool {
+	_, err := verifyRecords(view, header.Group, state, func(key, value []byte) (err error) {
 		if records = protowire.AppendBytes(protowire.AppendBytes(records, key), value); len(records) >= snapshotPartBytes {
 			err, records = send(&wire.SnapshotPart{Records: records}), nil
 		}
-		return err == nil
+		return err
 	})
-	if err != nil {
+	if e.failIfDamaged(err); err != nil {
 		return err
 	}
 	return send(&wire.SnapshotPart{Records: records, IsLast: true})
 }
 
-// importRecords stores the parts that follow a header under prefix. The records become durable with
-// the next synced write.
-func importRecords(db *database, prefix []byte, receive func() (*wire.SnapshotPart, error)) error {
+// importRecords stores the parts that follow a header. The records become durable with the next
+// synced write.
+func importRecords(db *database, header *wire.SnapshotHeader, receive func() (*wire.SnapshotPart, error)) error {
 	for {
 		part, err := receive()
 		if err != nil {
 			return err
 		}
-		if err := db.runWhileOpen(func() error { return importPart(db, prefix, part.Records) }); err != nil || part.IsLast {
+		if err := db.runWhileOpen(func() error { return importPart(db, header, part.Records) }); err != nil || part.IsLast {
 			return err
 		}
 	}
 }
 
-func importPart(db *database, prefix, records []byte) error {
+// importPart stores records under the generation of the state in header, and adds them to its checksum.
+func importPart(db *database, header *wire.SnapshotHeader, records []byte) error {
 	batch := db.NewBatch()
 	defer batch.Close()
-	writer := newRecordWriter(batch, prefix)
+	writer := newRecordWriter(batch, makeRecordPrefix(header.Group, header.State.Generation))
+	writer.checksum = decodeChecksum(header.State.Checksum)
 	for len(records) > 0 {
 		key, keySize := protowire.ConsumeBytes(records)
 		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
 		if keySize < 0 || valueSize < 0 {
 			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
 		}
-		writer.Set(key, value)
+		writer.insert(key, value)
 		records = records[keySize+valueSize:]
 	}
+	header.State.Checksum = writer.checksum.encode()
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -121,7 +126,7 @@ func (l *peerLink) sendSnapshot(groupID uint32, term uint64) error {
 	if err != nil {
 		return err
 	}
-	err = exportState(l.engine.db, &wire.SnapshotHeader{Group: groupID, Hello: l.hello, LeaderTerm: term}, func(part *wire.SnapshotPart) error {
+	err = l.engine.exportState(&wire.SnapshotHeader{Group: groupID, Hello: l.hello, LeaderTerm: term}, func(part *wire.SnapshotPart) error {
 		timeout.Reset(snapshotPartTimeout)
 		if err := l.engine.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
 			return err
@@ -153,7 +158,7 @@ func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServe
 	}
 	header.State.Generation = rand.Uint64()
 	prefix := makeRecordPrefix(header.Group, header.State.Generation)
-	if err = importRecords(e.db, prefix, stream.Recv); err == nil {
+	if err = importRecords(e.db, header, stream.Recv); err == nil {
 		err = e.call(func() error { return r.offerSnapshot(header) })
 	}
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 // binary refuses.
 
 // ClusterVersion returns the highest clusterversion whose commands and fields may be submitted.
-func (g *Group) ClusterVersion() uint32 { return g.replica.db.clusterVersion.Load() }
+func (g *Group) ClusterVersion() uint32 { return g.replica.engine.db.clusterVersion.Load() }
 
 // getSupportedVersion returns the highest version that the sender of hello supports.
 func getSupportedVersion(hello *wire.PeerHello) uint32 {

@@ -90,7 +90,7 @@ func (w *logWriter) persist(writes []*logWrite) {
 	if batch.Empty() {
 		return
 	}
-	mustSucceed(batch.Commit(options))
+	w.db.commit(batch, options)
 	duration := time.Since(startTime)
 	if options.Sync {
 		w.metrics.syncDuration.Observe(duration.Seconds())

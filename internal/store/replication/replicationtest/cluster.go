@@ -181,6 +181,12 @@ func (c *Cluster) Kill(index int) {
 	c.disks[index] = disk
 }
 
+// Stop shuts a store down in order, as SIGTERM does.
+func (c *Cluster) Stop(index int) { c.stores[index].stop() }
+
+// Disk returns a store's disk, with its unsynced writes.
+func (c *Cluster) Disk(index int) *vfs.MemFS { return c.disks[index] }
+
 // WaitForExit waits until a store fails, kills what remains of it, and returns its error.
 func (c *Cluster) WaitForExit(index int) (err error) {
 	c.t.Helper()

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func makeOfflineConfig(disk vfs.FS) Config {
+	return Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler), SupportedVersion: clusterversion.Latest}
+}
+
+// DumpDatabase opens a disk as a start does, and returns every key and value, and whether it was replaced.
+func DumpDatabase(disk vfs.FS) (contents map[string]string, isReplaced bool, err error) {
+	db, err := openOrReplaceDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return nil, false, err
+	}
+	contents = map[string]string{}
+	scanRange(db, []byte{0}, []byte{0xff}, func(key, value []byte) bool { contents[string(key)] = string(value); return true })
+	_, statErr := disk.Stat("/data/" + damagedDatabaseName)
+	return contents, statErr == nil, db.close()
+}
+
+// EditRecords changes a group's records on a stopped store's disk. With isChecksumRemoved, the result is what
+// a binary of cluster version 1 writes; otherwise the old checksum stays.
+func EditRecords(disk vfs.FS, groupID uint32, isChecksumRemoved bool, edit func(kv.ReadWriter)) error {
+	db, err := openDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return err
+	}
+	return errors.Join(editRecords(db, groupID, isChecksumRemoved, edit), db.close())
+}
+
+// EditRecords changes the records of a running store without their checksum.
+func (g *Group) EditRecords(edit func(kv.ReadWriter)) error {
+	applier := g.replica.applier
+	applier.mutex.Lock()
+	defer applier.mutex.Unlock()
+	return editRecords(applier.db, applier.groupID, false, edit)
+}
+
+func editRecords(db *database, groupID uint32, isChecksumRemoved bool, edit func(kv.ReadWriter)) error {
+	state, batch := &wire.AppliedState{}, db.NewIndexedBatch()
+	defer batch.Close()
+	if readMessage(db, makeGroupKey(kindApplied, groupID), state); isChecksumRemoved {
+		state.Checksum = nil
+		writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
+	}
+	records := newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation))
+	edit(records)
+	records.close()
+	return batch.Commit(pebble.Sync)
+}
