@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -62,6 +63,7 @@ func listProblems(status api.Status) []string {
 
 func newDrainCommand() *cobra.Command {
 	var undo bool
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "drain NODE",
 		Short: "Move work away from a node, and return when it can be stopped",
@@ -70,14 +72,32 @@ func newDrainCommand() *cobra.Command {
 A node with the store role is removed from the cluster for good. To upgrade one, just restart it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			if err := c.SetDraining(ctx, arguments[0], !undo); err != nil || undo {
-				return err
+			if err := c.SetDraining(ctx, arguments[0], !undo); err != nil {
+				return addProblems(ctx, c, err)
+			} else if undo {
+				return nil
 			}
-			return waitDrained(ctx, c, arguments[0])
+			waitContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			err := waitDrained(waitContext, c, arguments[0])
+			if err != nil && errors.Is(waitContext.Err(), context.DeadlineExceeded) {
+				return addProblems(ctx, c, fmt.Errorf("%s is still draining after %v; repeat the command to wait longer", arguments[0], timeout))
+			}
+			return err
 		}),
 	}
 	command.Flags().BoolVar(&undo, "undo", false, "let a host, scheduler or gateway take work again")
+	command.Flags().DurationVar(&timeout, "timeout", 20*time.Minute, "fail if the node cannot be stopped after this time; it goes on draining")
 	return command
+}
+
+// addProblems appends the cluster's problems, which name causes and remedies, to err.
+func addProblems(ctx context.Context, c *client.Client, err error) error {
+	status, _ := c.GetStatus(ctx) // Without a status, err stands alone.
+	for _, description := range status.Problems {
+		err = fmt.Errorf("%w\nProblem: %s", err, description)
+	}
+	return err
 }
 
 // waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and

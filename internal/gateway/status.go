@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,6 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -34,6 +34,8 @@ type statusCollector struct {
 	nodes  map[string]*api.Node
 	// scheduledHosts are the hosts that have a session with their cell's scheduler.
 	scheduledHosts map[string]bool
+	// replicationViews holds the answers of the stores. Any store answers, also when no group has a leader.
+	replicationViews []*wire.StoreClusterStatus
 }
 
 func (g *Gateway) getStatus(w http.ResponseWriter, r *http.Request) error {
@@ -69,7 +71,6 @@ func (s *statusCollector) run(ctx context.Context) api.Status {
 			}
 		})
 	}
-	startQuery("store replicas", func() error { return s.queryReplication(ctx) })
 	startQuery("origin", func() error { return s.queryOrigin(ctx) })
 	for _, store := range stores {
 		startQuery(store.Name, func() error { return s.queryStore(ctx, store) })
@@ -82,6 +83,7 @@ func (s *statusCollector) run(ctx context.Context) api.Status {
 	}
 	calls.Wait()
 
+	s.addReplication()
 	if missingCount := len(s.view.Hosts()) - len(s.scheduledHosts); missingCount > 0 {
 		s.status.Problems = append(s.status.Problems, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
@@ -125,36 +127,50 @@ func (s *statusCollector) addMembers(role string, members []*wire.Member) {
 }
 
 func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
-	info, err := wire.NewNodeClient(s.Endpoint.Conn(store.Address, transport.ClassControl)).GetNodeInfo(ctx, &wire.Empty{})
+	conn := s.Endpoint.Conn(store.Address, transport.ClassControl)
+	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	view, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
 	s.update(func() {
-		if err == nil {
-			s.nodes[store.Name].URL = info.HttpUrl
+		if s.nodes[store.Name].URL = info.HttpUrl; err == nil {
+			s.replicationViews = append(s.replicationViews, view)
 		}
 	})
 	return err
 }
 
-func (s *statusCollector) queryReplication(ctx context.Context) error {
-	return s.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		response, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
-		if err != nil {
-			return err
+func countLiveStores(view *wire.StoreClusterStatus) (count int) {
+	for _, store := range view.Stores {
+		if store.IsLive {
+			count++
 		}
-		s.update(func() {
-			s.status.FullyReplicated = s.status.FullyReplicated && response.FullyReplicated
-			for _, store := range response.Stores {
-				if node := s.nodes[store.Entry.GetName()]; node != nil {
-					node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
-					node.SupportedVersion = store.SupportedVersion
-				}
-			}
-		})
-		// A single store has nothing to wait for.
-		if !response.FullyReplicated && len(response.Stores) > 1 {
-			return errors.New("not every group has three current replicas")
-		}
-		return nil
+	}
+	return count
+}
+
+// addReplication adds the view of the store that hears the most others. Without any, every store is a problem
+// already. Stores of cluster version 1 describe no problems, so newer ones are preferred.
+func (s *statusCollector) addReplication() {
+	if len(s.replicationViews) == 0 {
+		return
+	}
+	view := slices.MaxFunc(s.replicationViews, func(a, b *wire.StoreClusterStatus) int {
+		return cmp.Or(cmp.Compare(countLiveStores(a), countLiveStores(b)), cmp.Compare(a.ClusterVersion, b.ClusterVersion))
 	})
+	s.status.FullyReplicated = s.status.FullyReplicated && view.FullyReplicated
+	for _, store := range view.Stores {
+		if node := s.nodes[store.Entry.GetName()]; node != nil {
+			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
+			node.SupportedVersion = store.SupportedVersion
+		}
+	}
+	s.status.Problems = append(s.status.Problems, view.Problems...)
+	// A single store has nothing to wait for.
+	if !view.FullyReplicated && len(view.Stores) > 1 {
+		s.status.Problems = append(s.status.Problems, "store replicas: not every group has three current replicas")
+	}
 }
 
 func (s *statusCollector) queryOrigin(ctx context.Context) error {

@@ -925,8 +925,10 @@ type PeerHello struct {
 	Identity     *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The highest cluster version that the sender supports. Zero means 1.
 	SupportedVersion uint32 `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Random for each start of the sender.
+	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHello) Reset() {
@@ -987,6 +989,67 @@ func (x *PeerHello) GetSupportedVersion() uint32 {
 	return 0
 }
 
+func (x *PeerHello) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+// ShutdownRecord is the last write of a store that stops in order.
+type ShutdownRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// By group, the one store that can confirm that no other run has followed.
+	Witnesses     map[uint32]uint64 `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShutdownRecord) Reset() {
+	*x = ShutdownRecord{}
+	mi := &file_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShutdownRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShutdownRecord) ProtoMessage() {}
+
+func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
+func (*ShutdownRecord) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShutdownRecord) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *ShutdownRecord) GetWitnesses() map[uint32]uint64 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 // PeerHeartbeat is sent to every peer on every tick.
 type PeerHeartbeat struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -998,14 +1061,16 @@ type PeerHeartbeat struct {
 	// The sender started with an empty disk and has not been an active store since.
 	IsJoining bool `protobuf:"varint,4,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set on every few heartbeats.
-	Report        *StoreReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report *StoreReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// The last two runs of the receiver that have connected to this run of the sender, in order.
+	ReceiverRunIds []uint64 `protobuf:"fixed64,6,rep,packed,name=receiver_run_ids,json=receiverRunIds,proto3" json:"receiver_run_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1082,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1095,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1068,6 +1133,13 @@ func (x *PeerHeartbeat) GetReport() *StoreReport {
 	return nil
 }
 
+func (x *PeerHeartbeat) GetReceiverRunIds() []uint64 {
+	if x != nil {
+		return x.ReceiverRunIds
+	}
+	return nil
+}
+
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Groups of which the store holds a replica.
@@ -1078,7 +1150,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1162,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1175,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1123,13 +1195,15 @@ type ReplicaReport struct {
 	// Leaders only: the configuration equals the placement, and all replicas are recovered and current.
 	IsFullyReplicated bool              `protobuf:"varint,5,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
 	Checksums         []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The stores whose answer to its recovery poll the replica lacks.
+	AwaitedStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1215,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1228,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1199,6 +1273,13 @@ func (x *ReplicaReport) GetChecksums() []*ChecksumSample {
 	return nil
 }
 
+func (x *ReplicaReport) GetAwaitedStoreIds() []uint64 {
+	if x != nil {
+		return x.AwaitedStoreIds
+	}
+	return nil
+}
+
 type GroupMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1214,7 +1295,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1307,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1320,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1281,19 +1362,21 @@ func (x *GroupMessage) GetPollAnswer() *RecoveryPoll {
 type RecoveryPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the polling replica at its start and repeated in answers.
-	Nonce         uint64            `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64            `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64            `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64            `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Replicas      *ReplicaSet       `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Checksums     []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	Nonce     uint64            `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term      uint64            `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64            `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64            `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Replicas  *ReplicaSet       `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Checksums []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	// The replica has applied a configuration of four voters, and its log holds no later one.
+	HasFourVoters bool `protobuf:"varint,7,opt,name=has_four_voters,json=hasFourVoters,proto3" json:"has_four_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1388,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1401,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1363,6 +1446,13 @@ func (x *RecoveryPoll) GetChecksums() []*ChecksumSample {
 	return nil
 }
 
+func (x *RecoveryPoll) GetHasFourVoters() bool {
+	if x != nil {
+		return x.HasFourVoters
+	}
+	return false
+}
+
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
 type SnapshotPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1376,7 +1466,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1478,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1491,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1439,7 +1529,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1541,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1554,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1513,7 +1603,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1615,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1628,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1571,7 +1661,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1673,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1686,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1615,7 +1705,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1717,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1730,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1657,13 +1747,15 @@ type StoreClusterStatus struct {
 	// Every group has three current replicas, so any one store can be lost.
 	FullyReplicated bool   `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
 	ClusterVersion  uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What needs an operator, with the remedy.
+	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1767,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1780,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1719,6 +1811,13 @@ func (x *StoreClusterStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StoreClusterStatus) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Entry           *StoreEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -1735,7 +1834,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1846,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1859,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1825,7 +1924,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1936,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1949,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1968,35 +2067,44 @@ const file_replication_proto_rawDesc = "" +
 	"\bmessages\x18\x04 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\x05 \x01(\fR\bfragment\x12(\n" +
 	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xbd\x01\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xd4\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
 	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12+\n" +
-	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\"\xdd\x01\n" +
+	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xac\x01\n" +
+	"\x0eShutdownRecord\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
+	"\twitnesses\x18\x02 \x03(\v2'.burst.v1.ShutdownRecord.WitnessesEntryR\twitnesses\x1a<\n" +
+	"\x0eWitnessesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x87\x02\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
 	"\rstalled_ticks\x18\x03 \x01(\rR\fstalledTicks\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
-	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\"B\n" +
+	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
+	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\"B\n" +
 	"\vStoreReport\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\xe1\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\x8d\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12.\n" +
 	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
-	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\"\xc8\x01\n" +
+	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
+	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\"\xc8\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
 	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\x12*\n" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
-	"pollAnswer\"\xde\x01\n" +
+	"pollAnswer\"\x86\x02\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2004,7 +2112,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
 	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x126\n" +
-	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\"s\n" +
+	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12&\n" +
+	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
@@ -2024,12 +2133,13 @@ const file_replication_proto_rawDesc = "" +
 	"\x12ExportGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc6\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xe2\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.burst.v1.StoreStatusR\x06stores\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.burst.v1.GroupStatusR\x06groups\x12)\n" +
 	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\x9a\x02\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x9a\x02\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
@@ -2076,7 +2186,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2093,81 +2203,84 @@ var file_replication_proto_goTypes = []any{
 	(*ChecksumSample)(nil),      // 12: burst.v1.ChecksumSample
 	(*PeerFrame)(nil),           // 13: burst.v1.PeerFrame
 	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
-	(*PeerHeartbeat)(nil),       // 15: burst.v1.PeerHeartbeat
-	(*StoreReport)(nil),         // 16: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 17: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 18: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 19: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 20: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 21: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 22: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 23: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 24: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 25: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 26: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 27: burst.v1.GroupStatus
-	nil,                         // 28: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 29: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 30: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 31: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 32: burst.v1.StateChecksum.BucketsEntry
-	(*Store)(nil),               // 33: burst.v1.Store
-	(*Empty)(nil),               // 34: burst.v1.Empty
+	(*ShutdownRecord)(nil),      // 15: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),       // 16: burst.v1.PeerHeartbeat
+	(*StoreReport)(nil),         // 17: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 18: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 19: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 20: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 21: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 22: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 23: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 24: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 25: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 26: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 27: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 28: burst.v1.GroupStatus
+	nil,                         // 29: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 30: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 31: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 32: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 33: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 34: burst.v1.ShutdownRecord.WitnessesEntry
+	(*Store)(nil),               // 35: burst.v1.Store
+	(*Empty)(nil),               // 36: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	33, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	28, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	29, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	35, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	29, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	30, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	6,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	7,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	30, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	31, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	31, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	32, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
 	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	9,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
 	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	32, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	33, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
 	14, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	15, // 12: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
+	16, // 12: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
 	4,  // 13: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	18, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	33, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	19, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	35, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	6,  // 16: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
-	16, // 17: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 18: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	12, // 19: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	19, // 20: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	19, // 21: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	9,  // 22: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	12, // 23: burst.v1.RecoveryPoll.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 24: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	10, // 25: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 26: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	26, // 27: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	27, // 28: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	7,  // 29: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	8,  // 30: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	5,  // 31: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 32: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	34, // 33: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	34, // 34: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	13, // 35: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	20, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	34, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	24, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	23, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	34, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	4,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	34, // 43: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	34, // 44: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	25, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	34, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	20, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	17, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	18, // 19: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	12, // 20: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	20, // 21: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	20, // 22: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	9,  // 23: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	12, // 24: burst.v1.RecoveryPoll.checksums:type_name -> burst.v1.ChecksumSample
+	22, // 25: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	10, // 26: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 27: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	27, // 28: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	28, // 29: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	7,  // 30: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	8,  // 31: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	5,  // 32: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 33: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	36, // 34: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	36, // 35: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	13, // 36: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	21, // 37: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	36, // 38: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	25, // 39: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	24, // 40: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 41: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	36, // 42: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	4,  // 43: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	36, // 44: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	36, // 45: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	26, // 46: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	36, // 47: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	21, // 48: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	41, // [41:49] is the sub-list for method output_type
+	33, // [33:41] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2182,7 +2295,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

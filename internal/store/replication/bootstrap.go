@@ -21,21 +21,29 @@ const (
 	discoveryTimeout     = time.Second
 	discoveryInterval    = 20 * time.Millisecond
 	discoveryLogInterval = 5 * time.Second
+	// callerTimeout is how long a store that lists only itself waits for a call before it bootstraps.
+	callerTimeout = 500 * time.Millisecond
 )
 
-// discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of
-// any listed store that has one. It bootstraps the cluster only if it is listed itself and every other
-// listed store answers that it has none, so a wiped store can be started with its original flags.
-func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory, error) {
-	others := slices.DeleteFunc(slices.Clone(config.Stores), func(store *wire.Store) bool { return store.Name == config.Endpoint.Name() })
-	isListed := len(others) < len(config.Stores)
-	logTime := time.Now()
+// discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of any
+// store that is listed or that calls this one, as every store of its cluster does. It bootstraps the cluster
+// only if it is listed itself and all others answer that they have none, so a wiped store can be started with
+// its original flags.
+func (n *Node) discoverDirectory(ctx context.Context) (*wire.StoreDirectory, error) {
+	config := n.config
+	listed := slices.DeleteFunc(slices.Clone(config.Stores), func(store *wire.Store) bool { return store.Name == config.Endpoint.Name() })
+	isListed := len(listed) < len(config.Stores)
+	startTime, logTime := time.Now(), time.Now()
 	for {
+		others := slices.Clone(listed)
+		for _, caller := range n.callers.Range {
+			others = append(others, caller.(*wire.Store))
+		}
 		newest, silentNames := queryDirectories(ctx, config.Endpoint, others)
 		if newest != nil {
 			return newest, nil
 		}
-		if isListed && len(silentNames) == 0 {
+		if isListed && len(silentNames) == 0 && (len(others) > 0 || time.Since(startTime) > callerTimeout) {
 			damagedPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
 			if _, err := config.FileSystem.Stat(damagedPath); err == nil {
 				return nil, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
@@ -45,7 +53,8 @@ func discoverDirectory(ctx context.Context, config Config) (*wire.StoreDirectory
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			config.Logger.Warn("waiting for stores: joining needs one running store, bootstrapping needs all", "silent", silentNames)
+			config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
+				"to bootstrap one, all listed stores must run", "silent", silentNames)
 		}
 		if !clock.Sleep(ctx, discoveryInterval) {
 			return nil, ctx.Err()

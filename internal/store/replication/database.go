@@ -121,9 +121,7 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		// An idle store must reclaim the space of expired results too.
-		FlushDelayDeleteRange: 5 * time.Second,
-		MaxOpenFiles:          4096,
+		MaxOpenFiles:                4096,
 	}
 	// Value separation would halve the latency of commits beside 6 MB entries. It is off because Pebble
 	// 2.1.7 panics on a damaged blob file before it reports the corruption, so the store could never be

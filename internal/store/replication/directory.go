@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -41,6 +42,11 @@ func isMember(entry *wire.StoreEntry) bool {
 	return isActive(entry) || entry.GetState() == wire.StoreState_STORE_STATE_DRAINING
 }
 
+// isExpected reports whether a store is a member or becomes one when it returns.
+func isExpected(entry *wire.StoreEntry) bool {
+	return isMember(entry) || entry.GetState() == wire.StoreState_STORE_STATE_DEAD
+}
+
 func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 	var ids []uint64
 	for _, entry := range directory.Entries {
@@ -57,7 +63,7 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	next.Removals = maps.Clone(directory.Removals)
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
-	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
+	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next), directory.Version > 0)
 	return next
 }
 
@@ -112,12 +118,12 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 			continue
 		}
 		e.config.Logger.Info("store changed", "store", entry.Name, "address", entry.Address, "state", entry.State)
-		if isMember(entry) && entry.Name != e.config.Endpoint.Name() {
+		if isExpected(entry) && entry.Name != e.config.Endpoint.Name() {
 			e.connectPeer(entry.Name, entry.Address)
 		}
 	}
 	e.isJoining = e.isJoining && !isActive(findEntry(directory, e.storeID))
-	e.queueWrite(&logWrite{directory: directory})
+	e.queueWrite(&logWrite{key: directoryKey, value: mustMarshal(directory)})
 	e.needsAnnouncement = true
 }
 
@@ -140,7 +146,15 @@ func (e *engine) reconcileDirectory() {
 	}
 	if changed != nil {
 		l.group.Submit(mustMarshal(makeNextDirectory(e.directory, changed)))
+	} else if e.needsMoreReplicas(router.DirectoryGroup) {
+		l.group.Submit(mustMarshal(makeNextDirectory(e.directory)))
 	}
+}
+
+// needsMoreReplicas reports whether a group is placed as in a first directory or in one of cluster version 1.
+func (e *engine) needsMoreReplicas(groupID uint32) bool {
+	expectedCount := min(getReplicaCount(groupID, true), len(listActiveIDs(e.directory)))
+	return e.db.clusterVersion.Load() >= clusterversion.V2 && len(e.directory.Placements[groupID].GetStoreIds()) < expectedCount
 }
 
 // reviewStore returns the entry that a live store should have, or nil if it has it.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,7 @@ type engine struct {
 	published           *atomic.Pointer[wire.StoreDirectory]
 	storeID             uint64
 	hello               *wire.PeerHello
+	lastShutdown        *wire.ShutdownRecord
 	failureTimeoutTicks int
 	writer              *logWriter
 	replicas            map[uint32]*replica
@@ -64,7 +66,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		announcer:           n.announcer,
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
-		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, SupportedVersion: n.config.SupportedVersion},
+		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, SupportedVersion: n.config.SupportedVersion, RunId: rand.Uint64() | 1},
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              make(chan func(), eventQueueLength),
@@ -72,8 +74,10 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		directory:           directory,
 		peers:               map[uint64]*peer{},
 		report:              &wire.StoreReport{},
+		lastShutdown:        &wire.ShutdownRecord{},
 		needsAnnouncement:   true,
 	}
+	readMessage(db, shutdownKey, e.lastShutdown)
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
 	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
@@ -103,7 +107,11 @@ func (e *engine) run() error {
 		r.endLeadership()
 		finishBatches(r.applier.queue.drain(), errStopped)
 	}
-	return e.tasks.Wait()
+	if err := e.tasks.Wait(); err != nil || e.isDiskStalled() {
+		return err
+	}
+	e.recordShutdown()
+	return nil
 }
 
 func (e *engine) runLoop() {
@@ -185,6 +193,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsRecovered:       r.isRecovered(),
 				IsFullyReplicated: r.leadership != nil && r.reconcile(),
 				Checksums:         r.listChecksums(),
+				AwaitedStoreIds:   r.listAwaitedStores(),
 			})
 		}
 	}

@@ -44,12 +44,22 @@ func (s *peerService) GetDirectory(context.Context, *wire.Empty) (*wire.StoreDir
 // admit returns the engine if hello comes from a store of this cluster and is meant for this store.
 func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 	e := s.node.engine.Load()
+	name := s.node.config.Endpoint.Name()
+	isAddressed := hello.GetReceiverName() == name && hello.GetSender() != nil && hello.Sender.Name != name
 	if e == nil {
+		if isAddressed {
+			s.node.callers.Store(hello.Sender.Name, hello.Sender)
+		}
 		return nil, errStopped
 	}
-	name := e.hello.Sender.Name
-	if hello.GetReceiverName() == name && hello.Sender.GetName() != name && proto.Equal(hello.Identity, e.hello.Identity) {
+	if isAddressed && proto.Equal(hello.Identity, e.hello.Identity) {
 		return e, nil
+	}
+	if isAddressed && len(s.node.directory.Load().Entries) == 1 {
+		e.postEvent(func() {
+			e.fail(fmt.Errorf("store %s has bootstrapped a cluster of its own, but store %s counts it as a member of another; to rejoin that one, "+
+				"empty its data directory, and start it with --stores %[2]s=%s", name, hello.Sender.Name, hello.Sender.Address))
+		})
 	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
 		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetIdentity(), name, e.hello.Identity)
@@ -71,6 +81,7 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 	e.postEvent(func() {
 		sender = e.connectPeer(store.GetName(), store.GetAddress())
 		sender.supportedVersion = getSupportedVersion(first.Hello)
+		sender.observeRun(first.Hello.RunId)
 		if sender.attach(inbound); sender.isOutdated() {
 			e.config.Logger.Error("ignoring a store whose binary is too old for the cluster", "store", sender.name,
 				"supported_version", sender.supportedVersion, "cluster_version", e.db.clusterVersion.Load())

@@ -12,12 +12,14 @@ const (
 	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
 	kindLog       = 'l' // group, index -> term, entry type, data
+	kindShutdown  = 'o' // -> wire.ShutdownRecord
 	kindRecord    = 's' // group, generation, state machine key -> value
 	kindChain     = 'w' // number of the last synced write -> nothing
 )
 
 var (
 	directoryKey = []byte{kindDirectory}
+	shutdownKey  = []byte{kindShutdown}
 	formatKey    = []byte{kindFormat}
 )
 

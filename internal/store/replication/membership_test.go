@@ -64,8 +64,13 @@ func TestDeadStoreIsReplacedAndRejoins(t *testing.T) {
 	c.writeAll(2, savedValue)
 	c.Restart(0)
 	c.waitForState(0, wire.StoreState_STORE_STATE_ACTIVE)
-	c.WaitForStatus("each store holds three replicas", func(status *wire.StoreClusterStatus) bool {
-		return status.FullyReplicated && !slices.ContainsFunc(status.Stores, func(store *wire.StoreStatus) bool { return store.ReplicaCount != 3 })
+	c.WaitForStatus("three replicas of two shards and four of two control groups are spread evenly", func(status *wire.StoreClusterStatus) bool {
+		var counts []uint32
+		for _, store := range status.Stores {
+			counts = append(counts, store.ReplicaCount)
+		}
+		slices.Sort(counts)
+		return status.FullyReplicated && slices.Equal(counts, []uint32{3, 3, 4, 4})
 	})
 	c.Kill(1)
 	c.requireAll(1, savedValue)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -26,6 +27,8 @@ type Node struct {
 	announcer *announcer
 	// directory is nil until the disk is read, and has version zero until the cluster is bootstrapped.
 	directory atomic.Pointer[wire.StoreDirectory]
+	// callers holds, by name, the *wire.Store of each store that has called this one before it ran.
+	callers sync.Map
 	// engine is set while the groups run.
 	engine atomic.Pointer[engine]
 }
@@ -91,7 +94,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	isEmpty := !readMessage(db, directoryKey, directory)
 	n.directory.Store(directory)
 	if isEmpty {
-		if directory, err = discoverDirectory(ctx, n.config); ctx.Err() != nil {
+		if directory, err = n.discoverDirectory(ctx); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err

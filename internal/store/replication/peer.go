@@ -9,8 +9,12 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// forgetPeerTicks is the silence after which a store outside the directory is disconnected.
-const forgetPeerTicks = 500
+const (
+	// forgetPeerTicks is the silence after which a store that is not expected back is disconnected.
+	forgetPeerTicks = 500
+	// redialTicks is the period of connection attempts to a silent store. It is well below callerTimeout.
+	redialTicks = 5
+)
 
 // peer is the event loop's view of another store, and its failure detector. Every store sends a heartbeat
 // on every tick. The timeout grows after repeated gaps, so that starved machines do not keep
@@ -25,6 +29,8 @@ type peer struct {
 	connectionCount uint32
 	// supportedVersion comes from the last hello, and is zero before the first.
 	supportedVersion uint32
+	// runIDs holds the runs of the peer that have connected, in order.
+	runIDs []uint64
 
 	// heartbeat and report are the last ones of the inbound stream, or nil.
 	heartbeat    *wire.PeerHeartbeat
@@ -39,7 +45,7 @@ type peer struct {
 func (e *engine) connectMembers() {
 	addresses := map[string]string{}
 	for _, entry := range e.directory.Entries {
-		if isMember(entry) {
+		if isExpected(entry) {
 			addresses[entry.Name] = entry.Address
 		}
 	}
@@ -76,6 +82,10 @@ func (p *peer) getTimeoutTicks() int {
 
 func (p *peer) isLive() bool { return p.heartbeat != nil && p.silentTicks < p.getTimeoutTicks() }
 
+func (p *peer) hasCurrentDirectory() bool {
+	return p.isLive() && p.heartbeat.DirectoryVersion == p.engine.directory.Version
+}
+
 func (p *peer) cannotHearUs() bool { return p.heartbeat.GetIsReceiverSilent() }
 
 func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.isDiskStalled() }
@@ -103,16 +113,20 @@ func (p *peer) tick(report *wire.StoreReport) {
 		p.healthyTicks = 0
 	}
 	p.gaps.tick()
-	if p.silentTicks > forgetPeerTicks && p.inbound == nil && !isMember(findEntry(e.directory, p.id)) {
+	if p.silentTicks > forgetPeerTicks && p.inbound == nil && !isExpected(findEntry(e.directory, p.id)) {
 		p.link.cancel()
 		delete(e.peers, p.id)
 		return
+	}
+	if p.silentTicks%redialTicks == 0 {
+		p.link.reconnectNow()
 	}
 	frame := &wire.PeerFrame{Heartbeat: &wire.PeerHeartbeat{
 		DirectoryVersion: e.directory.Version,
 		IsReceiverSilent: p.silentTicks > p.getTimeoutTicks()+1,
 		StalledTicks:     uint32(e.stalledTicks),
 		IsJoining:        e.isJoining,
+		ReceiverRunIds:   p.listLastRunIDs(),
 		Report:           report,
 	}}
 	if p.isLive() && p.heartbeat.DirectoryVersion < e.directory.Version {

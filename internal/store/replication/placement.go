@@ -8,8 +8,22 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// replicaCount is the number of replicas of a group in a cluster with at least that many stores.
-const replicaCount = 3
+// The numbers of replicas of a group in a cluster with at least that many stores.
+const (
+	replicaCount = 3
+	// controlReplicaCount keeps the catalog and the directory available with one store down and another
+	// restarted. They are needed to remove the first.
+	controlReplicaCount = 5
+)
+
+// getReplicaCount returns how many replicas a group should have. Every release must compute the same first
+// directory, so the control groups of that one are not widened.
+func getReplicaCount(groupID uint32, isWidened bool) int {
+	if isWidened && (groupID == router.CatalogGroup || groupID == router.DirectoryGroup) {
+		return controlReplicaCount
+	}
+	return replicaCount
+}
 
 // listGroupIDs returns the shards, then the catalog and the directory group.
 func listGroupIDs(shardCount uint32) []uint32 {
@@ -22,14 +36,15 @@ func listGroupIDs(shardCount uint32) []uint32 {
 
 // planPlacements spreads replicas and leaders evenly over storeIDs, and moves few of those in previous.
 // It is deterministic.
-func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64) map[uint32]*wire.GroupPlacement {
+func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64, isWidened bool) map[uint32]*wire.GroupPlacement {
 	groupIDs := listGroupIDs(shardCount)
-	groups := make([][]uint64, len(groupIDs))
+	groups, sizes := make([][]uint64, len(groupIDs)), make([]int, len(groupIDs))
 	for i, groupID := range groupIDs {
 		old := previous[groupID].GetStoreIds()
 		groups[i] = subtract(old, subtract(old, storeIDs))
+		sizes[i] = min(getReplicaCount(groupID, isWidened), len(storeIDs))
 	}
-	balanceReplicas(groups, storeIDs)
+	balanceReplicas(groups, sizes, storeIDs)
 	// Shards carry the load, so the other two groups must not distort their balance.
 	leaderCounts := map[uint64]int{}
 	balanceLeaders(groups[:shardCount], leaderCounts)
@@ -46,14 +61,14 @@ func compareBy(counts map[uint64]int) func(a, b uint64) int {
 	return func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) }
 }
 
-// balanceReplicas fills every group, then moves replicas until the stores' counts differ by at most one.
-func balanceReplicas(groups [][]uint64, storeIDs []uint64) {
+// balanceReplicas fills every group to its size, then moves replicas until the stores' counts differ by at most one.
+func balanceReplicas(groups [][]uint64, sizes []int, storeIDs []uint64) {
 	counts := map[uint64]int{}
 	for _, id := range slices.Concat(groups...) {
 		counts[id]++
 	}
 	for i := range groups {
-		for len(groups[i]) < min(replicaCount, len(storeIDs)) {
+		for len(groups[i]) < sizes[i] {
 			id := slices.MinFunc(subtract(storeIDs, groups[i]), compareBy(counts))
 			groups[i] = append(groups[i], id)
 			counts[id]++

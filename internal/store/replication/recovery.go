@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -31,12 +32,16 @@ const (
 //
 // Granting those votes is what lets several stores recover at once: the one with the best log is at
 // its floor already, and the others elect it.
+//
+// One answer may be missing in the two cases of canSkip.
 type recovery struct {
 	nonce   uint64
 	answers map[uint64]*wire.RecoveryPoll
 	// newestReplicas is the newest configuration seen here or in an answer.
 	newestReplicas *wire.ReplicaSet
 	floor          position
+	// witnessID is the witness of the last orderly shutdown, or zero.
+	witnessID uint64
 }
 
 func newRecovery(replicas *wire.ReplicaSet) recovery {
@@ -76,6 +81,8 @@ func (r *replica) tickRecovery() {
 	if r.raw != nil && !isRepollDue {
 		return
 	}
+	// Answers also change without a leader: a configuration may have been applied since.
+	isRepollDue = isRepollDue || r.engine.tickCount%repollIntervalTicks == 0
 	for _, id := range r.listPollTargets() {
 		if isRepollDue || r.recovery.answers[id] == nil {
 			r.engine.peers[id].link.send(&wire.GroupMessage{Group: r.groupID, Poll: r.describe(r.recovery.nonce)})
@@ -107,7 +114,9 @@ func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 			r.restartTerm(sender.id)
 		}
 	}
-	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: r.describe(poll.Nonce)})
+	answer := r.describe(poll.Nonce)
+	answer.HasFourVoters = r.hasFourVoters()
+	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: answer})
 }
 
 // restartTerm makes the leader campaign again, because a follower has lost entries that it had
@@ -127,18 +136,47 @@ func (r *replica) receiveAnswer(sender *peer, answer *wire.RecoveryPoll) {
 	}
 }
 
+// listAwaitedStores returns the poll targets that have not answered, while the replica is not recovered.
+func (r *replica) listAwaitedStores() []uint64 {
+	if r.isRecovered() {
+		return nil
+	}
+	return slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool { return r.recovery.answers[id] != nil })
+}
+
+// canSkip reports whether the replica is safe without the answer of one silent store. It is if its disk is
+// proven, or if the group has four voters: two quorums of three then share a store besides this one.
+func (r *replica) canSkip(silentID uint64) bool {
+	if silent := r.engine.peers[silentID]; silent.silentTicks < silent.getTimeoutTicks() {
+		return false
+	}
+	others := subtract(r.recovery.newestReplicas.Voters, []uint64{r.engine.storeID, silentID})
+	isQuorumRedundant := len(r.getPlacement()) == 4 && len(others) == 2 &&
+		!slices.ContainsFunc(others, func(id uint64) bool { return !r.recovery.answers[id].GetHasFourVoters() })
+	return isQuorumRedundant || r.isDiskProven(silentID)
+}
+
+// hasFourVoters reports whether the group has four voters and the log holds no further change of them.
+func (r *replica) hasFourVoters() bool {
+	if len(r.replicas.GetVoters()) != 4 || r.replicas.Index != r.recovery.newestReplicas.Index || r.pendingInstallCount > 0 {
+		return false
+	}
+	entries, err := r.Entries(r.appliedIndex+1, r.getLast().index+1, math.MaxUint64)
+	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+}
+
 // evaluateAnswers sets the floor and starts Raft once all answers are present.
 func (r *replica) evaluateAnswers() {
 	if r.isRecovered() || r.pendingInstallCount > 0 || len(r.recovery.newestReplicas.GetVoters()) == 0 {
 		return
 	}
 	isTrusted := r.engine.config.TrustDisk && r.engine.tickCount >= trustDiskTicks
+	if awaited := r.listAwaitedStores(); !isTrusted && (len(awaited) > 1 || len(awaited) == 1 && !r.canSkip(awaited[0])) {
+		return
+	}
 	term, floor := r.getTerm(), position{}
 	for _, id := range r.listPollTargets() {
 		answer := r.recovery.answers[id]
-		if answer == nil && !isTrusted {
-			return
-		}
 		term = max(term, answer.GetTerm())
 		if last := (position{answer.GetLastTerm(), answer.GetLastIndex()}); floor.isBefore(last) {
 			floor = last

@@ -71,6 +71,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 	state := r.applier.state.Load()
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, r.getLast()
 	r.recovery = newRecovery(state.Replicas)
+	r.recovery.witnessID = e.lastShutdown.Witnesses[groupID]
 	r.applier.complete = func(jobs []applyJob) { e.postEvent(func() { r.finishApply(jobs) }) }
 	return r
 }

@@ -37,7 +37,7 @@ func (e *engine) getReport(storeID uint64) *wire.StoreReport {
 }
 
 func (e *engine) makeStatus() *wire.StoreClusterStatus {
-	cluster := &wire.StoreClusterStatus{FullyReplicated: true, ClusterVersion: e.db.clusterVersion.Load()}
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true, ClusterVersion: e.db.clusterVersion.Load(), Problems: e.listProblems()}
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
@@ -65,6 +65,7 @@ func (e *engine) makeGroupStatus(r *replica) *wire.GroupStatus {
 			group.Leader, group.Term, group.FullyReplicated = entry.Name, report.Term, report.IsFullyReplicated
 		}
 	}
+	group.FullyReplicated = group.FullyReplicated && !e.needsMoreReplicas(r.groupID)
 	// The leader's report may be older than a failure, a restart or a new placement.
 	for _, id := range r.getPlacement() {
 		if !e.isHealthy(id) || !findReplicaReport(e.getReport(id), r.groupID).GetIsRecovered() {

@@ -30,7 +30,7 @@ func (e *engine) raiseClusterVersion() {
 	for _, entry := range e.directory.Entries {
 		if id := getStoreID(entry.Name); isMember(entry) && id != e.storeID {
 			p := e.peers[id]
-			if !p.isLive() || p.heartbeat.DirectoryVersion != e.directory.Version {
+			if !p.hasCurrentDirectory() {
 				return
 			}
 			version = min(version, p.supportedVersion)
@@ -49,7 +49,7 @@ func (e *engine) adoptClusterVersion(version uint32) bool {
 	if version > e.db.clusterVersion.Load() {
 		e.config.Logger.Info("cluster version raised", "version", version)
 		e.db.clusterVersion.Store(version)
-		e.queueWrite(&logWrite{clusterVersion: version})
+		e.queueWrite(&logWrite{key: formatKey, value: []byte{byte(version)}})
 		e.needsAnnouncement = true
 	}
 	return true

@@ -28,10 +28,8 @@ type logWrite struct {
 	truncatesSuffix bool
 	// compactedIndex, when not zero, is the log's new base.
 	compactedIndex uint64
-	// directory is saved as the store's copy. Such a write has no replica.
-	directory *wire.StoreDirectory
-	// clusterVersion, when not zero, is saved as the format of the disk. Such a write has no replica.
-	clusterVersion uint32
+	// key and value are a record of the whole store. Such a write has no replica, and is synced.
+	key, value []byte
 
 	remoteResponses []addressedMessage
 	localResponses  []*raftpb.Message
@@ -101,12 +99,8 @@ func (w *logWriter) persist(writes []*logWrite) {
 }
 
 func (w *logWrite) addTo(batch *pebble.Batch) {
-	if w.directory != nil {
-		writeMessage(batch, directoryKey, w.directory)
-		return
-	}
-	if w.clusterVersion != 0 {
-		writeClusterVersion(batch, w.clusterVersion)
+	if w.replica == nil {
+		mustSucceed(batch.Set(w.key, w.value, nil))
 		return
 	}
 	groupID := w.replica.groupID

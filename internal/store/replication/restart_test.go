@@ -1,0 +1,181 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func (c *testCluster) waitForProblem(expected string) {
+	c.t.Helper()
+	c.WaitForStatus("a problem says: "+expected, func(status *wire.StoreClusterStatus) bool {
+		return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, expected) })
+	})
+}
+
+func TestLostStoreIsReplacedAlthoughAnotherHasRestarted(t *testing.T) {
+	t.Parallel()
+	for _, storeCount := range []int{4, 5} {
+		for _, remedy := range []string{"drain", "timeout"} {
+			t.Run(fmt.Sprint(storeCount, " stores/", remedy), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, replicationtest.Config{StoreCount: storeCount, ShardCount: 6}, func(store *replicationtest.Store) {
+					if useShortTimeout(store); remedy == "timeout" {
+						store.Config.DeadStoreTimeout = 5 * time.Second
+					}
+				})
+				c.writeAll(1, savedValue)
+				// Both stores hold a replica of the directory.
+				lost := c.Leader(router.DirectoryGroup)
+				c.Kill(lost)
+				restarted := c.Leader(router.DirectoryGroup)
+				c.Kill(restarted)
+				c.Restart(restarted)
+				_, err := c.execute(testTimeout, router.CatalogGroup, operationWrite, 2, savedValue)
+				require.NoError(t, err)
+				if remedy == "drain" {
+					require.NoError(t, replication.RemoveStore(t.Context(), c.routes, getStoreName(lost)))
+				}
+				c.WaitFullyReplicated()
+				c.requireAll(1, savedValue)
+			})
+		}
+	}
+}
+
+func TestOrderlyRestartsNeedOnlyOnePeer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+	c.Kill(2)
+	for round := range byte(4) {
+		c.writeAll(round, savedValue)
+		c.waitUntilRecovered(2)
+		c.Stop(int(round % 2))
+		c.Restart(int(round % 2))
+	}
+	for round := range byte(4) {
+		c.requireAll(round, savedValue)
+	}
+}
+
+// waitUntilRecovered waits until exactly liveCount stores are live, and none has a recovering replica.
+func (c *testCluster) waitUntilRecovered(liveCount int) {
+	c.t.Helper()
+	c.WaitForStatus(fmt.Sprint(liveCount, " stores are live and recovered"), func(status *wire.StoreClusterStatus) bool {
+		stores := slices.DeleteFunc(status.Stores, func(store *wire.StoreStatus) bool { return !store.IsLive })
+		return len(stores) == liveCount && !slices.ContainsFunc(stores, func(store *wire.StoreStatus) bool { return store.RecoveringCount > 0 })
+	})
+}
+
+// Stores 0 and 1 commit a write that store 2 misses. Store 1 then returns to the disk of an earlier orderly
+// shutdown, with store 2 as its only peer.
+func TestRollbackToAnOrderlyShutdownIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	for name, witness := range map[string]int{"the lagging store was the witness": 2, "the lagging store saw no later run": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+			c.writeAll(1, []byte("old"))
+			setCutOff := func(index int) {
+				for other := range 3 {
+					c.network.setLoss(other, index, 1)
+					c.network.setLoss(index, other, 1)
+				}
+				c.waitUntilRecovered(2)
+			}
+			if witness == 2 {
+				setCutOff(0)
+			} else {
+				c.SetIsolated(2, true) // It must not even see the hello of the next run.
+				c.waitUntilRecovered(2)
+			}
+			c.Stop(1)
+			disk := cloneDisk(c.Disk(1))
+			c.network.heal()
+			c.Restart(1)
+			if witness == 2 {
+				c.WaitFullyReplicated()
+				setCutOff(2)
+			}
+			c.writeAll(1, savedValue)
+			c.Kill(0)
+			c.Kill(1)
+			c.SetDisk(1, disk)
+			c.network.heal()
+			c.SetIsolated(2, false)
+			c.Restart(1)
+
+			c.waitForProblem("store-1 has restarted and waits for store-0")
+			_, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
+			require.Error(t, err, "no store that has the write is running")
+			c.Restart(0)
+			c.requireAll(1, savedValue)
+		})
+	}
+}
+
+func TestStatusNamesTheRemedyForARestartWithoutAPeer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+	c.writeAll(1, savedValue)
+	c.Kill(2)
+	c.Kill(1)
+	c.Restart(1)
+	c.waitForProblem("store-1 has restarted and waits for store-2 in 4 groups. Start store-2; if its disk is lost, start it with an empty data directory")
+	c.Wipe(2)
+	c.Restart(2)
+	c.WaitForStatus("no problem is left", func(status *wire.StoreClusterStatus) bool { return status.FullyReplicated && len(status.Problems) == 0 })
+	c.requireAll(1, savedValue)
+}
+
+func TestWipedStoreWithOutdatedStoresRejoins(t *testing.T) {
+	t.Parallel()
+	for name, isAlone := range map[string]bool{"it lists only itself": true, "it lists only a store that is gone": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			isOutdated := false
+			c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
+				if isOutdated && isAlone {
+					store.Config.Stores = store.Config.Stores[:1]
+				} else if isOutdated {
+					gone := transporttest.NewEndpoint(t, "gone") // It never serves.
+					store.Config.Stores = []*wire.Store{{Name: gone.Name(), Address: gone.Address()}}
+				}
+			})
+			c.writeAll(1, savedValue)
+			c.Kill(0)
+			c.Wipe(0)
+			isOutdated = true
+			c.Restart(0)
+			c.WaitFullyReplicated()
+			c.Kill(1)
+			c.requireAll(1, savedValue)
+		})
+	}
+}
+
+func TestStoreThatBootstrappedASecondClusterStops(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	c.AddStore()
+	c.AddStore()
+	c.WaitFullyReplicated()
+	for index := range 3 {
+		c.Kill(index)
+	}
+	c.Wipe(0)
+	c.Restart(0)
+	c.waitForGroup(1)
+	c.Restart(1)
+	require.ErrorContains(t, c.WaitForExit(0), "empty its data directory, and start it with --stores store-1="+c.Addresses()[1])
+}

@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A replica needs no answer from a silent peer if its disk provably has everything that it promised.
+//
+// Each run of a store has a random ID, and each peer remembers, in memory, the runs that connected to it.
+// The last write of an orderly shutdown records the run's ID and, for each recovered replica, one peer that
+// has seen it: the witness. No later run starts that replica without the witness's answer. So if the
+// witness saw no run between the recorded one and the present one, no other run has promised anything.
+//
+// One witness is essential: with two, a run could start through one, be rolled back, and start again
+// through the other. See journal/store-recovery.md.
+
+// observeRun notes the ID of a run that has connected. Runs of cluster version 1 all have ID zero.
+func (p *peer) observeRun(runID uint64) {
+	if runID == 0 || !slices.Contains(p.runIDs, runID) {
+		p.runIDs = append(p.runIDs, runID)
+	}
+}
+
+func (p *peer) listLastRunIDs() []uint64 { return p.runIDs[max(len(p.runIDs)-2, 0):] }
+
+// recordShutdown writes the record, after the log writer has stopped. The witness of each group is the peer
+// that was heard last.
+func (e *engine) recordShutdown() {
+	var writes []*logWrite
+	record := &wire.ShutdownRecord{RunId: e.hello.RunId, Witnesses: map[uint32]uint64{}}
+	for _, r := range e.orderedReplicas {
+		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
+			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
+		})
+		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 {
+			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].silentTicks - e.peers[b].silentTicks })
+			// The term that recovery adopted is otherwise saved only with the next entry.
+			writes = append(writes, &logWrite{replica: r, hardState: &raftpb.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote}})
+		}
+	}
+	e.writer.persist(append(writes, &logWrite{key: shutdownKey, value: mustMarshal(record)}))
+}
+
+// isDiskProven reports whether the replica's witness confirms that the previous run was the recorded one.
+func (r *replica) isDiskProven(silentID uint64) bool {
+	e, witnessID := r.engine, r.recovery.witnessID
+	if r.recovery.answers[witnessID] == nil || e.peers[witnessID] == nil {
+		return false
+	}
+	// A run does start without a witness that has left the directory. That witness may not know it, but the
+	// other members do.
+	for _, entry := range e.directory.Entries {
+		if id := getStoreID(entry.Name); isMember(entry) && id != e.storeID && id != silentID && !e.peers[id].hasCurrentDirectory() {
+			return false
+		}
+	}
+	return slices.Equal(e.peers[witnessID].heartbeat.GetReceiverRunIds(), []uint64{e.lastShutdown.RunId, e.hello.RunId})
+}
