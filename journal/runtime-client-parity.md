@@ -37,7 +37,10 @@ collection would read the whole heap of a copy, so the first test, after 1 ms, i
 `WeakRef`, but it does clear a `WeakSet` entry, in Node.js 18 to 24. Full collections follow from 100 ms, for a context
 that was promoted. They are skipped when the value is a timer, server or stream, which covers the HTTP adapters.
 
-`BenchmarkReuse`, two runs on a 32-core AMD EPYC virtual machine at a load average of 36: an async handler takes 0.43 and
+A handler whose source shows a simple signature, no `arguments`, and only reads of the context's data needs none of
+this, and its value counts at once. The test is a regular expression that errs towards waiting.
+
+`BenchmarkReuse` before that test existed, two runs on a 32-core AMD EPYC virtual machine at a load average of 36: an async handler takes 0.43 and
 0.53 ms (0.43 and 0.48 before), a plain value 0.51 and 0.61 ms, and a plain value with a busy loop 2.2 and 2.7 ms.
 
 ## Python's encoder

@@ -57,7 +57,7 @@ func BenchmarkReuse(b *testing.B) {
 		"python":               python.newInlineFunction(b, ".py", "def handler(event, context): return event"),
 		"node":                 node.newInlineFunction(b, ".js", "exports.handler = async (event) => event;"),
 		"node-value":           node.newInlineFunction(b, ".js", "exports.handler = (event) => event;"),
-		"node-value-busy-loop": node.newInlineFunction(b, ".js", "setInterval(() => {}, 1e6); exports.handler = (event) => event;"),
+		"node-value-busy-loop": node.newInlineFunction(b, ".js", "setInterval(() => {}, 1e6); exports.handler = (...args) => args[0];"),
 	} {
 		restored := f.takeSnapshot()()
 		for size, event := range map[string]string{"small": `{"seat": 12}`, "6MB": `"` + strings.Repeat("x", 6e6) + `"`} {

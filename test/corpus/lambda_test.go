@@ -49,7 +49,7 @@ def handler(event, c):
 		"node environment": {".js", `const { locale, timeZone } = Intl.DateTimeFormat().resolvedOptions();
 			exports.handler = () => [process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs" + parseInt(process.versions.node) + ".x", locale, timeZone];`,
 			`[true, "en-US", "UTC"]`},
-		"node value with a busy event loop": {".js", `setInterval(() => {}, 1000); exports.handler = (e, c) => c.functionName;`, `"corpus"`},
+		"node value with a busy event loop": {".js", `setInterval(() => {}, 1000); const getName = (c) => c.functionName; exports.handler = (e, c) => getName(c);`, `"corpus"`},
 		"node returns a timer":              {".js", `exports.handler = (e, c) => setTimeout(() => c.succeed("real"), 10);`, `"real"`},
 		"node returns a queue length": {".js", `const contexts = []; setInterval(() => contexts.shift()?.succeed("real"), 200);
 			exports.handler = (...args) => contexts.push(args[1]);`, `"real"`},

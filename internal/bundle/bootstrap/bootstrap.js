@@ -13,6 +13,7 @@ const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./err
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
+const { onlyReadsContext } = require("./reachability.js");
 const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
@@ -26,6 +27,7 @@ const WARM_UP_REPLY =
 let client;
 let dryHandler;
 let invocation;
+let returnsAtOnce = false;
 let mayHavePendingCallbacks = true;
 let startErrorPath = "/init/error";
 
@@ -76,7 +78,7 @@ async function startInvocation(connection, handler, onSettled) {
     await runPendingCallbacks();
   }
   mayHavePendingCallbacks = true;
-  invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler);
+  invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, returnsAtOnce);
 }
 
 /**
@@ -195,6 +197,7 @@ async function main() {
   await warmUp();
   startTracking();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
+  returnsAtOnce = onlyReadsContext(handler);
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.
   // It is loaded after the function, which may install its own dispatcher.
   void globalThis.Headers;

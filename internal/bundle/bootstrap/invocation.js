@@ -46,7 +46,8 @@ class Invocation {
     globalThis[REQUEST_ID] = this.#id;
   }
 
-  start(handler) {
+  /** returnsAtOnce is set if handler has no other way to complete than to return. */
+  start(handler, returnsAtOnce) {
     // The callback and the context's methods all refer to this function, and nothing else may.
     const complete = (error, value, waitsForDrain) => this.#complete(error, value, waitsForDrain);
     try {
@@ -60,7 +61,11 @@ class Invocation {
       if (typeof result?.then === "function") {
         result.then(context.succeed, HAS_NODE_24_RULES ? (error) => this.#throw(error) : context.fail);
       } else if (handler.length < 3 && !isHandle(result) && (result !== undefined || HAS_NODE_24_RULES)) {
-        this.#acceptReturnValue(result, new WeakSet().add(complete));
+        if (returnsAtOnce) {
+          this.#succeed(result);
+        } else {
+          this.#acceptReturnValue(result, new WeakSet().add(complete));
+        }
       }
     } catch (error) {
       this.#throw(error);

@@ -1,4 +1,4 @@
-// Tells when nothing refers to a function any longer, so that it can never be called.
+// Tells when a handler's callback and context can no longer complete its invocation.
 "use strict";
 
 const { inspect } = require("node:util");
@@ -7,6 +7,20 @@ const { clearTimeout, gc, setTimeout } = globalThis; // the function may replace
 
 const FIRST_MAJOR_DELAY_MS = 100;
 const BACKOFF_FACTOR = 4;
+
+// The start of a function with at most two parameters, without defaults. The group is the second one.
+const SIMPLE_SIGNATURE = /^\w+\s*=>|^(?:function\s*)?\w*\s*\(\s*(?:\w*|\{[\w\s,:]*\})\s*(?:,\s*(\w+)\s*)?\)/;
+
+/** Reports whether the source of handler shows that it at most reads the context's data. */
+function onlyReadsContext(handler) {
+  const source = Function.prototype.toString.call(handler);
+  const [signature, contextName] = SIMPLE_SIGNATURE.exec(source) ?? [];
+  if (signature === undefined || /\b(?:arguments|eval)\b|\[native code\]/.test(source)) {
+    return false;
+  }
+  const otherUse = new RegExp(`\\b${contextName}\\b(?!\\.(?!succeed|fail|done)\\w)`);
+  return contextName === undefined || !otherUse.test(source.slice(signature.length));
+}
 
 /**
  * Calls onUnreachable once the function in weakSet has been collected, and returns a function that
@@ -31,4 +45,4 @@ function waitUntilUnreachable(weakSet, onUnreachable) {
   return () => clearTimeout(timer);
 }
 
-module.exports = { waitUntilUnreachable };
+module.exports = { onlyReadsContext, waitUntilUnreachable };

@@ -74,6 +74,9 @@ exports.version3 = {
   returnsStringFirst: (_event, context) => setTimeout(context.succeed, 150, "real") && "incidental",
   returnsObjectFirst: (_event, { fail: reject }) => setTimeout(reject, 5, "real") && { incidental: true },
   returnsQueueLength: (...args) => setTimeout(() => queue.shift()(null, "real"), 5) && queue.push(args[2]),
+  argumentsObject() { return setTimeout(arguments[2], 5, null, "real") && 1; },
+  bound: ((_event, context) => setTimeout(context.done, 5, null, "real") && 1).bind(null),
+  computedMethod: (_event, context) => setTimeout(context[["succeed"][0]], 5, "real") && 1,
   defaultParameters: (_event, context = {}, callback = fail) => setTimeout(callback, 5, null, context.functionName) && true,
 };
 
@@ -82,11 +85,12 @@ exports.version4 = {
   value: (event) => ({ event }),
   falsyValue: () => 0,
   valueWithHeldLoop: (_event, context) => holdEventLoop() && context.awsRequestId,
+  valueWithCapturedContext: ({ seat }, context) => setInterval(() => console.log(context.awsRequestId, seat), 1e6) && 1,
   valueThroughWrapper: (...args) => exports.version4.valueWithHeldLoop(...args),
   valueWithKeptContext: (_event, context) => (kept.context = context).awsRequestId,
   valueWithPromotedContext: (_event, context) => {
     kept.objects = Array.from({ length: 2e6 }, () => ({}));
-    return holdEventLoop() && context.awsRequestId;
+    return holdEventLoop() && Object.hasOwn(context, "awsRequestId");
   },
 };
 
