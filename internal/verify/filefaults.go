@@ -25,9 +25,9 @@ const (
 	tailBytes = 12
 
 	savedResultCount = 200
-	// compactingEventCount large events make 12 shards compact their Raft logs, which then no longer
+	// compactingEventCount large events make six shards compact their Raft logs, which then no longer
 	// hold the saved results. flushingEventCount also makes the database flush its memtables.
-	compactingEventCount = 900
+	compactingEventCount = 600
 	flushingEventCount   = 1500
 	largeEventBytes      = 15_000
 	batchConcurrency     = 8

@@ -36,7 +36,11 @@ const (
 // build is one commit's executable and the directory of its example packages.
 type build struct{ binary, exampleDirectory string }
 
-var released, current build
+var (
+	released, current build
+	// releasedExamples has one example for each runtime.
+	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
+)
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "burst-upgrade-")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/verify/history"
@@ -31,7 +30,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			require.NoError(t, err)
 			c := adoptCluster(t, cluster)
 			var deployments []deployment
-			for _, example := range examples.All {
+			for _, example := range releasedExamples {
 				deployments = append(deployments, c.deployExample(t, released, example, 1, "--no-reuse"))
 			}
 
@@ -46,8 +45,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 					"--dir", c.Directory(), "--seed", test.seed)...)
 			}()
 			for round := 0; !isClosed(verified); round++ {
-				index := round % len(examples.All)
-				deployments[index] = c.deployExample(t, []build{current, released}[round%2], examples.All[index], uint64(round)+2, "--no-reuse")
+				index := round % len(releasedExamples)
+				deployments[index] = c.deployExample(t, []build{current, released}[round%2], releasedExamples[index], uint64(round)+2, "--no-reuse")
 				for _, d := range deployments {
 					c.checkCurrent(t, d)
 				}

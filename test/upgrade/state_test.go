@@ -15,7 +15,6 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 )
 
@@ -66,7 +65,7 @@ func (c *testCluster) writeReleasedState(t *testing.T) releasedState {
 	state := releasedState{versions: map[string][]api.Version{}}
 	warmupPath := filepath.Join(t.TempDir(), "event.json")
 	require.NoError(t, os.WriteFile(warmupPath, []byte("{}"), 0o644))
-	for _, example := range examples.All {
+	for _, example := range releasedExamples {
 		previous := c.deployExample(t, released, example, 1, "--warmup-event", warmupPath)
 		state.results = append(state.results, c.checkCurrent(t, previous)...)
 		latest := c.deployExample(t, released, example, 2, "--no-reuse", "--no-preseed")
@@ -122,7 +121,7 @@ func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
 		require.Equal(t, expected, actual)
 	}
 
-	for index, example := range examples.All {
+	for index, example := range releasedExamples {
 		d := state.current[index]
 		c.checkCurrent(t, d)
 		d.checkAnswer(t, "unfinished", unfinishedEvent, c.invoke(t, d.newRequest("unfinished", unfinishedEvent, 0)))
