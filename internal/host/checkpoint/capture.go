@@ -9,12 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/checkpoint/goentropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
@@ -31,20 +29,22 @@ type Target struct {
 	RuntimeAPIClient *net.TCPAddr
 	// LogInode identifies the pipe that carries the process's output.
 	LogInode uint64
+	// InitialLimits are those that the host gave the process.
+	InitialLimits Limits
 	// Metadata is stored as Process.Metadata.
 	Metadata json.RawMessage
-	// Entropy has observed the process since its start.
-	Entropy *goentropy.Tracker
 }
 
 // capture is the state of one call to Capture.
 type capture struct {
 	ctx     context.Context
 	target  Target
+	mask    *CPUMask
 	process Process
 
 	threads        []*tracee.Thread // the main thread first
 	memory         *os.File         // /proc/PID/mem
+	goProgram      *goProgram       // nil for any other program
 	areas          []area
 	syscallAddress uint64 // a SYSCALL instruction in the process
 	scratchAddress uint64 // a page for the results of injected calls
@@ -52,15 +52,15 @@ type capture struct {
 	temporaryPaths map[fileID]string
 }
 
-// Capture writes a checkpoint of target into directory and kills the process.
+// Capture writes a checkpoint of target, which mask traces, into directory and kills the process.
 // State that cannot be restored gives an *UnsupportedError.
-func Capture(ctx context.Context, tracer *tracee.Tracer, target Target, directory string) (*Process, error) {
+func Capture(ctx context.Context, mask *CPUMask, target Target, directory string) (*Process, error) {
 	c := &capture{
-		ctx: ctx, target: target, data: &dataFiles{directory: directory},
+		ctx: ctx, target: target, mask: mask, data: &dataFiles{directory: directory},
 		process:        Process{Version: formatVersion, Metadata: target.Metadata},
 		temporaryPaths: map[fileID]string{},
 	}
-	err := c.captureAll(tracer)
+	err := c.captureAll()
 	c.process.DataFileCount = len(c.data.files)
 	if err = errors.Join(err, c.data.close()); err != nil {
 		return nil, err
@@ -72,21 +72,26 @@ func Capture(ctx context.Context, tracer *tracee.Tracer, target Target, director
 	return &c.process, os.WriteFile(filepath.Join(directory, DescriptionFile), encoded, 0o644)
 }
 
-func (c *capture) captureAll(tracer *tracee.Tracer) (err error) {
+func (c *capture) captureAll() (err error) {
 	// Capturing drains pipes and overwrites registers.
 	defer func() { _ = unix.Kill(c.target.PID, unix.SIGKILL) }()
-	if err := c.stopThreads(tracer); err != nil {
-		return fmt.Errorf("stop threads: %w", err)
+	if c.process.AuxVector, err = os.ReadFile(c.procPath("auxv")); err != nil {
+		return errors.Join(c.rejectExitedMainThread(), err)
 	}
 	if c.memory, err = os.OpenFile(c.procPath("mem"), os.O_RDWR, 0); err != nil {
-		return err
+		return errors.Join(c.rejectExitedMainThread(), err)
 	}
 	defer c.memory.Close()
 	for _, step := range []struct {
 		subject string
 		run     func() error
 	}{
-		{"subprocesses", c.rejectSubprocesses},
+		// Work that is in progress at the checkpoint is repeated by every copy.
+		{"an idle process", func() error { return c.runUntil(c.isQuiescent, quiescenceTimeout) }},
+		{"stopped threads", c.stopThreads},
+		{"the Go program", func() (err error) { c.goProgram, err = c.openGoProgram(); return err }},
+		{"an idle Go collector", c.settleGoCollector},
+		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
 		{"threads", c.captureThreads},
 		{"signal actions", c.captureSignalActions},
@@ -94,6 +99,9 @@ func (c *capture) captureAll(tracer *tracee.Tracer) (err error) {
 		{"/tmp", c.captureTemporaryDirectory},
 		{"descriptors", c.captureFiles},
 		{"attributes", c.captureAttributes},
+		{"clocks", c.captureClocks},
+		{"resource limits", c.captureLimits},
+		{"process settings", c.captureProcessSettings},
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.prepareGoRuntime},
 		{"Go generators", c.prepareGoGenerators},
@@ -107,69 +115,29 @@ func (c *capture) captureAll(tracer *tracee.Tracer) (err error) {
 	return nil
 }
 
-func (c *capture) rejectSubprocesses() error {
-	entries, err := os.ReadDir(c.procPath("root/proc"))
-	if err != nil {
-		return err
-	}
-	self, err := readFields(c.procPath("status"))
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil || pid == 1 || pid == self.getLastNumber("NSpid") {
-			continue
-		}
-		status, err := readFields(c.procPath("root/proc", entry.Name(), "status"))
-		if err == nil && !strings.HasPrefix(status.getText("State"), "Z") {
-			return newUnsupportedError("subprocess %d (%s), which is still running: wait for it during initialization, or start it in the handler",
-				pid, status.getText("Name"))
-		}
-	}
-	return nil
-}
-
-var restoredLimits = []int{
-	unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_STACK, unix.RLIMIT_NOFILE, unix.RLIMIT_AS,
-}
-
-func (c *capture) captureAttributes() error {
+func (c *capture) captureAttributes() (err error) {
 	p := &c.process
 	status, err := readFields(c.procPath("status"))
 	if err != nil {
 		return err
 	}
-	if status.getLastNumber("Seccomp_filters") > countInheritedFilters() {
-		return newUnsupportedError("a seccomp filter that the function installed")
-	}
 	p.Umask, p.PendingSignals = status.getNumber("Umask", 8), status.getNumber("ShdPnd", 16)
+	if p.SignalQueue, err = readSignalQueue(c.threads[0], unix.PTRACE_PEEKSIGINFO_SHARED, &p.PendingSignals); err != nil {
+		return fmt.Errorf("read pending signals: %w", err)
+	}
 	if p.Executable, err = c.resolvePath(c.procPath("exe")); err != nil {
 		return err
 	}
-	if p.WorkingDirectory, err = c.resolvePath(c.procPath("cwd")); err != nil {
-		return err
-	}
-	p.Limits = map[int]unix.Rlimit{}
-	for _, resource := range restoredLimits {
-		var limit unix.Rlimit
-		if err := c.query(c.threads[0], &limit, unix.SYS_GETRLIMIT, uint64(resource), c.scratchAddress); err != nil {
-			return err
-		}
-		p.Limits[resource] = limit
-	}
-	var monotonic, bootTime unix.Timespec
-	err = errors.Join(
-		c.query(c.threads[0], &monotonic, unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, c.scratchAddress),
-		c.query(c.threads[0], &bootTime, unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, c.scratchAddress))
-	p.Clocks = Clocks{time.Duration(monotonic.Nano()) + coarseClockLag, time.Duration(bootTime.Nano()) + coarseClockLag}
+	p.WorkingDirectory, err = c.resolvePath(c.procPath("cwd"))
 	return err
 }
 
-// countInheritedFilters returns this process's seccomp filters plus the sandbox's.
-func countInheritedFilters() int {
-	status, _ := readFields("/proc/self/status")
-	return status.getLastNumber("Seccomp_filters") + 1
+// captureClocks follows the reading of timers, so that none fires early in a copy.
+func (c *capture) captureClocks() error {
+	now := ReadClocks()
+	c.process.CapturedAt = time.Now().Add(coarseClockLag).Round(0)
+	c.process.Clocks = Clocks{now.Monotonic + coarseClockLag, now.BootTime + coarseClockLag}
+	return nil
 }
 
 func (c *capture) captureLayout() error {
@@ -188,6 +156,5 @@ func (c *capture) captureLayout() error {
 	c.process.Layout = Layout{
 		field(26), field(27), field(45), field(46), field(47), heapEnd, field(28), field(48), field(49), field(50), field(51),
 	}
-	c.process.AuxVector, err = os.ReadFile(c.procPath("auxv"))
-	return err
+	return nil
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
 const kcmpFile = 0 // KCMP_FILE
@@ -27,6 +30,16 @@ func (f *openFile) newUnsupportedError(reason string) error {
 	return newUnsupportedError("descriptor %d (%s): %s", f.number, f.link, reason)
 }
 
+// poll returns the events that are ready now.
+func (f *openFile) poll(events int16) (int16, error) {
+	for {
+		state := []unix.PollFd{{Fd: int32(f.local), Events: events}}
+		if _, err := unix.Poll(state, 0); !errors.Is(err, unix.EINTR) {
+			return state[0].Revents, os.NewSyscallError("poll", err)
+		}
+	}
+}
+
 func (c *capture) captureFiles() error {
 	files, err := c.listOpenFiles()
 	defer func() {
@@ -39,6 +52,9 @@ func (c *capture) captureFiles() error {
 	}
 	var pipes, connectedSockets []*openFile
 	for _, file := range files {
+		if err := rejectSignalDrivenIO(file); err != nil {
+			return err
+		}
 		saved := File{Ends: []End{file.End}}
 		switch {
 		case strings.HasPrefix(file.link, "pipe:") && file.stat.Ino == c.target.LogInode:
@@ -88,8 +104,10 @@ func (c *capture) listOpenFiles() (files []*openFile, err error) {
 		}
 		flags := file.info.getNumber("flags", 8)
 		descriptor := Descriptor{Number: uint64(number), CloseOnExec: flags&unix.O_CLOEXEC != 0}
-		if i := slices.IndexFunc(files, func(other *openFile) bool { return c.isDuplicate(file, other) }); i >= 0 {
-			files[i].Descriptors = append(files[i].Descriptors, descriptor)
+		if original, err := c.findDuplicate(file, files); err != nil {
+			return files, err
+		} else if original != nil {
+			original.Descriptors = append(original.Descriptors, descriptor)
 			continue
 		}
 		file.End = End{Flags: flags &^ unix.O_CLOEXEC, Descriptors: []Descriptor{descriptor}}
@@ -104,22 +122,57 @@ func (c *capture) listOpenFiles() (files []*openFile, err error) {
 	return files, nil
 }
 
-func (c *capture) isDuplicate(a, b *openFile) bool {
-	if a.link != b.link {
-		return false
+// findDuplicate returns the one of files that has the description of file, or nil.
+func (c *capture) findDuplicate(file *openFile, files []*openFile) (*openFile, error) {
+	for _, other := range files {
+		if other.link != file.link {
+			continue
+		}
+		if isSame, err := isSameObject(c.target.PID, c.target.PID, kcmpFile, file.number, other.number); isSame || err != nil {
+			return other, err
+		}
 	}
-	pid := uintptr(c.target.PID)
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, pid, pid, kcmpFile, uintptr(a.number), uintptr(b.number), 0)
-	return errno == 0 && order == 0
+	return nil, nil
+}
+
+func rejectSignalDrivenIO(file *openFile) error {
+	if file.Flags&unix.O_PATH != 0 {
+		return nil
+	}
+	owner, err := unix.FcntlInt(uintptr(file.local), unix.F_GETOWN, 0)
+	if owner != 0 || err != nil || file.Flags&unix.O_ASYNC != 0 { // a process group's negative ID reads as an error
+		return file.newUnsupportedError("signal-driven I/O (O_ASYNC, F_SETOWN or F_NOTIFY) is not supported")
+	}
+	return nil
+}
+
+// describeDirectoryPosition accepts the start and the end, because offsets are specific to a file system.
+func describeDirectoryPosition(file *openFile, saved *File) error {
+	if saved.Value == 0 {
+		return nil
+	}
+	byteCount, err := unix.Getdents(file.local, make([]byte, stub.PageSize))
+	if byteCount > 0 {
+		return file.newUnsupportedError("the directory has been read in part; finish or close the listing")
+	}
+	saved.Value, saved.IsExhausted = 0, true
+	if errors.Is(err, unix.ENOENT) { // it has been removed
+		saved.IsExhausted, err = false, nil
+	}
+	return err
 }
 
 func (c *capture) describePath(file *openFile, saved *File) (err error) {
-	if file.stat.Mode&unix.S_IFMT == unix.S_IFIFO {
-		return file.newUnsupportedError("named pipes are not supported")
-	}
 	saved.Kind, saved.Value = KindPath, file.info.getNumber("pos", 10)
-	if file.stat.Mode&unix.S_IFMT == unix.S_IFDIR {
-		saved.Value = 0 // directory offsets are specific to a file system
+	switch translated := c.process.translatePath(file.link); {
+	case strings.HasPrefix(translated, "/proc/self/task/"):
+		return file.newUnsupportedError("files of other threads are not supported")
+	case file.stat.Mode&unix.S_IFMT == unix.S_IFIFO:
+		return file.newUnsupportedError("named pipes are not supported")
+	case file.stat.Mode&unix.S_IFMT == unix.S_IFDIR:
+		if err := describeDirectoryPosition(file, saved); err != nil {
+			return err
+		}
 	}
 	for _, line := range file.info["lock"] {
 		lock, isSupported := parseLock(line)
@@ -151,7 +204,10 @@ func describeAnonymousInode(file *openFile, all []*openFile, saved *File) error 
 	switch strings.TrimPrefix(file.link, "anon_inode:") {
 	case "[eventfd]":
 		saved.Kind, saved.Value = KindEventFD, file.info.getNumber("eventfd-count", 16)
-		if file.info.getText("eventfd-semaphore") == "1" {
+		isSemaphore, err := probeSemaphore(file.local)
+		if err != nil {
+			return fmt.Errorf("probe eventfd %d: %w", file.number, err)
+		} else if isSemaphore {
 			saved.Options = unix.EFD_SEMAPHORE
 		}
 	case "[signalfd]":
@@ -161,15 +217,30 @@ func describeAnonymousInode(file *openFile, all []*openFile, saved *File) error 
 		if err := unix.TimerfdGettime(file.local, saved.Timer); err != nil {
 			return fmt.Errorf("read timerfd %d: %w", file.number, err)
 		}
-		if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(file.local), Events: unix.POLLIN}}, 0); ready > 0 {
+		events, err := file.poll(unix.POLLIN)
+		if events != 0 {
 			saved.Timer.Value = unix.Timespec{Nsec: 1}
 		}
+		return err
 	case "[eventpoll]":
 		return describeEpoll(file, all, saved)
 	default:
 		return file.newUnsupportedError("this type is not supported; open it in the handler or in an after-restore hook")
 	}
 	return nil
+}
+
+// probeSemaphore changes the counter of an eventfd. Before Linux 6.5, procfs does not show EFD_SEMAPHORE.
+func probeSemaphore(descriptor int) (bool, error) {
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return false, err
+	}
+	counter := binary.LittleEndian.AppendUint64(nil, 2)
+	if _, err := unix.Write(descriptor, counter); err != nil && !errors.Is(err, unix.EAGAIN) { // or it is far above 2
+		return false, err
+	}
+	_, err := unix.Read(descriptor, counter)
+	return binary.LittleEndian.Uint64(counter) == 1, err
 }
 
 func describeEpoll(file *openFile, all []*openFile, saved *File) error {
@@ -212,8 +283,10 @@ func (c *capture) capturePipes(ends []*openFile) error {
 				return err
 			}
 			unread := make([]byte, pipe.Value)
-			if byteCount, _ := unix.Read(end.local, unread); byteCount > 0 {
+			if byteCount, err := unix.Read(end.local, unread); byteCount > 0 {
 				saved.Unread = [][]byte{unread[:byteCount]}
+			} else if err != nil && !errors.Is(err, unix.EAGAIN) {
+				return fmt.Errorf("read pipe %d: %w", end.number, err)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	minGapBytes = 256 << 10
 	// redZoneBytes below the stack pointer hold live data.
 	redZoneBytes = 128
+	lockOnFault  = 1 // MLOCK_ONFAULT
 )
 
 // memoryCapture turns areas into mappings, in ascending order.
@@ -42,7 +43,7 @@ func (c *capture) captureMemory() error {
 	return nil
 }
 
-func (m *memoryCapture) captureArea(a area) (err error) {
+func (m *memoryCapture) captureArea(a area) error {
 	mapping := Mapping{Range: a.Range, Protection: a.Protection, Flags: unix.MAP_PRIVATE}
 	if a.hasFlag("dc") {
 		mapping.Advice = unix.MADV_DONTFORK
@@ -54,30 +55,65 @@ func (m *memoryCapture) captureArea(a area) (err error) {
 		return newUnsupportedError("memory at %#x: addresses below %#x are reserved", a.Start, stub.EndAddress)
 	case a.Name == "[vdso]":
 		return m.captureVDSO(mapping)
+	}
+	guards, err := findGuardPages(m.pagemap, m.memory, a.Range)
+	if err != nil {
+		return err
+	}
+	m.process.GuardPages = append(m.process.GuardPages, guards...)
+	if a.hasFlag("lo") {
+		m.process.Settings = append(m.process.Settings, newSetting(unix.SYS_MLOCK2, a.Start, a.Length(), lockOnFault).asOptional())
+	}
+	end := a.End // of the pages that can be read
+	switch {
+	case a.Name == "[stack]" && len(guards) > 0:
+		return newUnsupportedError("the guard page at %#x, in the main thread's stack", guards[0].Start)
 	case a.Name == "[stack]":
 		return m.captureStack(mapping)
+	case a.hasFlag("gd"):
+		return newUnsupportedError("the MAP_GROWSDOWN memory at %#x", a.Start)
 	case a.hasFlag("wf") || a.hasFlag("dp"):
 		// Random generators keep here what two processes must not share.
 		mapping.Advice = unix.MADV_WIPEONFORK
 		m.addMapping(mapping)
 		return nil
 	case a.HasFile:
-		mapping.Offset = a.Offset
-		if mapping.Path, err = m.resolvePath(m.procPath("map_files", fmt.Sprintf("%x-%x", a.Start, a.End))); err != nil {
+		if end, err = m.describeMappedFile(a, &mapping); err != nil {
 			return err
-		}
-		if mapping.Path == "/dev/zero" {
-			mapping.Path, mapping.Offset = "", 0
 		}
 	}
 	if a.IsShared {
-		mapping.Flags = unix.MAP_SHARED
+		mapping.Flags, mapping.IsNeverWritable = unix.MAP_SHARED, !a.hasFlag("mw")
 	}
 	if a.IsShared || !a.hasPrivatePages {
 		m.addMapping(mapping)
 		return nil
 	}
-	return m.captureModifiedArea(mapping)
+	next := a.Start
+	for _, unreadable := range append(guards, Range{end, a.End}) {
+		unreadable.Start = max(next, unreadable.Start)
+		if err := m.captureModifiedArea(mapping.slice(Range{next, unreadable.Start})); err != nil {
+			return err
+		}
+		m.addMapping(mapping.slice(unreadable))
+		next = unreadable.End
+	}
+	return nil
+}
+
+// describeMappedFile returns the address at which the file or the area ends.
+func (m *memoryCapture) describeMappedFile(a area, mapping *Mapping) (end uint64, err error) {
+	link := m.procPath("map_files", fmt.Sprintf("%x-%x", a.Start, a.End))
+	path, err := m.resolvePath(link)
+	if err != nil || path == "/dev/zero" {
+		return a.End, err
+	}
+	mapping.Path, mapping.Offset = path, a.Offset
+	info, err := os.Stat(link)
+	if err != nil {
+		return 0, err
+	}
+	return min(a.End, a.Start+max(roundUpToPage(uint64(info.Size())), a.Offset)-a.Offset), nil
 }
 
 // captureModifiedArea stores the private pages of whole, and leaves the rest
@@ -137,7 +173,7 @@ func (m *memoryCapture) addMapping(mapping Mapping) {
 func (m Mapping) canAbsorb(next Mapping) bool {
 	isAnonymous := m.Path == "" && m.DataFile == 0
 	isReadOnly := func(protection uint64) bool { return protection&^unix.PROT_EXEC == unix.PROT_READ }
-	return m.End == next.Start && next.Length() > 0 && m.Flags == next.Flags && m.Advice == next.Advice &&
+	return m.End == next.Start && next.Length() > 0 && m.Flags == next.Flags && m.Advice == next.Advice && m.IsNeverWritable == next.IsNeverWritable &&
 		m.Path == next.Path && m.DataFile == next.DataFile && (isAnonymous || m.Offset+m.Length() == next.Offset) &&
 		(m.Protection == next.Protection || (m.Path != "" && isReadOnly(m.Protection) && isReadOnly(next.Protection)))
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -10,15 +11,6 @@ import (
 )
 
 const maxSocketMessageBytes = 1 << 20
-
-var restoredSocketOptions = []SocketOption{
-	{Level: unix.SOL_SOCKET, Name: unix.SO_REUSEADDR},
-	{Level: unix.SOL_SOCKET, Name: unix.SO_REUSEPORT},
-	{Level: unix.SOL_SOCKET, Name: unix.SO_KEEPALIVE},
-	{Level: unix.SOL_SOCKET, Name: unix.SO_BROADCAST},
-	{Level: unix.SOL_TCP, Name: unix.TCP_NODELAY},
-	{Level: unix.SOL_IPV6, Name: unix.IPV6_V6ONLY},
-}
 
 func getSocketOption(file *openFile, name int) uint64 {
 	value, _ := unix.GetsockoptInt(file.local, unix.SOL_SOCKET, name)
@@ -41,9 +33,9 @@ func (c *capture) isRuntimeAPI(file *openFile) bool {
 	return local.Port() == client.Port() && local.Addr() == client.Addr().Unmap() && getSocketOption(file, unix.SO_TYPE) == unix.SOCK_STREAM
 }
 
-// hasPeer reports whether a socket is connected, is connecting or was connected.
+// hasPeer reports whether a socket is connected, is connecting or was connected. UDP has no connections.
 func hasPeer(file *openFile) bool {
-	if getSocketOption(file, unix.SO_DOMAIN) == unix.AF_NETLINK {
+	if getSocketOption(file, unix.SO_DOMAIN) == unix.AF_NETLINK || getSocketOption(file, unix.SO_PROTOCOL) == unix.IPPROTO_UDP {
 		return false
 	}
 	if info, err := unix.GetsockoptTCPInfo(file.local, unix.SOL_TCP, unix.TCP_INFO); err == nil {
@@ -61,22 +53,29 @@ func describeSocket(file *openFile, saved *File) error {
 	if socket.Domain == unix.AF_NETLINK {
 		return file.newUnsupportedError("netlink sockets are not supported")
 	}
-	for _, option := range restoredSocketOptions {
-		if option.Value, _ = unix.GetsockoptInt(file.local, option.Level, option.Name); option.Value != 0 {
-			socket.Options = append(socket.Options, option)
-		}
+	events, err := file.poll(unix.POLLIN)
+	if events&unix.POLLIN != 0 && socket.Domain == unix.AF_UNIX && socket.Type == unix.SOCK_DGRAM {
+		return file.newUnsupportedError("it holds unread datagrams")
 	}
-	address, length := make([]byte, unix.SizeofSockaddrAny), uint32(unix.SizeofSockaddrAny)
-	_, _, errno := unix.Syscall(unix.SYS_GETSOCKNAME, uintptr(file.local), uintptr(unsafe.Pointer(&address[0])), uintptr(unsafe.Pointer(&length)))
-	if errno != 0 {
-		return fmt.Errorf("read the address of socket %d: %w", file.number, errno)
-	}
-	const familyBytes = 2
-	if !isZero(address[familyBytes:length]) {
-		socket.Address = address[:length]
-	}
+	var optionsErr, addressErr, peerErr error
+	saved.Ends[0].Settings, optionsErr = readSocketOptions(file)
+	socket.Address, addressErr = readSocketAddress(file, unix.SYS_GETSOCKNAME)
+	socket.PeerAddress, peerErr = readSocketAddress(file, unix.SYS_GETPEERNAME)
 	saved.Kind, saved.Socket = KindSocket, socket
-	return nil
+	return errors.Join(err, optionsErr, addressErr, peerErr)
+}
+
+// readSocketAddress returns the struct sockaddr that getsockname or getpeername gives, or nil if there is none.
+func readSocketAddress(file *openFile, call uintptr) ([]byte, error) {
+	const familyBytes = 2
+	address, length := make([]byte, unix.SizeofSockaddrAny), uint32(unix.SizeofSockaddrAny)
+	_, _, errno := unix.Syscall(call, uintptr(file.local), uintptr(unsafe.Pointer(&address[0])), uintptr(unsafe.Pointer(&length)))
+	if errno == unix.ENOTCONN || (errno == 0 && isZero(address[familyBytes:length])) {
+		return nil, nil
+	} else if errno != 0 {
+		return nil, fmt.Errorf("read an address of socket %d: %w", file.number, errno)
+	}
+	return address[:length], nil
 }
 
 // captureConnectedSockets keeps Unix sockets whose peer is in the process. Every
@@ -91,9 +90,6 @@ func (c *capture) captureConnectedSockets(sockets []*openFile) error {
 			}
 			c.addSocketPair(unix.SOCK_STREAM, socket.End, End{})
 			continue
-		}
-		if isHalfClosed(socket) {
-			return socket.newUnsupportedError("half-closed Unix sockets are not supported")
 		}
 		if err := drainSocket(socket); err != nil {
 			return err
@@ -119,18 +115,27 @@ func (c *capture) addSocketPair(socketType uint64, first, second End) {
 	c.process.Files = append(c.process.Files, File{Kind: KindSocketPair, Value: socketType, Ends: []End{first, second}})
 }
 
-func isHalfClosed(socket *openFile) bool {
-	state := []unix.PollFd{{Fd: int32(socket.local), Events: unix.POLLRDHUP}}
-	_, _ = unix.Poll(state, 0)
-	return state[0].Revents&(unix.POLLRDHUP|unix.POLLHUP) == unix.POLLRDHUP
-}
-
+// drainSocket moves the options and unread data of a connected Unix socket to its End.
 func drainSocket(socket *openFile) error {
+	events, err := socket.poll(unix.POLLRDHUP)
+	if err != nil {
+		return err
+	} else if events&(unix.POLLRDHUP|unix.POLLHUP) == unix.POLLRDHUP {
+		return socket.newUnsupportedError("half-closed Unix sockets are not supported")
+	}
+	if socket.Settings, err = readSocketOptions(socket); err != nil {
+		return err
+	}
 	buffer := make([]byte, maxSocketMessageBytes)
 	for {
 		byteCount, _, flags, _, err := unix.Recvmsg(socket.local, buffer, nil, unix.MSG_DONTWAIT)
-		if err != nil || byteCount == 0 {
+		switch {
+		case errors.Is(err, unix.ECONNRESET): // reported once, ahead of the data
+			continue
+		case errors.Is(err, unix.EAGAIN) || (err == nil && byteCount == 0 && events&unix.POLLHUP != 0):
 			return nil
+		case err != nil:
+			return fmt.Errorf("read socket %d: %w", socket.number, err)
 		}
 		if flags&(unix.MSG_CTRUNC|unix.MSG_TRUNC) != 0 {
 			return socket.newUnsupportedError("it holds unread descriptors, credentials or an oversized message")

@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,20 +25,52 @@ const (
 
 var syscallInstruction = []byte{0x0f, 0x05}
 
-// stopThreads stops every thread, including those that start meanwhile.
-func (c *capture) stopThreads(tracer *tracee.Tracer) error {
-	// Work that is in progress at the checkpoint is repeated by every copy.
-	for deadline := time.Now().Add(quiescenceTimeout); !c.isQuiescent() && time.Now().Before(deadline); {
-		time.Sleep(quiescencePollInterval)
+// runUntil lets the process run until isDone reports true or timeout has passed.
+func (c *capture) runUntil(isDone func() bool, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); !isDone() && time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(c.ctx, quiescencePollInterval)
+		err := c.mask.Run(ctx)
+		cancel()
+		if err := errors.Join(err, c.ctx.Err()); err != nil {
+			return err
+		}
 	}
-	if stat, err := readStat(c.procPath("stat")); err == nil && stat[3] == "Z" {
+	return nil
+}
+
+// resumeThreads undoes stopThreads. No system call fails with EINTR because of the stop.
+func (c *capture) resumeThreads() error {
+	for _, thread := range c.threads {
+		registers, err := thread.GetRegisters()
+		if err != nil {
+			return err
+		}
+		rewindSyscall(&registers)
+		if err := errors.Join(thread.SetRegisters(registers), thread.Continue(0)); err != nil {
+			return err
+		}
+	}
+	c.threads = nil
+	return nil
+}
+
+func (c *capture) rejectExitedMainThread() error {
+	if c.getThreadState(c.target.PID) == "Z" {
 		return newUnsupportedError("a process whose main thread has exited")
+	}
+	return nil
+}
+
+// stopThreads stops every thread, including those that start meanwhile.
+func (c *capture) stopThreads() error {
+	if err := c.rejectExitedMainThread(); err != nil {
+		return err
 	}
 	seen := map[int]bool{}
 	for tids := []int{c.target.PID}; len(tids) > 0; {
 		for _, tid := range tids {
 			seen[tid] = true
-			thread, err := stopThread(tracer, tid)
+			thread, err := stopThread(c.mask.tracer, tid)
 			if err == nil {
 				c.threads = append(c.threads, thread)
 			} else if tid == c.target.PID || !c.hasThreadExited(tid) {
@@ -73,9 +107,10 @@ func (c *capture) hasThreadExited(tid int) bool {
 	return state == "X" || state == "Z"
 }
 
+// isQuiescent reports that no thread is runnable, or waits for the tracer.
 func (c *capture) isQuiescent() bool {
 	tids, _ := listNumbers(c.procPath("task"))
-	return !slices.ContainsFunc(tids, func(tid int) bool { return c.getThreadState(tid) == "R" })
+	return !slices.ContainsFunc(tids, func(tid int) bool { return slices.Contains([]string{"R", "t"}, c.getThreadState(tid)) })
 }
 
 // leaveVDSO runs thread until it is outside the vDSO, whose code a copy lacks.
@@ -101,7 +136,10 @@ func (c *capture) captureThreads() (err error) {
 		return err
 	}
 	for _, thread := range c.threads {
-		state, err := captureRegisters(thread)
+		if err := c.rejectThreadState(thread); err != nil {
+			return err
+		}
+		state, err := c.captureRegisters(thread)
 		if err != nil {
 			return err
 		}
@@ -120,11 +158,18 @@ func (c *capture) captureThreads() (err error) {
 	return nil
 }
 
-func captureRegisters(thread *tracee.Thread) (state Thread, err error) {
+func (c *capture) captureRegisters(thread *tracee.Thread) (state Thread, err error) {
 	if state.Registers, err = thread.GetRegisters(); err != nil {
 		return Thread{}, err
 	}
 	rewindSyscall(&state.Registers)
+	// The thread is about to make a system call if the stop interrupted one, now or in resumeThreads.
+	var code [2]byte
+	if c.readValue(state.Registers.Rip, &code) == nil && bytes.Equal(code[:], syscallInstruction) && state.Registers.Rcx == state.Registers.Rip+2 {
+		if state.Timeout, err = c.readTimeout(state.Registers); err != nil {
+			return Thread{}, fmt.Errorf("read the timeout of system call %d: %w", state.Registers.Rax, err)
+		}
+	}
 	if state.SignalMask, err = thread.SwapSignalMask(tracee.AllSignals); err != nil {
 		return Thread{}, err
 	}
@@ -146,7 +191,6 @@ const (
 )
 
 // rewindSyscall makes a thread repeat the system call that the stop interrupted.
-// A relative timeout starts again.
 func rewindSyscall(registers *unix.PtraceRegs) {
 	number := registers.Orig_rax
 	registers.Orig_rax = tracee.NoSyscall
@@ -174,13 +218,20 @@ func (c *capture) captureKernelState(thread *tracee.Thread, state *Thread) error
 	}
 	state.ID, state.Name, state.PendingSignals = status.getLastNumber("NSpid"), status.getText("Name"), status.getNumber("SigPnd", 16)&^tracee.FaultSignals
 
+	if state.SignalQueue, err = readSignalQueue(thread, 0, &state.PendingSignals); err != nil {
+		return fmt.Errorf("read pending signals: %w", err)
+	}
+	scheduling, schedulingErr := c.readScheduling(thread.ID)
+	controls, controlsErr := c.readControls(thread, threadControls)
+	state.Settings = append(scheduling, controls...)
+
 	var robustList [2]uint64 // head and length
 	var rseq struct {
 		address         uint64
 		size, signature uint32
 		_               uint64
 	}
-	err = errors.Join(
+	err = errors.Join(schedulingErr, controlsErr,
 		c.query(thread, &state.SignalStack, unix.SYS_SIGALTSTACK, 0, c.scratchAddress),
 		c.query(thread, &state.ClearTIDAddress, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, c.scratchAddress),
 		c.query(thread, &robustList, unix.SYS_GET_ROBUST_LIST, 0, c.scratchAddress, c.scratchAddress+8),

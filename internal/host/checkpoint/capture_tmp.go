@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -44,7 +45,9 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 		file.Target, err = os.Readlink(source)
 	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
 		file.Size = uint64(stat.Size)
-		err = c.storeContents(source, &file)
+		err = errors.Join(c.storeContents(source, &file), c.captureExtendedAttributes(source, file.Path))
+	case stat.Mode&unix.S_IFMT == unix.S_IFDIR:
+		err = c.captureExtendedAttributes(source, file.Path)
 	}
 	if !utf8.ValidString(file.Path + file.Target) {
 		return newUnsupportedError("file %q, whose name is not UTF-8", file.Path)
@@ -52,6 +55,46 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 	c.temporaryPaths[getFileID(stat)] = file.Path
 	c.process.TemporaryFiles = append(c.process.TemporaryFiles, file)
 	return err
+}
+
+func (c *capture) captureExtendedAttributes(source, path string) error {
+	const maxBytes = 64 << 10 // of a list and of a value
+	listBytes, err := unix.Listxattr(source, nil)
+	if listBytes <= 0 {
+		return os.NewSyscallError("listxattr", err)
+	}
+	names, value := make([]byte, listBytes), make([]byte, maxBytes)
+	if _, err := unix.Listxattr(source, names); err != nil {
+		return os.NewSyscallError("listxattr", err)
+	}
+	for name := range strings.SplitSeq(string(names), "\x00") {
+		if strings.HasPrefix(name, "system.") {
+			return newUnsupportedError("the access control list of %q", path)
+		} else if !strings.HasPrefix(name, "user.") {
+			continue // a label of the host's security module
+		}
+		valueBytes, err := unix.Getxattr(source, name, value)
+		if err != nil {
+			return fmt.Errorf("read attribute %s of %s: %w", name, path, err)
+		}
+		c.process.Settings = append(c.process.Settings, newSetting(unix.SYS_SETXATTR, 0, 0, 0, uint64(valueBytes)).
+			withBuffer(0, []byte(path+"\x00")).withBuffer(1, []byte(name+"\x00")).withBuffer(2, slices.Clone(value[:valueBytes])))
+	}
+	return nil
+}
+
+// describeMemoryFile returns nil for a memfd that has only F_SEAL_SEAL, like a file of /tmp.
+func describeMemoryFile(link, name string) (*MemoryFile, error) {
+	file, err := os.Open(link)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	seals, err := unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0)
+	if err != nil || seals == unix.F_SEAL_SEAL {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return &MemoryFile{name, uint64(seals &^ unix.F_SEAL_EXEC)}, nil // Linux 6.3 added that seal
 }
 
 // minLargeFileBytes is the size from which reading a file on demand is cheaper
@@ -124,5 +167,10 @@ func (c *capture) resolvePath(link string) (string, error) {
 		return "", newUnsupportedError("special file %q", path)
 	}
 	file := TemporaryFile{Path: fmt.Sprintf("/tmp/.burst-unlinked-%d", len(c.process.TemporaryFiles)), IsUnlinked: true}
+	if name, isMemoryFile := strings.CutPrefix(strings.TrimSuffix(path, " (deleted)"), "/memfd:"); isMemoryFile {
+		if file.MemoryFile, err = describeMemoryFile(link, name); err != nil {
+			return "", err
+		}
+	}
 	return file.Path, c.captureTemporaryFile(link, file, &stat)
 }

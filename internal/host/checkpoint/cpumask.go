@@ -30,7 +30,7 @@ type CPUMask struct {
 	tracer   *tracee.Tracer
 	pid      int
 	features cpufeature.Set
-	// Entropy shares the tracer with the mask. It belongs in the Target of the capture.
+	// Entropy shares the tracer with the mask.
 	Entropy goentropy.Tracker
 }
 

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +23,10 @@ var zeroPage [stub.PageSize]byte
 
 // isZero reports whether data, of at most one page, holds only zeros.
 func isZero(data []byte) bool { return bytes.Equal(data, zeroPage[:len(data)]) }
+
+func roundUpToPage(byteCount uint64) uint64 {
+	return (byteCount + stub.PageSize - 1) &^ (stub.PageSize - 1)
+}
 
 // dataFiles allocates and writes the data files of one checkpoint.
 type dataFiles struct {
@@ -42,7 +46,7 @@ func (d *dataFiles) allocate(number int, length uint64) (uint64, error) {
 		d.files = append(d.files, file)
 	}
 	offset := d.sizes[number-1]
-	d.sizes[number-1] += (length + stub.PageSize - 1) &^ (stub.PageSize - 1)
+	d.sizes[number-1] += roundUpToPage(length)
 	return offset, nil
 }
 
@@ -64,12 +68,10 @@ func copySparse(ctx context.Context, destination *os.File, offset uint64, source
 			buffer := make([]byte, min(copyBlockBytes, from.Length()))
 			for start := worker * copyBlockBytes; start < from.Length(); start += copyConcurrency * copyBlockBytes {
 				block := buffer[:min(copyBlockBytes, from.Length()-start)]
-				byteCount, err := source.ReadAt(block, int64(from.Start+start))
-				// EIO marks the part of a mapping that is beyond its file's end.
-				if err != nil && !errors.Is(err, syscall.EIO) {
-					return err
+				if byteCount, err := source.ReadAt(block, int64(from.Start+start)); byteCount < len(block) {
+					return fmt.Errorf("read at %#x: %w", from.Start+start+uint64(byteCount), err)
 				}
-				if err := errors.Join(ctx.Err(), writeSparse(destination, block[:byteCount], int64(offset+start))); err != nil {
+				if err := errors.Join(ctx.Err(), writeSparse(destination, block, int64(offset+start))); err != nil {
 					return err
 				}
 			}

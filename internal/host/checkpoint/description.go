@@ -60,11 +60,15 @@ type Process struct {
 	Executable       string
 	WorkingDirectory string
 	Umask            uint64
-	Limits           map[int]unix.Rlimit
+	Limits           Limits
+	Settings         []Setting `json:",omitempty"` // applied before the threads exist
+	CapturedAt       time.Time // when the wall clock agreed with Clocks
 	Clocks           Clocks
 	Threads          []Thread // the main thread first
 	SignalActions    map[int]SignalAction
-	PendingSignals   uint64
+	PendingSignals   uint64                 // those that are not in SignalQueue
+	SignalQueue      []SignalInfo           `json:",omitempty"`
+	Zombies          []Zombie               `json:",omitempty"`
 	IntervalTimers   map[int]unix.Itimerval `json:",omitempty"`
 	Timers           []Timer                `json:",omitempty"`
 
@@ -72,7 +76,8 @@ type Process struct {
 	Layout        Layout
 	AuxVector     []byte
 	Mappings      []Mapping
-	Stack         Extent // copied eagerly; Position is its address
+	GuardPages    []Range `json:",omitempty"`
+	Stack         Extent  // copied eagerly; Position is its address
 	// EmulatedAnonymous is the anonymous memory that a copy maps from data
 	// files, in ascending order. madvise and mremap treat such memory wrongly.
 	EmulatedAnonymous []Range
@@ -80,6 +85,7 @@ type Process struct {
 	RandomSeeds []Range `json:",omitempty"`
 	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
 	ProcessIDFields []uint64 `json:",omitempty"`
+	zeroedWords     []uint64 // addresses that Load has found
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
@@ -89,7 +95,7 @@ type Process struct {
 	ClosedPeers []netip.AddrPort `json:"-"`
 }
 
-// Clocks are the readings from which a copy's clocks continue.
+// Clocks are the readings of the clocks that a time namespace offsets.
 type Clocks struct{ Monotonic, BootTime time.Duration }
 
 // Thread is the state of one thread.
@@ -100,8 +106,11 @@ type Thread struct {
 	FloatingPoint   []byte         // the legacy XSAVE region
 	VectorState     map[int][]byte `json:",omitempty"` // XSAVE components in use, by number
 	SignalMask      uint64
-	PendingSignals  uint64
-	SignalStack     [3]uint64 // stack_t
+	PendingSignals  uint64       // those that are not in SignalQueue
+	SignalQueue     []SignalInfo `json:",omitempty"`
+	Timeout         *Timeout     `json:",omitempty"`
+	Settings        []Setting    `json:",omitempty"`
+	SignalStack     [3]uint64    // stack_t
 	ClearTIDAddress uint64
 	RobustList      Range
 	Rseq            Range
@@ -146,6 +155,8 @@ type Mapping struct {
 	DataFile   int    `json:",omitempty"` // from 1
 	Offset     uint64 `json:",omitempty"`
 	Advice     uint64 `json:",omitempty"` // MADV_WIPEONFORK or MADV_DONTFORK
+	// IsNeverWritable marks a shared mapping of a file that was opened for reading only.
+	IsNeverWritable bool `json:",omitempty"`
 }
 
 // Extent is Length bytes at Offset of the first data file that belong at Position.
@@ -173,13 +184,14 @@ type File struct {
 	Kind FileKind
 	Ends []End // for a pipe, the read end first
 
-	Path    string           `json:",omitempty"`
-	Locks   []Lock           `json:",omitempty"`
-	Value   uint64           `json:",omitempty"` // offset, pipe size, socket type, counter, clock or signal set
-	Options uint64           `json:",omitempty"` // EFD_SEMAPHORE
-	Timer   *unix.ItimerSpec `json:",omitempty"`
-	Socket  *Socket          `json:",omitempty"`
-	Watches []Watch          `json:",omitempty"`
+	Path        string           `json:",omitempty"`
+	IsExhausted bool             `json:",omitempty"` // a directory that has been read to its end
+	Locks       []Lock           `json:",omitempty"`
+	Value       uint64           `json:",omitempty"` // offset, pipe size, socket type, counter, clock or signal set
+	Options     uint64           `json:",omitempty"` // EFD_SEMAPHORE
+	Timer       *unix.ItimerSpec `json:",omitempty"`
+	Socket      *Socket          `json:",omitempty"`
+	Watches     []Watch          `json:",omitempty"`
 }
 
 // End is an open file description. It is closed if it has no descriptors.
@@ -187,6 +199,8 @@ type End struct {
 	Flags       uint64       `json:",omitempty"`
 	Descriptors []Descriptor `json:",omitempty"`
 	Unread      [][]byte     `json:",omitempty"`
+	// Settings take the descriptor as their first argument.
+	Settings []Setting `json:",omitempty"`
 }
 
 // Descriptor is an entry of the descriptor table.
@@ -202,11 +216,12 @@ type Lock struct {
 	Start, Length int64
 }
 
-// Socket is a socket without a peer.
+// Socket is a socket without a connection.
 type Socket struct {
 	Domain, Type, Protocol uint64
-	Options                []SocketOption `json:",omitempty"`
+	Options                []SocketOption `json:",omitempty"` // only in format 1
 	Address                []byte         `json:",omitempty"` // struct sockaddr, if bound
+	PeerAddress            []byte         `json:",omitempty"` // of a connected UDP socket
 	IsListening            bool
 }
 
@@ -230,8 +245,15 @@ type TemporaryFile struct {
 	Size       uint64   `json:",omitempty"`
 	Extents    []Extent `json:",omitempty"`
 	// LargeFile, instead of Extents, names a file of LargeFileDirectory.
-	LargeFile  string `json:",omitempty"`
-	IsUnlinked bool   `json:",omitempty"`
+	LargeFile  string      `json:",omitempty"`
+	IsUnlinked bool        `json:",omitempty"`
+	MemoryFile *MemoryFile `json:",omitempty"`
+}
+
+// MemoryFile is a memfd that has or accepts seals, which a file of /tmp does not.
+type MemoryFile struct {
+	Name  string
+	Seals uint64
 }
 
 // DataFileName returns the name of a data file. number starts at 1.
@@ -263,6 +285,11 @@ func (p *Process) validate() error {
 	for _, mapping := range p.Mappings {
 		if mapping.Start < stub.EndAddress || mapping.End <= mapping.Start || mapping.DataFile < 0 || mapping.DataFile > p.DataFileCount {
 			return fmt.Errorf("mapping %#x-%#x of data file %d is invalid", mapping.Start, mapping.End, mapping.DataFile)
+		}
+	}
+	for _, thread := range p.Threads {
+		if t := thread.Timeout; t != nil && (t.ArgumentIndex < 0 || t.ArgumentIndex > maxTimeoutArgumentIndex || t.Unit <= 0 || t.Unit > time.Millisecond) {
+			return fmt.Errorf("the timeout of thread %d has argument index %d and unit %s", thread.ID, t.ArgumentIndex, t.Unit)
 		}
 	}
 	for _, timer := range p.Timers {

@@ -1,10 +1,7 @@
 package checkpoint
 
 import (
-	"debug/buildinfo"
-	"debug/elf"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -27,14 +24,12 @@ const (
 	goroutineThreadOffset = 48   // of m in runtime.g
 	maxThreadWords        = 512  // bounds the size of runtime.m
 	maxThreadLocalWords   = 4096 // bounds the distance of g below the thread pointer
-	auxEntryPoint         = 9    // AT_ENTRY
 )
 
 // prepareGoRuntime makes each copy of a Go program reseed the runtime's generators.
 func (c *capture) prepareGoRuntime() error {
-	info, err := buildinfo.ReadFile(c.procPath("exe"))
-	if err != nil {
-		return nil // not a Go program
+	if c.goProgram == nil {
+		return nil
 	}
 	generators, err := c.findGlobalGenerator()
 	if err != nil {
@@ -45,7 +40,7 @@ func (c *capture) prepareGoRuntime() error {
 		generators = append(generators, c.findThreadGenerator(thread.Registers.Fs_base)...)
 	}
 	if globalCount == 0 || len(generators) == globalCount {
-		return newUnsupportedError("the random generators of a program built with %s: build it with Go 1.22 or later", info.GoVersion)
+		return newUnsupportedError("the random generators of a program built with %s: build it with Go 1.22 or later", c.goProgram.version)
 	}
 	for _, address := range generators {
 		// An exhausted buffer is refilled from the seed on its next use.
@@ -62,7 +57,7 @@ func (c *capture) prepareGoRuntime() error {
 // prepareGoGenerators makes each copy renew the state that the program itself derived from entropy.
 func (c *capture) prepareGoGenerators() error {
 	var spans []goentropy.Span
-	spans, c.process.EntropyCallSites = c.target.Entropy.Finish(c.memory)
+	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(c.memory)
 	for _, span := range spans {
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
@@ -73,24 +68,15 @@ func (c *capture) prepareGoGenerators() error {
 // runtime.globalRand. An erased seed precedes that generator and a true flag
 // follows it, unlike one that the program made from its own seed.
 func (c *capture) findGlobalGenerator() ([]uint64, error) {
-	executable, err := elf.Open(c.procPath("exe"))
-	if err != nil {
-		return nil, err
-	}
-	defer executable.Close()
 	var addresses []uint64
-	for _, segment := range executable.Progs {
-		if segment.Type != elf.PT_LOAD || segment.Flags&elf.PF_W == 0 {
-			continue
-		}
-		start := (segment.Vaddr + c.getAuxValue(auxEntryPoint) - executable.Entry) &^ 7
-		words := make([]uint64, segment.Memsz/8)
-		if err := c.readValue(start, words); err != nil {
-			return nil, fmt.Errorf("read the data segment at %#x: %w", start, err)
+	for _, segment := range c.goProgram.data {
+		words, err := c.readWords(segment)
+		if err != nil {
+			return nil, err
 		}
 		for i := seedWords; i+generatorWords < len(words); i++ {
 			if words[i+generatorWords] == 1 && [seedWords]uint64(words[i-seedWords:]) == [seedWords]uint64{} && isGenerator(words[i:]) {
-				addresses = append(addresses, start+8*uint64(i))
+				addresses = append(addresses, segment.Start+8*uint64(i))
 			}
 		}
 	}
@@ -136,13 +122,4 @@ func isGenerator(words []uint64) bool {
 	}
 	var reference rand.ChaCha8
 	return reference.UnmarshalBinary(encoded) == nil && reference.Uint64() == words[0]
-}
-
-func (c *capture) getAuxValue(key uint64) uint64 {
-	for entry := range slices.Chunk(c.process.AuxVector, 16) {
-		if binary.LittleEndian.Uint64(entry) == key {
-			return binary.LittleEndian.Uint64(entry[8:])
-		}
-	}
-	return 0
 }

@@ -18,7 +18,8 @@ import (
 
 // UsesID reports whether a copy needs id for something other than its leader.
 func (p *Process) UsesID(id int) bool {
-	return slices.ContainsFunc(p.Threads, func(thread Thread) bool { return thread.ID == id })
+	return slices.ContainsFunc(p.Threads, func(thread Thread) bool { return thread.ID == id }) ||
+		slices.ContainsFunc(p.Zombies, func(zombie Zombie) bool { return zombie.ID == id })
 }
 
 // KeepsProcessID reports that a copy must have the ID of the checkpointed process, because a
@@ -29,15 +30,11 @@ func (p *Process) KeepsProcessID() bool {
 	return p.Version == 1 && (isThreadedPython || slices.ContainsFunc(p.Mappings, func(m Mapping) bool { return isRubyInterpreter(m.Path) }))
 }
 
-// restoreProcessIDFields copies through a pipe, because the stub stores results only below 4 GiB.
 func (r *restorer) restoreProcessIDFields() {
 	for _, address := range r.process.ProcessIDFields {
 		id := r.Words(0)
 		r.Call(unix.SYS_GETPID).StoreResult(id)
-		r.Call(unix.SYS_PIPE, r.Words(0))
-		r.Call(unix.SYS_WRITE, 1, id, 4)
-		r.Call(unix.SYS_READ, 0, address, 4).RequireResult(2)
-		r.Call(unix.SYS_CLOSE_RANGE, 0, 1)
+		r.copyMemory(address, id, 4)
 	}
 }
 
@@ -45,6 +42,7 @@ func (r *restorer) restoreProcessIDFields() {
 // blocked. It cannot exit, because /proc/self would become empty.
 func (r *restorer) forkMainThread(barrier uint64) {
 	clone := r.cloneThread(r.process.Threads[0])
+	r.applySettings(r.process.Threads[0].Settings) // for calls that name the process
 	r.environment.DropCapabilities()
 	r.Barrier(barrier)
 	pause := r.Call(unix.SYS_PAUSE)

@@ -1,8 +1,8 @@
 package checkpoint
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
@@ -32,6 +34,14 @@ func (c *capture) readValue(address uint64, result any) error {
 	section := io.NewSectionReader(c.memory, int64(address), int64(binary.Size(result)))
 	return binary.Read(section, binary.LittleEndian, result)
 }
+
+// writeValue encodes value into the process's memory at address.
+func (c *capture) writeValue(address uint64, value any) error {
+	return binary.Write(io.NewOffsetWriter(c.memory, int64(address)), binary.LittleEndian, value)
+}
+
+// isProcessGone reports that a procfs file could not be read because its process has been reaped.
+func isProcessGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) }
 
 // fields are the "name: value" lines of a procfs file. A name may repeat.
 type fields map[string][]string
@@ -66,14 +76,16 @@ func (f fields) getLastNumber(name string) int {
 }
 
 // readStat returns the fields of a stat file, indexed by their numbers in
-// proc_pid_stat(5), from 3 on.
+// proc_pid_stat(5), from 2 on.
 func readStat(path string) ([]string, error) {
-	const lastFieldUsed = 51
+	const lastFieldUsed = 52
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	stat := append(make([]string, 3), strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))...)
+	_, afterID, _ := strings.Cut(string(text), " ")
+	nameBytes := strings.LastIndexByte(afterID, ')') + 1
+	stat := append([]string{2: afterID[:nameBytes]}, strings.Fields(afterID[nameBytes:])...)
 	if len(stat) <= lastFieldUsed {
 		return nil, fmt.Errorf("%s has only %d fields", path, len(stat)-1)
 	}

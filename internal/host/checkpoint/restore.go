@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,24 +32,29 @@ type restorer struct {
 	*stub.Program
 	process     *Process
 	environment Environment
+	countdowns  []Countdown
 }
 
 // AppendRestore adds to program the calls that turn the running process into a
-// copy of p.
-func (p *Process) AppendRestore(program *stub.Program, environment Environment) {
-	r := &restorer{program, p, environment}
+// copy of p. It returns the values that each copy must edit, in ascending order.
+func (p *Process) AppendRestore(program *stub.Program, environment Environment) []Countdown {
+	r := &restorer{Program: program, process: p, environment: environment}
+	r.restoreZombies()
 	r.Call(unix.SYS_UMASK, 0)
 	r.createTemporaryFiles()
 	r.restoreMemory()
+	r.restoreGuardPages()
 	r.restoreProcessIDFields()
 	r.restoreLayout()
 	r.Call(unix.SYS_CHDIR, r.String(p.translatePath(p.WorkingDirectory)))
 	r.Call(unix.SYS_UMASK, p.Umask)
 	r.restoreFiles()
+	r.applySettings(p.Settings)
 	r.finishTemporaryFiles()
 	r.restoreSignalActions()
 	r.restoreLimits()
 	r.restoreThreads()
+	return r.countdowns
 }
 
 func (r *restorer) getDataFile(number int) uint64 {
@@ -82,10 +88,21 @@ func (r *restorer) restoreMemory() {
 	for _, seed := range r.process.RandomSeeds {
 		r.Call(unix.SYS_GETRANDOM, seed.Start, seed.Length(), 0)
 	}
+	for _, address := range r.process.zeroedWords {
+		r.copyMemory(address, r.Words(0), 8)
+	}
+}
+
+// copyMemory goes through a pipe, because the stub stores only below 4 GiB. Descriptors 0 and 1 must be free.
+func (r *restorer) copyMemory(destination, source, byteCount uint64) {
+	r.Call(unix.SYS_PIPE, r.Words(0))
+	r.Call(unix.SYS_WRITE, 1, source, byteCount)
+	r.Call(unix.SYS_READ, 0, destination, byteCount).RequireResult(2)
+	r.Call(unix.SYS_CLOSE_RANGE, 0, 1)
 }
 
 func (m Mapping) getAccessMode() uint64 {
-	if m.Flags&unix.MAP_SHARED != 0 && isTemporary(m.Path) {
+	if m.Flags&unix.MAP_SHARED != 0 && isTemporary(m.Path) && !m.IsNeverWritable {
 		return unix.O_RDWR
 	}
 	return unix.O_RDONLY
@@ -123,7 +140,12 @@ func (r *restorer) restoreLimits() {
 // restoreTimers follows the creation of the threads that timers may signal.
 func (r *restorer) restoreTimers() {
 	for _, which := range slices.Sorted(maps.Keys(r.process.IntervalTimers)) {
-		r.Call(unix.SYS_SETITIMER, uint64(which), r.Value(r.process.IntervalTimers[which]), 0)
+		timer := r.process.IntervalTimers[which]
+		address := r.Value(timer)
+		if which == unix.ITIMER_REAL {
+			r.addCountdown(address+timerValueOffset, convertTime(timer.Value.Sec, timer.Value.Usec, time.Microsecond), time.Microsecond)
+		}
+		r.Call(unix.SYS_SETITIMER, uint64(which), address, 0)
 	}
 	nextID := 0
 	for _, timer := range r.process.Timers {
@@ -140,6 +162,6 @@ func (r *restorer) restoreTimers() {
 			_                        [44]byte
 		}{value: timer.SignalValue, signal: timer.Signal, notify: timer.Notify, threadID: timer.ThreadID}
 		r.Call(unix.SYS_TIMER_CREATE, uint64(translateClock(timer)), r.Value(event), result)
-		r.Call(unix.SYS_TIMER_SETTIME, uint64(timer.ID), 0, r.Value(timer.Setting), 0)
+		r.Call(unix.SYS_TIMER_SETTIME, uint64(timer.ID), 0, r.addTimerSetting(timer.Clock, timer.Setting), 0)
 	}
 }

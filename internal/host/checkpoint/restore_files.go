@@ -83,6 +83,9 @@ func (f fileRestorer) createFile(file File) {
 		if file.Value != 0 {
 			f.Call(unix.SYS_LSEEK, 0, file.Value, io.SeekStart)
 		}
+		if file.IsExhausted {
+			f.skipDirectoryEntries()
+		}
 	case KindPipe:
 		f.Call(unix.SYS_PIPE, f.Words(0))
 		if file.Value != defaultPipeBytes {
@@ -91,9 +94,12 @@ func (f fileRestorer) createFile(file File) {
 		f.writeUnread(file)
 	case KindSocketPair:
 		f.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, file.Value, 0, f.Words(0))
+		for index, end := range file.Ends {
+			f.applyDescriptorSettings(uint64(index), end)
+		}
 		f.writeUnread(file)
 	case KindSocket:
-		f.createSocket(file.Socket)
+		f.createSocket(file.Socket, file.Ends[0])
 	case KindEventFD:
 		f.Call(unix.SYS_EVENTFD2, 0, file.Options)
 		if file.Value != 0 {
@@ -101,11 +107,26 @@ func (f fileRestorer) createFile(file File) {
 		}
 	case KindTimerFD:
 		f.Call(unix.SYS_TIMERFD_CREATE, file.Value, 0)
-		f.Call(unix.SYS_TIMERFD_SETTIME, 0, 0, f.Value(file.Timer), 0)
+		f.Call(unix.SYS_TIMERFD_SETTIME, 0, 0, f.addTimerSetting(int(file.Value), *file.Timer), 0)
 	case KindSignalFD:
 		f.Call(unix.SYS_SIGNALFD4, stub.NoDescriptor, f.Words(file.Value), 8, 0)
 	case KindEpoll:
 		f.Call(unix.SYS_EPOLL_CREATE1, 0)
+	}
+}
+
+// skipDirectoryEntries reads descriptor 0 to its end, because directory offsets are specific to a file system.
+func (f fileRestorer) skipDirectoryEntries() {
+	const bufferBytes = 512 // holds the longest entry
+	read := f.Call(unix.SYS_GETDENTS64, 0, f.Data(make([]byte, bufferBytes)), bufferBytes)
+	f.Jump(read.Address())
+	read.BranchIfZero(f.Nop().Address())
+}
+
+func (f fileRestorer) applyDescriptorSettings(descriptor uint64, end End) {
+	for _, setting := range end.Settings {
+		setting.Arguments[0] = descriptor
+		f.applySettings([]Setting{setting})
 	}
 }
 
@@ -124,13 +145,17 @@ func (f fileRestorer) writeUnread(file File) {
 	}
 }
 
-func (f fileRestorer) createSocket(socket *Socket) {
+func (f fileRestorer) createSocket(socket *Socket, end End) {
 	f.Call(unix.SYS_SOCKET, socket.Domain, socket.Type, socket.Protocol)
 	for _, option := range socket.Options {
 		f.Call(unix.SYS_SETSOCKOPT, 0, uint64(option.Level), uint64(option.Name), f.Value(int32(option.Value)), 4)
 	}
+	f.applyDescriptorSettings(0, end)
 	if socket.Address != nil {
 		f.Call(unix.SYS_BIND, 0, f.Data(socket.Address), uint64(len(socket.Address)))
+	}
+	if socket.PeerAddress != nil {
+		f.Call(unix.SYS_CONNECT, 0, f.Data(socket.PeerAddress), uint64(len(socket.PeerAddress)))
 	}
 	if socket.IsListening {
 		f.Call(unix.SYS_LISTEN, 0, unix.SOMAXCONN)

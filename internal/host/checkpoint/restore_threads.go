@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
@@ -15,6 +17,9 @@ const (
 
 	contextFlags = 7 // UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS
 )
+
+// argumentWords are the indexes in struct ucontext of the registers that hold a system call's arguments.
+var argumentWords = [maxTimeoutArgumentIndex + 1]uint64{13, 14, 17, 7, 5}
 
 // restoreThreads creates each thread with its old ID, which C libraries and the
 // Go runtime cache. No thread resumes before all have dropped their privileges,
@@ -35,8 +40,8 @@ func (r *restorer) restoreThreads() {
 	for i, thread := range others {
 		clones[i] = r.cloneThread(thread)
 	}
+	r.restorePendingSignals(main, false, r.process.PendingSignals, r.process.SignalQueue)
 	r.restoreTimers()
-	forEachSignal(r.process.PendingSignals, func(signal uint64) { r.Call(unix.SYS_KILL, uint64(main.ID), signal) })
 	r.restoreThreadState(main)
 	r.environment.Finish(r.environment.Report)
 	r.resumeThread(main, barrier)
@@ -67,28 +72,30 @@ func (r *restorer) restoreThreadState(thread Thread) {
 	if thread.Rseq.Start != 0 {
 		r.Call(unix.SYS_RSEQ, thread.Rseq.Start, thread.Rseq.Length(), 0, thread.RseqSignature)
 	}
-	forEachSignal(thread.PendingSignals, func(signal uint64) { r.Call(unix.SYS_TKILL, uint64(thread.ID), signal) })
+	r.restorePendingSignals(thread, true, thread.PendingSignals, thread.SignalQueue)
+	r.applySettings(thread.Settings)
 	r.environment.DropCapabilities()
-}
-
-func forEachSignal(set uint64, visit func(signal uint64)) {
-	for bit := range uint64(maxSignal) {
-		if set&(1<<bit) != 0 {
-			visit(bit + 1)
-		}
-	}
 }
 
 // resumeThread sets the registers, signal mask and signal stack in one step, by
 // returning from a signal that never arrived.
 func (r *restorer) resumeThread(thread Thread, barrier uint64) {
-	g := thread.Registers
+	g, timeout := thread.Registers, thread.Timeout
+	if timeout != nil && timeout.Unit != time.Millisecond {
+		// The caller's structure may be read-only, or be used again.
+		address := r.Words(0, 0)
+		*listArguments(&g)[timeout.ArgumentIndex] = address
+		r.addCountdown(address, timeout.Duration, timeout.Unit)
+	}
 	xsave := r.AlignedData(joinXSave(thread.FloatingPoint, thread.VectorState), xsaveAlignment)
 	context := r.Words(
 		contextFlags, 0, thread.SignalStack[0], thread.SignalStack[1], thread.SignalStack[2],
 		g.R8, g.R9, g.R10, g.R11, g.R12, g.R13, g.R14, g.R15, g.Rdi, g.Rsi, g.Rbp, g.Rbx, g.Rdx, g.Rax, g.Rcx, g.Rsp,
 		g.Rip, g.Eflags, g.Cs|g.Ss<<48, 0, 0, 0, 0, xsave, 0, 0, 0, 0, 0, 0, 0, 0,
 		thread.SignalMask)
+	if timeout != nil && timeout.Unit == time.Millisecond {
+		r.addCountdown(context+8*argumentWords[timeout.ArgumentIndex], timeout.Duration, timeout.Unit)
+	}
 	r.Barrier(barrier)
 	r.Resume(context)
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -17,9 +18,15 @@ func HasLargeFiles(files []TemporaryFile) bool {
 	return slices.ContainsFunc(files, func(file TemporaryFile) bool { return file.LargeFile != "" })
 }
 
+// getMemoryFileDescriptor returns the descriptor through which the path of the memfd at index of
+// Process.TemporaryFiles resolves. It is above all others that a restore uses.
+func getMemoryFileDescriptor(index int) uint64 {
+	return uint64(MaxDescriptors + spareReport + 1 + index)
+}
+
 // createTemporaryFiles fills /tmp with entries that their owner can open in any way.
 func (r *restorer) createTemporaryFiles() {
-	for _, file := range r.process.TemporaryFiles {
+	for index, file := range r.process.TemporaryFiles {
 		path := r.String(file.Path)
 		switch file.Mode & unix.S_IFMT {
 		case 0:
@@ -33,7 +40,13 @@ func (r *restorer) createTemporaryFiles() {
 				r.Call(unix.SYS_RENAME, r.String("/tmp/"+file.LargeFile), path)
 				continue
 			}
-			r.Call(unix.SYS_CREAT, path, 0o700)
+			if file.MemoryFile != nil {
+				r.Call(unix.SYS_MEMFD_CREATE, r.String(file.MemoryFile.Name), unix.MFD_ALLOW_SEALING)
+				r.Call(unix.SYS_DUP2, 0, getMemoryFileDescriptor(index))
+				r.Call(unix.SYS_SYMLINK, r.String(fmt.Sprint("/proc/self/fd/", getMemoryFileDescriptor(index))), path)
+			} else {
+				r.Call(unix.SYS_CREAT, path, 0o700)
+			}
 			r.Call(unix.SYS_FTRUNCATE, 0, file.Size)
 			for _, extent := range file.Extents {
 				r.Call(unix.SYS_LSEEK, 0, extent.Position, io.SeekStart)
@@ -49,10 +62,14 @@ func (r *restorer) createTemporaryFiles() {
 // finishTemporaryFiles runs once the files are open and mapped. It visits
 // children before their directory, whose mode may deny access to them.
 func (r *restorer) finishTemporaryFiles() {
-	for _, file := range slices.Backward(r.process.TemporaryFiles) {
+	for index, file := range slices.Backward(r.process.TemporaryFiles) {
 		path, fileType := r.String(file.Path), file.Mode&unix.S_IFMT
 		if fileType != 0 && fileType != unix.S_IFLNK {
 			r.Call(unix.SYS_CHMOD, path, uint64(file.Mode&^unix.S_IFMT))
+		}
+		if file.MemoryFile != nil {
+			r.Call(unix.SYS_FCNTL, getMemoryFileDescriptor(index), unix.F_ADD_SEALS, file.MemoryFile.Seals)
+			r.Call(unix.SYS_CLOSE, getMemoryFileDescriptor(index))
 		}
 		times := r.Value([2]unix.Timespec{file.ModifiedAt, file.ModifiedAt})
 		r.Call(unix.SYS_UTIMENSAT, stub.CurrentDirectory, path, times, unix.AT_SYMLINK_NOFOLLOW)

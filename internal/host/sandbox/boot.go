@@ -86,10 +86,11 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	var process *checkpoint.Process
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
+	limits, limitsErr := checkpoint.ReadLimits(s.process.PID)
 	err = tracee.Trace(s.process.PID, s.process.PID, func(tracer *tracee.Tracer) error {
 		mask, err := checkpoint.NewCPUMask(tracer, s.process.PID, cmp.Or(spec.CPUFeatures, cpufeature.Detect()))
 		start()
-		if err = errors.Join(prepareErr, err, statErr); err != nil {
+		if err = errors.Join(prepareErr, err, statErr, limitsErr); err != nil {
 			return err
 		}
 		poll, err := s.initializeWithMask(ctx, spec, mask)
@@ -98,9 +99,9 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		}
 		info.RequiredCPUFeatures = mask.GetVisibleFeatures()
 		target := checkpoint.Target{
-			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, Entropy: &mask.Entropy,
+			PID: s.process.PID, RuntimeAPIClient: poll.Conn.RemoteAddr().(*net.TCPAddr), LogInode: logInfo.Sys().(*syscall.Stat_t).Ino, InitialLimits: limits,
 		}
-		process, err = s.capture(ctx, tracer, directory, target, metadata{
+		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
 			ClosesConnection: poll.ClosesConnection,
 			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
@@ -131,14 +132,14 @@ func (s *Sandbox) initializeWithMask(ctx context.Context, spec Spec, mask *check
 	return poll, err
 }
 
-func (s *Sandbox) capture(ctx context.Context, tracer *tracee.Tracer, directory string, target checkpoint.Target, settings metadata) (*checkpoint.Process, error) {
+func (s *Sandbox) capture(ctx context.Context, mask *checkpoint.CPUMask, target checkpoint.Target, directory string, settings metadata) (*checkpoint.Process, error) {
 	encoded, err := json.Marshal(settings)
 	if err != nil {
 		return nil, err
 	}
 	target.Metadata = encoded
 	defer context.AfterFunc(ctx, s.Kill)()
-	process, err := checkpoint.Capture(ctx, tracer, target, directory)
+	process, err := checkpoint.Capture(ctx, mask, target, directory)
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}

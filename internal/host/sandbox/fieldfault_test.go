@@ -137,16 +137,35 @@ func TestHostWithoutARequiredCPUFeatureRefusesTheImage(t *testing.T) {
 	require.ErrorContains(t, err, "this CPU lacks "+(^cpufeature.Detect()).String())
 }
 
+// allowAllFilter defines a function that returns a struct sock_fprog of one return instruction.
+const allowAllFilter = `
+import struct
+instruction = ctypes.create_string_buffer(8)
+def make_filter(result):
+    instruction.raw = struct.pack("HBBI", 6, 0, 0, result)
+    return struct.pack("HP", 1, ctypes.addressof(instruction))
+`
+
 func TestFailedInitializationNamesItsCause(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ init, expectedMessage string }{
-		"inotify":              {"os.dup2(fd := libc.inotify_init(), 77); os.close(fd)", "descriptor 77 (anon_inode:inotify)"},
-		"named pipe":           {`os.mkfifo("/tmp/fifo"); os.open("/tmp/fifo", os.O_RDWR)`, "(/tmp/fifo): named pipes"},
-		"descriptor in flight": {`a, b = socket.socketpair(); socket.send_fds(a, [b"x"], [0])`, "unread descriptors"},
-		"subprocess":           {`child = subprocess.Popen(["/bin/sh"], stdin=subprocess.PIPE)`, "(sh), which is still running"},
-		"exception":            {`raise ValueError("bad seat map")`, "bad seat map"},
-		"exit":                 {"os._exit(7)", "exit status 7"},
-		"crash":                {"ctypes.string_at(8)", "segmentation fault"},
+		"inotify":               {"os.dup2(fd := libc.inotify_init(), 77); os.close(fd)", "descriptor 77 (anon_inode:inotify)"},
+		"named pipe":            {`os.mkfifo("/tmp/fifo"); os.open("/tmp/fifo", os.O_RDWR)`, "(/tmp/fifo): named pipes"},
+		"descriptor in flight":  {`a, b = socket.socketpair(); socket.send_fds(a, [b"x"], [0])`, "unread descriptors"},
+		"subprocess":            {`child = subprocess.Popen(["/bin/sh"], stdin=subprocess.PIPE)`, "(sh), which is still running"},
+		"O_ASYNC":               {`fcntl.fcntl(os.pipe()[0], fcntl.F_SETFL, os.O_ASYNC)`, "signal-driven I/O"},
+		"partly read directory": {`libc.syscall(217, os.open("/dev", os.O_RDONLY), ctypes.create_string_buffer(64), 64)`, "(/dev): the directory has been read in part"},
+		"unread datagram":       {`a = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); a.bind("/tmp/a"); a.sendto(b"x", "/tmp/a")`, "unread datagrams"},
+		"socket filter":         {allowAllFilter + `a = socket.socket(); a.setsockopt(socket.SOL_SOCKET, 26, make_filter(0xffff))`, "socket filters"},
+		"MAP_GROWSDOWN":         {`block = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE | 0x100)`, "MAP_GROWSDOWN"},
+		"file of a thread":      {`thread = threading.Thread(target=threading.Event().wait, daemon=True); thread.start(); stat = open(f"/proc/self/task/{thread.native_id}/stat")`, "files of other threads"},
+		"seccomp filter in a thread": {allowAllFilter + `
+installed = threading.Event()
+threading.Thread(target=lambda: (libc.prctl(22, 2, make_filter(0x7fff0000)), installed.set(), time.sleep(1000)), daemon=True).start()
+installed.wait()`, "a seccomp filter that the function installed in thread"},
+		"exception": {`raise ValueError("bad seat map")`, "bad seat map"},
+		"exit":      {"os._exit(7)", "exit status 7"},
+		"crash":     {"ctypes.string_at(8)", "segmentation fault"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

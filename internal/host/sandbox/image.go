@@ -56,11 +56,7 @@ func (m *Manager) OpenImage(directory string, files fs.FS) (*Image, error) {
 }
 
 func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
-	description, err := fs.ReadFile(files, checkpoint.DescriptionFile)
-	if err != nil {
-		return nil, err
-	}
-	process, err := checkpoint.Parse(description)
+	process, err := checkpoint.Load(files)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ var programs = map[string]func() handler{
 	"loopback":           newLoopback,
 	"zstd":               newZstd,
 	"pebble":             newPebble,
+	"idle_heap":          newIdleHeap,
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,

@@ -83,6 +83,16 @@ func (p *program) findFunction(names []string) uint64 {
 	return 0
 }
 
+// FindFunction returns the code of a function. It is empty unless the process is a Go program that links it.
+func (t *Tracker) FindFunction(name string) Span {
+	if t.program != nil {
+		if function := t.program.table.LookupFunc(name); function != nil {
+			return Span{function.Entry + t.program.loadBias, function.End - function.Entry}
+		}
+	}
+	return Span{}
+}
+
 type frame struct {
 	function      *gosym.Func
 	returnAddress uint64

@@ -214,6 +214,9 @@ func (i Instruction) RequireResult(index int) {
 // StoreResult writes a positive result to address, as 32 bits.
 func (i Instruction) StoreResult(address uint64) { i.getRecord().resultAddress = uint32(address) }
 
+// ContinueAt replaces the instruction that follows. It must not be the last one added.
+func (i Instruction) ContinueAt(address uint64) { i.getRecord().next = uint32(address) }
+
 // BranchIfZero continues at address when the result is 0, as in a new process
 // or thread.
 func (i Instruction) BranchIfZero(address uint64) { i.getRecord().nextIfZero = uint32(address) }

@@ -19,13 +19,14 @@ import (
 // starts a function there. It is immutable, and serves any number of processes.
 type Entry struct {
 	program  *stub.Program
-	executes bool               // ends in execve
-	clocks   *checkpoint.Clocks // nil keeps the host's clocks
+	executes bool                // ends in execve
+	process  *checkpoint.Process // nil unless the entry restores one
 
 	// Addresses of the values that differ between processes, in ascending order.
 	mountsPath   uint64
 	owners       []uint64 // chown's user and group arguments
 	clockOffsets uint64   // the text for timens_offsets
+	countdowns   []checkpoint.Countdown
 }
 
 // NewBootEntry returns an entry that executes argv in workingDirectory.
@@ -50,13 +51,13 @@ func NewBootEntry(workingDirectory string, argv, env []string) *Entry {
 // in dataDirectory.
 func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 	p := stub.NewProgram(stub.ProgramAddress)
-	entry := &Entry{program: p, clocks: &process.Clocks}
+	entry := &Entry{program: p, process: process}
 	for index := range process.DataFileCount {
 		p.Open(filepath.Join(dataDirectory, checkpoint.DataFileName(index+1)), unix.O_RDONLY)
 		p.MoveDescriptor(0, uint64(fdFirstFile+index))
 	}
 	entry.appendConfinement(process.TemporaryFiles)
-	process.AppendRestore(p, checkpoint.Environment{
+	entry.countdowns = process.AppendRestore(p, checkpoint.Environment{
 		Report: fdControl, RuntimeAPI: fdRuntimeAPI, Log: fdLog, FirstDataFile: fdFirstFile,
 		DropCapabilities: func() { appendDropCapabilities(p) },
 		Finish: func(report uint64) {
@@ -72,18 +73,25 @@ func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 func (e *Entry) Size() int { return len(e.program.Bytes()) }
 
 // instantiate returns the parts of the program for a process that starts now. A restored
-// process's clocks continue from its checkpoint, so that no timer fires early.
+// process's clocks are those of its checkpoint plus the elapsed time, whatever this host's uptime.
 func (e *Entry) instantiate(hostUserID uint32, mounts *Mounts) [][]byte {
 	offsets := getHostClockOffsets()
-	if e.clocks != nil {
-		offsets.Monotonic += e.clocks.Monotonic - readClock(unix.CLOCK_MONOTONIC)
-		offsets.BootTime += e.clocks.BootTime - readClock(unix.CLOCK_BOOTTIME)
+	var elapsed time.Duration
+	if e.process != nil {
+		elapsed = e.process.GetElapsed()
+		now := checkpoint.ReadClocks()
+		offsets.Monotonic += e.process.Clocks.Monotonic + elapsed - now.Monotonic
+		offsets.BootTime += e.process.Clocks.BootTime + elapsed - now.BootTime
 	}
 	edits := []stub.Edit{{Address: e.mountsPath, Data: mounts.path[:]}}
 	for _, address := range e.owners {
 		edits = append(edits, stub.Edit{Address: address, Data: binary.LittleEndian.AppendUint32(nil, hostUserID)})
 	}
-	return e.program.Patch(append(edits, stub.Edit{Address: e.clockOffsets, Data: formatClockOffsets(offsets)}))
+	edits = append(edits, stub.Edit{Address: e.clockOffsets, Data: formatClockOffsets(offsets)})
+	for _, countdown := range e.countdowns {
+		edits = append(edits, countdown.BuildEdit(elapsed))
+	}
+	return e.program.Patch(edits)
 }
 
 // appendConfinement takes away the process's access to the host.
@@ -127,9 +135,3 @@ var getHostClockOffsets = sync.OnceValue(func() checkpoint.Clocks {
 	_, _ = fmt.Fscan(strings.NewReader(string(text)), &name, &monotonic.Sec, &monotonic.Nsec, &name, &bootTime.Sec, &bootTime.Nsec)
 	return checkpoint.Clocks{Monotonic: time.Duration(monotonic.Nano()), BootTime: time.Duration(bootTime.Nano())}
 })
-
-func readClock(clock int32) time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(clock, &now) // cannot fail for these clocks
-	return time.Duration(now.Nano())
-}
