@@ -74,7 +74,12 @@ assert received and os.listdir(f"/proc/{stored_id}/fd") == os.listdir("/proc/sel
 			`assert int(status.read().split()[0]) == os.getpid() and str(libc.gettid()) in os.listdir(tasks)`},
 		"a signal for the process interrupts the main thread": {`
 threading.Thread(target=threading.Event().wait, daemon=True).start()
-signal.signal(signal.SIGALRM, lambda *_: os.close(-1))`, `
+signal.signal(signal.SIGALRM, lambda *_: os.close(-1))
+received = []; signal.signal(signal.SIGWINCH, lambda *_: received.append(1))`, `
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
+os.kill(os.getpid(), signal.SIGWINCH)  # the kernel must choose the other thread
+while received == []:
+    time.sleep(0.01)
 for _ in range(5):
     assert get_errno(lambda: (signal.setitimer(signal.ITIMER_REAL, 0.02), time.sleep(1000))) == errno.EBADF`},
 		"a timer on the process's CPU clock": {`

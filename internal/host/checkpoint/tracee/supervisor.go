@@ -55,11 +55,12 @@ type Supervisor struct {
 	threads   map[int]struct{}
 	isFrozen  bool
 	heldStops []Stop
+	forwarded forwardedSignals
 }
 
 // NewSupervisor returns a supervisor for the child process pid. It does nothing until Run.
 func NewSupervisor(pid int, observer Observer) *Supervisor {
-	return &Supervisor{pid: pid, observer: observer, done: make(chan struct{}), threads: map[int]struct{}{}}
+	return &Supervisor{pid: pid, observer: observer, done: make(chan struct{}), threads: map[int]struct{}{}, forwarded: forwardedSignals{}}
 }
 
 // Run attaches, calls onAttached, and serves until the process has exited, which it does not reap.
@@ -204,7 +205,9 @@ func (s *Supervisor) serveEvent() error {
 
 func (s *Supervisor) handleStop(stop Stop) {
 	s.threads[stop.Thread.ID] = struct{}{}
-	if stop.Event == 0 && isFromOutside(stop.Thread) {
+	if stop.Event == 0 && s.forwarded.forward(s.pid, stop) {
+		stop.Signal = 0
+	} else if stop.Event == 0 && isFromOutside(stop.Thread) {
 		s.observer.OnOutsideSignal(stop.Signal)
 	}
 	if s.isFrozen {
