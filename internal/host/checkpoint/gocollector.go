@@ -19,9 +19,8 @@ import (
 const (
 	forcedCollectionPeriod = 2 * time.Minute
 	goCollectionTimeout    = 30 * time.Second
-	// maxGoStopAttempts allows for goroutines that allocate all the time.
-	maxGoStopAttempts = 20
-	sweepFinished     = 1 << 31 // runtime.sweepDrainedMask, and no sweeper
+	goMonitorWakeInterval  = 50 * time.Millisecond
+	sweepFinished          = 1 << 31 // runtime.sweepDrainedMask, and no sweeper
 )
 
 // goCollector holds the addresses of variables of the Go runtime.
@@ -72,7 +71,7 @@ func (c *capture) settleGoCollector() error {
 		return err
 	}
 	if percent >= 0 { // with GOGC=off, nothing forces a collection
-		if err := errors.Join(c.writeValue(collector.lastCycleTime, -forcedCollectionPeriod), c.wakeGoMonitor()); err != nil {
+		if err := c.writeValue(collector.lastCycleTime, -forcedCollectionPeriod); err != nil {
 			return err
 		}
 	}
@@ -84,17 +83,14 @@ func (c *capture) settleGoCollector() error {
 			c.readValue(collector.lastCycleTime, &lastCycleTime), c.readValue(collector.phase, &phase), c.readValue(collector.sweepState, &sweepState))
 		return readErr != nil || (lastCycleTime >= 0 && phase == 0 && sweepState == sweepFinished)
 	}
-	deadline := time.Now().Add(goCollectionTimeout)
-	for attempt := 0; attempt < maxGoStopAttempts && !isIdle() && time.Now().Before(deadline); attempt++ {
-		if err := errors.Join(c.resumeThreads(), c.runUntil(isIdle, time.Until(deadline))); err != nil {
-			return err
+	finalizerTimeout := quiescenceTimeout
+	// The monitor may go to sleep just after a stop, and a goroutine may start another cycle just before one.
+	for deadline := time.Now().Add(goCollectionTimeout); !isIdle() && time.Now().Before(deadline); {
+		err := errors.Join(c.wakeGoMonitor(), c.resumeThreads(), c.runUntil(isIdle, goMonitorWakeInterval))
+		if err == nil && isIdle() {
+			err, finalizerTimeout = c.runUntil(c.isQuiescent, finalizerTimeout), 0
 		}
-		if attempt == 0 { // finalizers run now
-			if err := c.runUntil(c.isQuiescent, quiescenceTimeout); err != nil {
-				return err
-			}
-		}
-		if err := c.stopThreads(); err != nil {
+		if err := errors.Join(err, c.stopThreads()); err != nil {
 			return err
 		}
 	}

@@ -59,6 +59,11 @@ func (r *restorer) restoreFiles() {
 		if file.Kind == KindEpoll || file.Kind == KindPath {
 			f.restoreWatchesAndLocks(file)
 		}
+		// A peer in the process is bound by now. If this host cannot reach the peer, each send fails instead.
+		if file.Kind == KindSocket && file.Socket.PeerAddress != nil {
+			peer := file.Socket.PeerAddress
+			f.Call(unix.SYS_CONNECT, file.Ends[0].Descriptors[0].Number, f.Data(peer), uint64(len(peer))).IgnoreFailure()
+		}
 	}
 }
 
@@ -153,9 +158,6 @@ func (f fileRestorer) createSocket(socket *Socket, end End) {
 	f.applyDescriptorSettings(0, end)
 	if socket.Address != nil {
 		f.Call(unix.SYS_BIND, 0, f.Data(socket.Address), uint64(len(socket.Address)))
-	}
-	if socket.PeerAddress != nil {
-		f.Call(unix.SYS_CONNECT, 0, f.Data(socket.PeerAddress), uint64(len(socket.PeerAddress)))
 	}
 	if socket.IsListening {
 		f.Call(unix.SYS_LISTEN, 0, unix.SOMAXCONN)

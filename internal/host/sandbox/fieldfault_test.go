@@ -156,7 +156,7 @@ func TestFailedInitializationNamesItsCause(t *testing.T) {
 		"O_ASYNC":               {`fcntl.fcntl(os.pipe()[0], fcntl.F_SETFL, os.O_ASYNC)`, "signal-driven I/O"},
 		"partly read directory": {`libc.syscall(217, os.open("/dev", os.O_RDONLY), ctypes.create_string_buffer(64), 64)`, "(/dev): the directory has been read in part"},
 		"unread datagram":       {`a = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); a.bind("/tmp/a"); a.sendto(b"x", "/tmp/a")`, "unread datagrams"},
-		"socket filter":         {allowAllFilter + `a = socket.socket(); a.setsockopt(socket.SOL_SOCKET, 26, make_filter(0xffff))`, "socket filters"},
+		"socket filter":         {allowAllFilter + `a = socket.socket(type=socket.SOCK_DGRAM); a.setsockopt(socket.SOL_SOCKET, 26, make_filter(0xffff))`, "socket filters"},
 		"MAP_GROWSDOWN":         {`block = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE | 0x100)`, "MAP_GROWSDOWN"},
 		"file of a thread":      {`thread = threading.Thread(target=threading.Event().wait, daemon=True); thread.start(); stat = open(f"/proc/self/task/{thread.native_id}/stat")`, "files of other threads"},
 		"seccomp filter in a thread": {allowAllFilter + `
