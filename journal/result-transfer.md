@@ -32,13 +32,14 @@ share with the responses.
 The parts first had their own table. They moved into the result's bucket because the state checksum drops a whole bucket
 without reading it.
 
-Measured on a 32-core virtual machine that other work held at a load average of 39 to 47:
+Measured on a 32-core virtual machine that other work held at a load average of 39 to 79:
 
 | Test | Result |
 | --- | --- |
 | 200 clients, one 6 MB result, 1 Gbit/s | All 200 results right, in about 10 s; the link needs 9.6 s |
-| Submits of another function meanwhile | 1 of 187 failed, and 0 of 138 before the readers began. Beside two other test clusters, 23 of 164 failed. |
+| Submits of another function meanwhile | 1 of 187, 0 of 192 and 0 of 188 failed. Beside two other test clusters, 23 of 164 failed. |
 | 300 stalled readers | 111 to 180 MB, and all were closed after the 30 s timeout |
+| `BenchmarkInvocation` with small results, CPU for 30,000, alternating | Before 24.3, 26.8, 25.5 s; after 25.3, 28.3, 25.1 s. About 16 more allocations, for the bucket's byte count. |
 
 The kernel would buffer up to 4 MiB for each stalled connection, outside the process's memory. `TCP_NOTSENT_LOWAT` bounds that.
 

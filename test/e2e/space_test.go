@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+// mountSmallDisk returns a path into a tmpfs of byteCount. It is mounted in the namespaces of a child
+// process, so it needs no privilege and ends with the test.
+func mountSmallDisk(t *testing.T, byteCount int) string {
+	directory := t.TempDir()
+	holder := exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c",
+		`mount -t tmpfs -o size="$1" tmpfs "$0" && echo && exec cat`, directory, fmt.Sprint(byteCount))
+	holder.Stderr = t.Output()
+	stdin, err := holder.StdinPipe()
+	require.NoError(t, err)
+	stdout, err := holder.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, holder.Start())
+	t.Cleanup(func() { require.NoError(t, errors.Join(stdin.Close(), holder.Wait())) })
+	_, err = bufio.NewReader(stdout).ReadByte()
+	require.NoError(t, err)
+	return fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, directory)
+}
+
+// fillResultSpace submits event until a refusal names shortage. It returns the accepted IDs.
+func (c *testCluster) fillResultSpace(t *testing.T, event, shortage string) (ids []string) {
+	for ctx, index := newContext(t), 0; ; index++ {
+		id := fmt.Sprint("fill-", index)
+		_, err := c.client.Submit(ctx, client.Request{Function: "padding", ID: id, Event: []byte(event)}, 0)
+		refused, isRefused := errors.AsType[*client.RefusedError](err)
+		if !isRefused {
+			require.NoError(t, err)
+			ids = append(ids, id)
+		} else if strings.Contains(refused.Detail, shortage) {
+			require.Equal(t, http.StatusTooManyRequests, refused.Status)
+			return ids
+		}
+		time.Sleep(pollInterval / 2)
+	}
+}
+
+func hasProblem(text string) func(api.Status) bool {
+	return func(status api.Status) bool {
+		return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, text) })
+	}
+}
+
+// smallDiskCluster has the function "padding", and one store on a disk of smallDiskBytes.
+type smallDiskCluster struct {
+	*testCluster
+	freeBytes, minFreeBytes atomic.Int64
+}
+
+const (
+	smallDiskBytes = 768 << 20
+	smallDiskStore = "store-1"
+)
+
+// startSmallDiskCluster fails the test if the disk is ever full.
+func startSmallDiskCluster(t *testing.T, retention string) *smallDiskCluster {
+	c := &smallDiskCluster{testCluster: startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-retention", retention}})}
+	disk, directory := mountSmallDisk(t, smallDiskBytes), c.DataDirectory(smallDiskStore)
+	require.NoError(t, c.Kill(t.Context(), smallDiskStore))
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(disk, directory)))
+	require.NoError(t, c.Restart(newContext(t), smallDiskStore))
+	c.waitFullyReplicated(t)
+	c.deployPython(t, "padding", paddingSource)
+
+	c.minFreeBytes.Store(smallDiskBytes)
+	go func() {
+		for stat := new(unix.Statfs_t); t.Context().Err() == nil && unix.Statfs(disk, stat) == nil; time.Sleep(pollInterval / 10) {
+			c.freeBytes.Store(int64(stat.Bavail) * stat.Frsize)
+			c.minFreeBytes.Store(min(c.minFreeBytes.Load(), c.freeBytes.Load()))
+		}
+	}()
+	t.Cleanup(func() {
+		t.Logf("the disk had at least %d MB free, and has %d MB", c.minFreeBytes.Load()/1e6, c.freeBytes.Load()/1e6)
+		assert.Greater(t, c.minFreeBytes.Load(), int64(1<<20), "the disk was full")
+	})
+	return c
+}
+
+func (c *testCluster) requireResultSizes(t *testing.T, ids []string, expectedBytes int) {
+	runInParallel(t, len(ids), len(ids), func(ctx context.Context, index int) error {
+		for {
+			invocation, err := c.client.Get(ctx, "padding", ids[index], time.Minute)
+			if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused || err == nil && !invocation.Completed {
+				continue
+			}
+			if err == nil && len(invocation.Body) != expectedBytes {
+				return fmt.Errorf("%s has a result of %d bytes: %.200s", ids[index], len(invocation.Body), invocation.Body)
+			}
+			return err
+		}
+	})
+}
+
+func TestOneSmallDiskRefusesNewWorkUntilResultsExpire(t *testing.T) {
+	const event, resultBytes = `{"bytes": 3000000, "sleep": 1}`, 3_000_002
+	c := startSmallDiskCluster(t, "40s")
+	ids := c.fillResultSpace(t, event, "the disk of store "+smallDiskStore)
+	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
+	initialBytes := c.freeBytes.Load()
+	t.Logf("accepted %d invocations, which left %d MB free", len(ids), initialBytes/1e6)
+
+	// With no new invocation, only expiry writes to the disk.
+	require.Eventually(t, func() bool { return c.freeBytes.Load()-initialBytes > int64(len(ids)*resultBytes/2) }, waitTimeout, pollInterval)
+	c.invoke(t, "padding", "", event)
+}
+
+func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {
+	const event, shortage = `{"bytes": 1000000}`, "--result-quota of 8.0 MiB"
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-quota", "8MiB"}})
+	c.deployPython(t, "padding", paddingSource)
+	ids := c.fillResultSpace(t, event, shortage)
+	require.GreaterOrEqual(t, len(ids), 8)
+	for _, id := range ids {
+		require.Len(t, c.invoke(t, "padding", id, event).Body, 1_000_002)
+	}
+	c.waitForStatus(t, func(status api.Status) bool { return status.FullyReplicated && hasProblem(shortage)(status) })
+	for index := range 30 {
+		response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/padding/invocations", nil, `{"bytes": 4}`)
+		require.Equal(t, http.StatusTooManyRequests, response.StatusCode, "request %d: %s", index, body)
+	}
+}
