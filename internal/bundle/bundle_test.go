@@ -33,7 +33,7 @@ func extractBundle(t testing.TB, options Options) string {
 
 // runInRoot runs a program as an unprivileged user who sees only root.
 func runInRoot(t *testing.T, root string, argv ...string) string {
-	_, env, err := Command(RuntimePython, "app.handler", 0)
+	_, env, err := Command(root, RuntimePython, "app.handler", 0)
 	require.NoError(t, err)
 	command := &exec.Cmd{Path: argv[0], Args: argv, Env: env, Dir: TaskRoot}
 	command.SysProcAttr = &syscall.SysProcAttr{Chroot: root, Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
@@ -50,6 +50,21 @@ import app, ctypes, getpass, importlib.util, sqlite3, ssl, subprocess, zlib, zon
 print(app.NAME, getpass.getuser(), zoneinfo.ZoneInfo("Asia/Tokyo"), bool(ssl.create_default_context().get_ca_certs()))
 print(importlib.util.find_spec("pip"), importlib.util.find_spec("test"), subprocess.getoutput("echo a | sed s/a/b/"))`)
 	assert.Equal(t, "private sandbox Asia/Tokyo True\nNone None b\n", output)
+}
+
+// The expected values are those of glibc's en_US.UTF-8.
+func TestRootHasLambdasLocale(t *testing.T) {
+	root := extractBundle(t, Options{Path: writeDirectory(t, member{"app.py", "", 0}), Runtime: RuntimePython, Handler: "app.handler"})
+	script := `
+import datetime, locale
+print(locale.setlocale(locale.LC_ALL, ""), locale.getpreferredencoding(), f"{1234567.5:.10n}")
+print(locale.currency(-1234.5, grouping=True), locale.currency(1, international=True))
+print(datetime.datetime(2030, 1, 2, 15, 4, 5, tzinfo=datetime.timezone.utc).strftime("%x|%X|%a %b"))`
+	assert.Equal(t, "en_US.UTF-8 UTF-8 1,234,567.5\n-$1,234.50 USD 1.00\n01/02/2030|03:04:05 PM|Wed Jan\n", runInRoot(t, root, pythonExecutable, "-c", script))
+	assert.Equal(t, "Thu Jan  1 12:00:00 AM UTC 1970\n", runInRoot(t, root, "/bin/date", "-d@0"))
+
+	require.NoError(t, os.RemoveAll(filepath.Join(root, lambdaLocaleDirectory)))
+	assert.Equal(t, "C.UTF-8\n", runInRoot(t, root, "/bin/sh", "-c", "echo $LANG"))
 }
 
 func TestScriptBootstrapGetsItsInterpreter(t *testing.T) {

@@ -11,30 +11,33 @@ const (
 	memoryMBPerCore = 1769
 )
 
-// Command returns what a sandbox executes in an extracted root, with TaskRoot
+// Command returns what a sandbox executes in the extracted root, with TaskRoot
 // as its working directory. The caller adds the Runtime API's variables and the
 // function's own. memoryMB is the sandbox's memory limit, or 0 if it has none.
-func Command(runtime, handler string, memoryMB int) (argv, env []string, err error) {
+func Command(root, runtime, handler string, memoryMB int) (argv, env []string, err error) {
 	if _, err := parseEntryPoint(runtime, handler); err != nil {
 		return nil, nil, err
 	}
 	env = []string{
-		"PATH=" + languageDirectory + "/bin:" + toolDirectory + ":/bin",
+		"PATH=" + languageDirectory + "/bin:/usr/local/bin:" + toolDirectory + "/:/bin:/opt/bin",
 		"LD_LIBRARY_PATH=" + TaskRoot + ":" + TaskRoot + "/lib",
 		"HOME=/tmp",
-		"LANG=C.UTF-8",
-		"TZ=UTC",
+		"LANG=" + getLocaleName(root),
+		"TZ=:UTC",
+		"PWD=" + TaskRoot,
 		"SSL_CERT_FILE=" + certificateFile,
 		"LAMBDA_TASK_ROOT=" + TaskRoot,
 		"LAMBDA_RUNTIME_DIR=" + runtimeDirectory,
-		"AWS_EXECUTION_ENV=AWS_Lambda_" + runtime,
 		"_HANDLER=" + handler,
+	}
+	if runtime != RuntimeProvided {
+		env = append(env, "AWS_EXECUTION_ENV=AWS_Lambda_"+runtime) // the bootstrap appends the version
 	}
 	switch runtime {
 	case RuntimePython:
 		// OpenBLAS would start a thread for each core of the building host,
 		// and every copy would restore them all.
-		env = append(env, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
+		env = append(env, "PYTHONPATH="+runtimeDirectory, "PYTHONDONTWRITEBYTECODE=1", "PYTHONNOUSERSITE=1", "OPENBLAS_NUM_THREADS=1")
 		// A conda build would search only its original prefix.
 		env = append(env, "PYTHONTZPATH="+zoneDirectory)
 		return []string{pythonExecutable, runtimeDirectory + "/bootstrap.py"}, env, nil

@@ -102,7 +102,7 @@ func (b *rootBuilder) addBaseSystem() error {
 		b.addFirstFile("etc/services", "/etc/services"),
 		b.addFirstFile("etc/protocols", "/etc/protocols"),
 		b.addMachineDirectory(zoneDirectory, isRedundantZone),
-		b.addMachineDirectory("/usr/lib/locale/C.utf8", nil),
+		b.addLocales(),
 	)...)
 }
 

@@ -46,6 +46,11 @@ def handler(event, c):
 			"LambdaContext([aws_request_id=a/\"b,log_group_name=/aws/lambda/corpus,log_stream_name=burst,function_name=corpus,memory_limit_in_mb=1024,function_version=$LATEST,invoked_function_arn=arn,client_context=ClientContext([custom={'k': 1},env=None,client=None]),identity=CognitoIdentity([cognito_identity_id=None,cognito_identity_pool_id=None]),tenant_id=None])",
 			["aws_request_id", "log_group_name", "log_stream_name", "function_name", "memory_limit_in_mb", "function_version", "invoked_function_arn",
 			 "tenant_id", "_w3c_fields", "client_context", "identity", "_epoch_deadline_time_in_ms"], {}]`},
+		"python environment": {".py", `
+import os, sys, time
+def handler(event, context):
+    return [os.environ["AWS_EXECUTION_ENV"] == "AWS_Lambda_python%d.%d" % sys.version_info[:2], os.environ["LANG"], os.environ["TZ"], time.tzname[0]]`,
+			`[true, "en_US.UTF-8", ":UTC", "UTC"]`},
 		"node environment": {".js", `const { locale, timeZone } = Intl.DateTimeFormat().resolvedOptions();
 			exports.handler = () => [process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs" + parseInt(process.versions.node) + ".x", locale, timeZone];`,
 			`[true, "en-US", "UTC"]`},

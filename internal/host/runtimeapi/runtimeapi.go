@@ -107,6 +107,7 @@ func Environment(function string, memoryMB int) []string {
 		"AWS_LAMBDA_FUNCTION_MEMORY_SIZE=" + strconv.Itoa(memoryMB),
 		"AWS_LAMBDA_LOG_GROUP_NAME=/aws/lambda/" + function,
 		"AWS_LAMBDA_LOG_STREAM_NAME=burst",
+		"AWS_XRAY_CONTEXT_MISSING=LOG_ERROR",
 		"AWS_REGION=us-east-1",
 		"AWS_DEFAULT_REGION=us-east-1",
 	}

@@ -159,7 +159,7 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 	if err != nil {
 		return nil, nil, err
 	}
-	argv, env, commandErr := buildCommand(spec)
+	argv, env, commandErr := buildCommand(root, spec)
 	allowlist, allowlistErr := network.ParseAllowlist(spec.AllowEgress)
 	if err := errors.Join(commandErr, allowlistErr); err != nil {
 		return nil, nil, &InitError{Type: ErrorTypeInvalidSpec, Message: err.Error()}
@@ -189,8 +189,8 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 
 // buildCommand lets the function's variables override the runtime's, but not
 // the Runtime API's.
-func buildCommand(spec Spec) (argv, env []string, err error) {
-	argv, runtimeEnv, err := bundle.Command(spec.Runtime, spec.Handler, spec.MemoryMB)
+func buildCommand(root string, spec Spec) (argv, env []string, err error) {
+	argv, runtimeEnv, err := bundle.Command(root, spec.Runtime, spec.Handler, spec.MemoryMB)
 	if err != nil {
 		return nil, nil, err
 	}
