@@ -314,7 +314,7 @@ func TestNodeTimeOriginFollowsTheRestore(t *testing.T) {
 	restore := node.newInlineFunction(t, ".js", `
 performance.timeOrigin;
 exports.handler = async () => performance.timeOrigin + performance.now();`).takeSnapshot()
-	time.Sleep(100 * time.Millisecond) // the copy's monotonic clock does not count this
+	time.Sleep(100 * time.Millisecond) // the copy's monotonic clock must count this
 	earliest := time.Now().UnixMilli() - 1
 	assert.GreaterOrEqual(t, decodeJSON[float64](t, restore().call("{}")), float64(earliest))
 }

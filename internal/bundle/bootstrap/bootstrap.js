@@ -17,8 +17,7 @@ const { onlyReadsContext } = require("./reachability.js");
 const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
-const { gc, performance, setImmediate } = globalThis; // the function may replace them
-const getWallTime = Date.now;
+const { gc, setImmediate } = globalThis; // the function may replace them
 
 const WARM_UP_COUNT = 64; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
@@ -137,18 +136,6 @@ function hasActiveHandle() {
   return process.report.getReport().libuv.some((handle) => handle.is_active && /^(timer|tcp|pipe|udp|poll)$/.test(handle.type));
 }
 
-/**
- * Keeps timeOrigin + now() the wall time, which tracing libraries rely on. The
- * monotonic clock does not count the time between the snapshot and the restore.
- */
-function defineTimeOrigin() {
-  let timeOrigin;
-  Object.defineProperty(performance, "timeOrigin", {
-    configurable: true,
-    get: () => (timeOrigin ??= getWallTime() - performance.now()),
-  });
-}
-
 /** Leaves V8 with no collection work, which every copy would otherwise repeat. */
 function collectGarbage() {
   gc();
@@ -166,7 +153,6 @@ async function waitForRestore() {
   collectGarbage();
   prepareSnapshot();
   await runPendingCallbacks();
-  defineTimeOrigin();
 
   client.send(RESTORE_NEXT);
   client.receiveReply();
