@@ -164,3 +164,14 @@ func TestGoDeployNamesEntropyCallSites(t *testing.T) {
 	require.Regexp(t, `^main\.newRandom\S* \(platform\.go:\d+\) from main\.main \(main\.go:\d+\)$`, callSites[0])
 	require.Empty(t, golang.newFunction(t, "variable_seeds").listEntropyCallSites())
 }
+
+func TestDeployNamesNativeEntropyCallSites(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes, time
+libc = ctypes.CDLL(None)
+libc.srand(int(time.time()))
+def handler(event, context): pass`).listEntropyCallSites()
+	require.Len(t, callSites, 1)
+	require.Contains(t, callSites[0], "(libffi.so")
+}

@@ -20,7 +20,10 @@ var (
 cp /usr/bin/ruby .
 cp --recursive /usr/lib/ruby/3.1.0 library
 rm --recursive library/rdoc # links to fonts
-cp --recursive --dereference `+systemLibraryDirectory+`/ruby/3.1.0 extensions`)
+cp --recursive --dereference `+systemLibraryDirectory+`/ruby/3.1.0 extensions
+gems=`+systemLibraryDirectory+`/rubygems-integration/3.1.0
+cp --recursive $gems/gems/bson-*/lib/. library
+cp $gems/extensions/*/*/bson-*/*.so extensions`)
 	java = newProvidedSuite("java", `
 jdk=/usr/lib/jvm/java-17-openjdk-amd64
 $jdk/bin/javac Main.java
@@ -45,7 +48,7 @@ func newProvidedSuite(language, buildScript string) *suite {
 }
 
 func TestRubyMatchesFresh(t *testing.T) {
-	comparePrograms(t, ruby, []string{"garbage_collection", "threads"})
+	comparePrograms(t, ruby, []string{"constant_seeds", "garbage_collection", "threads"})
 }
 
 func TestJavaMatchesFresh(t *testing.T) {

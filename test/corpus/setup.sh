@@ -8,7 +8,7 @@ apt-get install -y -qq --no-install-recommends \
   python3-bcrypt python3-bson python3-fake-factory python3-jwt python3-nacl python3-passlib python3-pkg-resources \
   python3-pycryptodome python3-pyotp python3-shortuuid python3-unidecode libssl-dev \
   libpython3.11-testsuite redis-server \
-  ruby openjdk-17-jdk-headless
+  ruby ruby-bson openjdk-17-jdk-headless
 dotnet="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet"
 [ -d "$dotnet" ] || micromamba create -q -y -p "$dotnet" -c conda-forge dotnet-sdk=10
 "$(dirname "$0")/setup-clients.sh"

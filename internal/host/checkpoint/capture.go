@@ -104,7 +104,7 @@ func (c *capture) captureAll() (err error) {
 		{"process settings", c.captureProcessSettings},
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.prepareGoRuntime},
-		{"Go generators", c.prepareGoGenerators},
+		{"native generators", c.prepareNativeGenerators},
 		{"Ruby runtime state", c.findRubyOwnerFields},
 		{"memory", c.captureMemory},
 	} {

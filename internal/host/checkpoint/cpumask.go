@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/checkpoint/goentropy"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 )
@@ -31,7 +31,7 @@ type CPUMask struct {
 	pid      int
 	features cpufeature.Set
 	// Entropy shares the tracer with the mask.
-	Entropy goentropy.Tracker
+	Entropy entropy.Tracker
 }
 
 // NewCPUMask attaches to pid, which has one thread. The mask takes effect when

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/burst-runtime/burst/internal/host/checkpoint/goentropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
@@ -50,16 +49,6 @@ func (c *capture) prepareGoRuntime() error {
 		}
 		seed := address + 8*generatorSeedWord
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{seed, seed + 8*seedWords})
-	}
-	return nil
-}
-
-// prepareGoGenerators makes each copy renew the state that the program itself derived from entropy.
-func (c *capture) prepareGoGenerators() error {
-	var spans []goentropy.Span
-	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(c.memory)
-	for _, span := range spans {
-		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
 	return nil
 }

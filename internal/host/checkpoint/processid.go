@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
 
 // A copy has a process ID of its own, because libraries compare getpid with a stored value to detect
@@ -27,7 +29,7 @@ func (p *Process) UsesID(id int) bool {
 // Up to Python 3.11, the bootstrap must set the running asyncio loop of other threads again.
 func (p *Process) KeepsProcessID() bool {
 	isThreadedPython := len(p.Threads) > 1 && strings.HasPrefix(path.Base(p.Executable), "python")
-	return p.Version == 1 && (isThreadedPython || slices.ContainsFunc(p.Mappings, func(m Mapping) bool { return isRubyInterpreter(m.Path) }))
+	return p.Version == 1 && (isThreadedPython || slices.ContainsFunc(p.Mappings, func(m Mapping) bool { return entropy.IsRubyInterpreter(m.Path) }))
 }
 
 func (r *restorer) restoreProcessIDFields() {

@@ -2,10 +2,10 @@ package checkpoint
 
 import (
 	"fmt"
-	"path"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
 
 // Up to version 3.2, Ruby's signal handler wakes the interpreter only if getpid equals the owner of
@@ -14,16 +14,12 @@ import (
 //	struct { int normal[2], ub_main[2]; pid_t owner_process; } signal_self_pipe;
 //	struct { unsigned state; pid_t owner; timer_t timerid; } timer_posix;
 
-func isRubyInterpreter(file string) bool {
-	return strings.HasPrefix(strings.TrimPrefix(path.Base(file), "lib"), "ruby")
-}
-
 // findRubyOwnerFields fills Process.ProcessIDFields.
 func (c *capture) findRubyOwnerFields() error {
 	const maxTimerState = 3
 	id := uint32(c.process.Threads[0].ID)
 	for _, a := range c.areas {
-		if !isRubyInterpreter(a.Name) || a.Protection&unix.PROT_WRITE == 0 {
+		if !entropy.IsRubyInterpreter(a.Name) || a.Protection&unix.PROT_WRITE == 0 {
 			continue
 		}
 		words := make([]uint32, a.Length()/4)

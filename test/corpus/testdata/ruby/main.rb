@@ -26,9 +26,21 @@ PROGRAMS = {
       [Array.new(100) { replies.pop }.sum, sequence.next, `echo #{step}`]
     end
   end,
+  "constant_seeds" => lambda do
+    srand(42)
+    generators = [Random, Random.new(7), Random.new(Digest::MD5.hexdigest("seed").to_i(16))]
+    draw = ->(_step) { generators.map(&:rand) }
+    draw.tap { draw.call(0) }
+  end,
   "random" => lambda do
+    require "bson"
+    generator = Random.new
     draw = lambda do |_step|
       {
+        "BSON::ObjectId" => BSON::ObjectId.new.to_s[8..],
+        "Kernel#rand" => rand(2**64).to_s,
+        "Array#shuffle" => (1..30).to_a.shuffle,
+        "kept Random" => generator.rand(2**64).to_s,
         "SecureRandom.uuid" => SecureRandom.uuid,
         "Random.new" => Random.new.rand(2**64).to_s,
         "OpenSSL::Random" => OpenSSL::Random.random_bytes(16).unpack1("H*"),

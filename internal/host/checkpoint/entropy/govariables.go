@@ -1,4 +1,4 @@
-package goentropy
+package entropy
 
 import (
 	"bytes"

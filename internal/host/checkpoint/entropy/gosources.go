@@ -1,4 +1,4 @@
-package goentropy
+package entropy
 
 import (
 	"bytes"
@@ -29,39 +29,37 @@ const (
 type source struct {
 	seed   int64
 	isULID bool
-	// drawIndexes select the elements of Tracker.draws that its renewal covers.
+	// drawIndexes select the elements of goObserver.draws that its renewal covers.
 	drawIndexes []int
 }
 
-func (t *Tracker) recordSeed(memory io.ReaderAt, address uint64, seed int64, frames []frame) {
-	delete(t.sources, address)
+func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
+	if previous, exists := o.sources[address]; exists && previous.seed == seed {
+		return // the call has started again
+	}
+	delete(o.sources, address)
 	if len(frames) == 0 {
 		return
 	}
-	seeded := source{seed: seed, isULID: strings.HasPrefix(frames[0].function.Name, ulidPackage), drawIndexes: []int{len(t.draws)}}
-	if !isClockReading(seed) {
-		last := len(t.draws) - 1
-		if last < 0 || !t.draws[last].isOriginOf(memory, seed, frames[0]) {
-			return
-		}
-		seeded.drawIndexes = append(seeded.drawIndexes, last)
+	seeded := source{seed: seed, isULID: strings.HasPrefix(frames[0].function.Name, ulidPackage), drawIndexes: []int{len(o.draws)}}
+	if origin, isDrawn := o.findOrigin(seed, frames[0]); isDrawn {
+		seeded.drawIndexes = append(seeded.drawIndexes, origin)
+	} else if !isClockReading(seed) {
+		return
 	}
-	t.sources[address] = seeded
-	t.draws = append(t.draws, draw{frames: frames})
+	o.sources[address] = seeded
+	o.draws = append(o.draws, draw{frames: frames})
 }
 
-// isOriginOf reports whether seed, which call passes to a source, is the value that d drew.
-func (d draw) isOriginOf(memory io.ReaderAt, seed int64, call frame) bool {
-	if math.MinInt32 <= seed && seed <= math.MaxUint32 {
-		return false
+// findOrigin returns the index of the draw that gave the seed which call passes to a source.
+func (o *goObserver) findOrigin(seed int64, call frame) (index int, isDrawn bool) {
+	if index, isDrawn = o.suppliedSeeds[uint64(seed)&math.MaxInt64]; isDrawn {
+		return index, true
 	}
-	if d.buffer != 0 {
-		const signBit = 1 << 63
-		drawn := readBytes(memory, d.buffer, 8)
-		return (binary.LittleEndian.Uint64(drawn)^uint64(seed))&^signBit == 0 || (binary.BigEndian.Uint64(drawn)^uint64(seed))&^signBit == 0
-	}
-	// The result of a top-level function is not visible, so it must be the source's argument: NewSource(rand.Int63()).
-	return d.isNumber && call.returnAddress-d.frames[0].returnAddress < maxArgumentDistance
+	// The result of a top-level function is not visible, so it must be the argument: NewSource(rand.Int63()).
+	index = len(o.draws) - 1
+	isLarge := seed < math.MinInt32 || seed > math.MaxUint32
+	return index, isLarge && index >= 0 && o.draws[index].isNumber && call.returnAddress-o.draws[index].frames[0].returnAddress < maxArgumentDistance
 }
 
 func isClockReading(seed int64) bool {

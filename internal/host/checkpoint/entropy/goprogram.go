@@ -1,4 +1,4 @@
-package goentropy
+package entropy
 
 import (
 	"debug/buildinfo"
@@ -15,8 +15,6 @@ import (
 
 const (
 	maxFrameCount = 64
-	// maxTableBytes bounds what a function's executable can make the host read.
-	maxTableBytes = 128 << 20
 	// Indexes of the words of runtime.moduledata.
 	moduleTableWord = 0
 	moduleTextWord  = 22
@@ -74,7 +72,7 @@ func findTextStart(executable *elf.File, tableAddress uint64) uint64 {
 }
 
 // findFunction returns the address of the first of the named functions that the program links, or 0.
-func (p *program) findFunction(names []string) uint64 {
+func (p *program) findFunction(names ...string) uint64 {
 	for _, name := range names {
 		if function := p.table.LookupFunc(name); function != nil {
 			return function.Entry + p.loadBias
@@ -85,9 +83,9 @@ func (p *program) findFunction(names []string) uint64 {
 
 // FindFunction returns the code of a function. It is empty unless the process is a Go program that links it.
 func (t *Tracker) FindFunction(name string) Span {
-	if t.program != nil {
-		if function := t.program.table.LookupFunc(name); function != nil {
-			return Span{function.Entry + t.program.loadBias, function.End - function.Entry}
+	if o, isGo := t.observer.(*goObserver); isGo {
+		if function := o.program.table.LookupFunc(name); function != nil {
+			return Span{function.Entry + o.program.loadBias, function.End - function.Entry}
 		}
 	}
 	return Span{}
@@ -136,16 +134,4 @@ func (p *program) describeFrame(call frame) string {
 		return call.function.Name
 	}
 	return fmt.Sprintf("%s (%s:%d)", call.function.Name, path.Base(file), line)
-}
-
-// readWord returns 0 for an address that is not mapped.
-func readWord(memory io.ReaderAt, address uint64) uint64 {
-	return binary.LittleEndian.Uint64(readBytes(memory, address, 8))
-}
-
-// readBytes returns zeros from the first address that is not mapped.
-func readBytes(memory io.ReaderAt, address uint64, length int) []byte {
-	content := make([]byte, length)
-	_, _ = memory.ReadAt(content, int64(address))
-	return content
 }

@@ -1,0 +1,70 @@
+package entropy
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
+
+const maxNameBytes = 200
+
+// readFunctions returns the functions of an executable mapping with their addresses in the process, or
+// nothing if it is no ELF file.
+func readFunctions(pid int, mapping *procfs.ProcMap) (functions []elf.Symbol) {
+	defer func() { _ = recover() }() // debug/elf may panic on a damaged file
+	file, err := elf.Open(fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, mapping.StartAddr, mapping.EndAddr))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if slices.ContainsFunc(file.Sections, func(section *elf.Section) bool {
+		return section.Type != elf.SHT_PROGBITS && section.Type != elf.SHT_NOBITS && section.Size > maxTableBytes
+	}) {
+		return nil
+	}
+	segment := file.Progs[slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Flags&elf.PF_X != 0 })]
+	loadBias := uint64(mapping.StartAddr) - uint64(mapping.Offset) + segment.Off - segment.Vaddr
+	static, _ := file.Symbols() // may be absent
+	for _, symbol := range slices.Concat(static, readDynamicSymbols(file)) {
+		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Section != elf.SHN_UNDEF {
+			symbol.Value += loadBias
+			functions = append(functions, symbol)
+		}
+	}
+	return functions
+}
+
+// readDynamicSymbols uses only segments, because a bundle drops the sections of the machine's libraries.
+func readDynamicSymbols(file *elf.File) (symbols []elf.Symbol) {
+	readTable := func(address, length uint64) []byte {
+		for _, segment := range file.Progs {
+			if segment.Type == elf.PT_LOAD && address-segment.Vaddr < segment.Filesz && length <= maxTableBytes {
+				return readBytes(segment, address-segment.Vaddr, int(length))
+			}
+		}
+		return nil
+	}
+	tags := map[elf.DynTag]uint64{}
+	for _, segment := range file.Progs {
+		if segment.Type == elf.PT_DYNAMIC {
+			for entry := range slices.Chunk(readTable(segment.Vaddr, segment.Filesz), 16) {
+				tags[elf.DynTag(binary.LittleEndian.Uint64(entry))] = binary.LittleEndian.Uint64(entry[8:])
+			}
+		}
+	}
+	// No tag has the symbol table's length. Linkers put the string table or the version table next.
+	start := tags[elf.DT_SYMTAB]
+	names := readTable(tags[elf.DT_STRTAB], tags[elf.DT_STRSZ])
+	for entry := range slices.Chunk(readTable(start, min(tags[elf.DT_STRTAB]-start, tags[elf.DT_VERSYM]-start)), elf.Sym64Size) {
+		var raw elf.Sym64
+		if _, err := binary.Decode(entry, binary.LittleEndian, &raw); err == nil && int(raw.Name) < len(names) {
+			name, _, _ := bytes.Cut(names[raw.Name:min(int(raw.Name)+maxNameBytes, len(names))], []byte{0})
+			symbols = append(symbols, elf.Symbol{Name: string(name), Info: raw.Info, Section: elf.SectionIndex(raw.Shndx), Value: raw.Value, Size: raw.Size})
+		}
+	}
+	return symbols
+}

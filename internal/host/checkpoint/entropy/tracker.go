@@ -1,0 +1,153 @@
+// Package entropy observes how native code uses entropy during initialization. It finds the state
+// that each copy must renew, and names the call sites whose values copies share.
+//
+// Hardware breakpoints stop the program in a few functions of Go's standard library or of the C library.
+// They change no memory, and neither a subprocess nor a copy inherits them. See journal/entropy-renewal.md.
+package entropy
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+)
+
+const (
+	// maxHitCount bounds the time that one breakpoint adds to initialization.
+	maxHitCount      = 1024
+	maxCallSiteCount = 256
+	// maxTableBytes bounds the symbol tables that a function's files can make the host read.
+	maxTableBytes = 128 << 20
+	auxEntryPoint = 9 // AT_ENTRY
+)
+
+// Span is a range of the process's memory.
+type Span struct{ Address, Length uint64 }
+
+// breakpoints are addresses. 0 is unused.
+type breakpoints = [tracee.BreakpointCount]uint64
+
+// observer follows one kind of program.
+type observer interface {
+	getBreakpoints() breakpoints
+	// handleHit may change the breakpoints and the thread's registers.
+	handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error
+	finish(memory *os.File) (renewed []Span, callSites []string)
+}
+
+// Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
+type Tracker struct {
+	observer  observer // nil until the process executes a program
+	hitCounts [tracee.BreakpointCount]int
+}
+
+// Reset starts over, for a thread that has just executed a program.
+func (t *Tracker) Reset(thread *tracee.Thread) error {
+	auxVector, err := os.ReadFile(fmt.Sprintf("/proc/%d/auxv", thread.ID))
+	if err != nil {
+		return tracee.ErrExited
+	}
+	var entryPoint uint64
+	for entry := range slices.Chunk(auxVector, 16) {
+		if binary.LittleEndian.Uint64(entry) == auxEntryPoint {
+			entryPoint = binary.LittleEndian.Uint64(entry[8:])
+		}
+	}
+	*t = Tracker{observer: &libcObserver{pid: thread.ID, breakpoints: breakpoints{entryBreakpoint: entryPoint}}}
+	if program := openProgram(fmt.Sprintf("/proc/%d/exe", thread.ID), entryPoint); program != nil {
+		t.observer = newGoObserver(program)
+	}
+	return t.SetBreakpoints(thread)
+}
+
+// SetBreakpoints must be called for each new thread.
+func (t *Tracker) SetBreakpoints(thread *tracee.Thread) error {
+	if t.observer == nil {
+		return nil
+	}
+	active := t.observer.getBreakpoints()
+	for index, hitCount := range t.hitCounts {
+		if hitCount >= maxHitCount {
+			active[index] = 0
+		}
+	}
+	return thread.SetBreakpoints(active)
+}
+
+// HandleTrap continues a thread that has stopped for SIGTRAP.
+func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
+	registers, err := thread.GetRegisters()
+	if err != nil {
+		return err
+	}
+	var addresses breakpoints
+	if t.observer != nil {
+		addresses = t.observer.getBreakpoints()
+	}
+	index := slices.Index(addresses[:], registers.Rip)
+	if index < 0 {
+		return thread.DeliverSignal(unix.SIGTRAP)
+	}
+	if err := t.observer.handleHit(thread, index, registers); err != nil {
+		return err
+	}
+	if t.hitCounts[index]++; t.hitCounts[index] >= maxHitCount || t.observer.getBreakpoints() != addresses {
+		if err := t.SetBreakpoints(thread); err != nil {
+			return err
+		}
+	}
+	return thread.Continue(0)
+}
+
+// Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
+// The process must be stopped. memory is its /proc/PID/mem, which Finish may write to.
+func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []string) {
+	return t.observer.finish(memory)
+}
+
+// supplyBytes completes a call that fills a buffer with entropy in place of the function, to learn the
+// bytes. registers hold the function's results. If address is not writable, the function runs and the
+// result is nil.
+func supplyBytes(thread *tracee.Thread, address uint64, length int, registers unix.PtraceRegs) ([]byte, error) {
+	memory, supplied := threadMemory(thread.ID), make([]byte, length)
+	_, _ = rand.Read(supplied) // never fails
+	if byteCount, _ := memory.WriteAt(supplied, int64(address)); byteCount != length {
+		return nil, nil
+	}
+	registers.Rip, registers.Rsp = readWord(memory, registers.Rsp), registers.Rsp+8
+	return supplied, thread.SetRegisters(registers)
+}
+
+// threadMemory is the memory of the stopped thread with this ID.
+type threadMemory int
+
+func (m threadMemory) ReadAt(buffer []byte, address int64) (int, error) {
+	return m.transfer(unix.ProcessVMReadv, buffer, address)
+}
+
+func (m threadMemory) WriteAt(buffer []byte, address int64) (int, error) {
+	return m.transfer(unix.ProcessVMWritev, buffer, address)
+}
+
+func (m threadMemory) transfer(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), buffer []byte, address int64) (int, error) {
+	local := unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
+	return call(int(m), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+}
+
+// readWord returns 0 for an address that is not mapped.
+func readWord(memory io.ReaderAt, address uint64) uint64 {
+	return binary.LittleEndian.Uint64(readBytes(memory, address, 8))
+}
+
+// readBytes returns zeros from the first address that is not mapped.
+func readBytes(memory io.ReaderAt, address uint64, length int) []byte {
+	content := make([]byte, length)
+	_, _ = memory.ReadAt(content, int64(address))
+	return content
+}
