@@ -135,11 +135,21 @@ func (s *session) injectFault(ctx context.Context, fault *plannedFault) error {
 	if fault.Role == history.RoleAdmin {
 		return s.injectChangeFault(ctx, fault)
 	}
-	nodes := slices.DeleteFunc(s.options.Cluster.ListNodes(), func(node localcluster.Node) bool { return fault.Role != history.RoleAll && node.Name != fault.Node })
-	for _, step := range s.listSteps(fault) {
+	var nodes []string
+	for _, node := range s.options.Cluster.ListNodes() {
+		if fault.Role == history.RoleAll || node.Name == fault.Node {
+			nodes = append(nodes, node.Name)
+		}
+	}
+	return runSteps(ctx, nodes, s.listSteps(fault)...)
+}
+
+// runSteps runs each step on all nodes at once.
+func runSteps(ctx context.Context, nodes []string, steps ...step) error {
+	for _, step := range steps {
 		var group errgroup.Group
 		for _, node := range nodes {
-			group.Go(func() error { return step(ctx, node.Name) })
+			group.Go(func() error { return step(ctx, node) })
 		}
 		if err := group.Wait(); err != nil {
 			return err

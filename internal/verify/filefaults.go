@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +27,9 @@ const (
 	tailBytes = 12
 
 	savedResultCount = 200
+	maxSaveCount     = 3
+	// compactionDelay outlasts the compaction that a start may cause.
+	compactionDelay = 300 * time.Millisecond
 	// compactingEventCount large events make six shards compact their Raft logs, which then no longer
 	// hold the saved results. flushingEventCount also makes the database flush its memtables.
 	compactingEventCount = 600
@@ -79,11 +84,27 @@ func (s *session) listFileFaultSteps(fault *plannedFault) []step {
 	kind := fileKinds[slices.IndexFunc(fileKinds, func(kind fileKind) bool { return kind.name == kindName })]
 	stop := []step{cluster.Kill, cluster.Stop}[fault.random.IntN(2)]
 	firstIndex := len(s.faultCaller.invocations)
-	invoke := func(count, eventBytes int) step {
-		return func(ctx context.Context, _ string) error {
-			s.faultCaller.invokeBatch(ctx, count, eventBytes)
-			return ctx.Err()
+	// A start moves the saved results into a table, which is the MANIFEST's last record unless a
+	// compaction follows. After one, the next start's table is alone in its level and stays.
+	saveResults := func(ctx context.Context, node string) error {
+		for range maxSaveCount {
+			s.faultCaller.invokeBatch(ctx, savedResultCount, 0)
+			if err := runSteps(ctx, []string{node}, stop, cluster.Restart, s.waitForNodeRecovery); err != nil {
+				return err
+			}
+			if !probe.Sleep(ctx, compactionDelay) || !hasTableAfterStart(cluster.DataDirectory(node)) {
+				break
+			}
 		}
+		return ctx.Err()
+	}
+	eventCount := compactingEventCount
+	if !kind.isTailOnly && fault.random.IntN(2) == 0 {
+		eventCount = flushingEventCount
+	}
+	sendLargeEvents := func(ctx context.Context, _ string) error {
+		s.faultCaller.invokeBatch(ctx, eventCount, largeEventBytes)
+		return ctx.Err()
 	}
 	damageFile := func(_ context.Context, node string) (err error) {
 		fault.Damage, err = kind.damageFile(cluster.DataDirectory(node), damage, fault.random)
@@ -99,17 +120,20 @@ func (s *session) listFileFaultSteps(fault *plannedFault) []step {
 	if !strings.HasPrefix(kind.pattern, "raft/") {
 		return []step{stop, damageFile, cluster.Restart}
 	}
-	// Each start writes a table. The first one is compacted at once, and the second, with the saved
-	// results, is the last record of the MANIFEST until the next flush.
-	eventCount := compactingEventCount
-	if !kind.isTailOnly && fault.random.IntN(2) == 0 {
-		eventCount = flushingEventCount
+	return []step{saveResults, sendLargeEvents, stop, damageFile, cluster.Restart, s.waitForNodeRecovery, readResults}
+}
+
+// hasTableAfterStart compares file numbers. Pebble creates a MANIFEST at each start, after that start's table.
+func hasTableAfterStart(dataDirectory string) bool {
+	getHighestNumber := func(prefix, suffix string) (highest int) {
+		names, _ := fs.Glob(os.DirFS(dataDirectory), prefix+"*"+suffix) // the pattern is valid
+		for _, name := range names {
+			number, _ := strconv.Atoi(name[len(prefix) : len(name)-len(suffix)])
+			highest = max(highest, number)
+		}
+		return highest
 	}
-	return []step{
-		stop, cluster.Restart, s.waitForNodeRecovery, invoke(savedResultCount, 0),
-		stop, cluster.Restart, s.waitForNodeRecovery, invoke(eventCount, largeEventBytes),
-		stop, damageFile, cluster.Restart, s.waitForNodeRecovery, readResults,
-	}
+	return getHighestNumber("raft/", ".sst") > getHighestNumber("raft/MANIFEST-", "")
 }
 
 // invokeBatch runs count invocations of the fastest function.
