@@ -122,8 +122,12 @@ func (n *node) addClusterView() (err error) {
 	if n.stores, err = n.config.ParseStores(); err != nil {
 		return err
 	}
+	seeds := listAddresses(n.stores)
+	if n.config.HasRole(api.RoleStore) { // It finds its cluster even when none of the listed stores is left.
+		seeds = append(seeds, n.endpoint.Address())
+	}
 	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
-	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: listAddresses(n.stores), IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
+	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -113,6 +114,53 @@ func TestStoreJoinsAndAnotherDrainsUnderTraffic(t *testing.T) {
 	stopTraffic()
 	traffic.Wait()
 
+	for id, expected := range results {
+		require.Equal(t, expected, c.invoke(t, "unique", id, "{}").Body)
+	}
+}
+
+func TestStoreRestartsWhileAnotherIsLost(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2})
+	c.deployPython(t, "unique", uniqueResultSource)
+	expected := c.invoke(t, "unique", "saved", "{}").Body
+	c.waitFullyReplicated(t)
+	require.NoError(t, c.Kill(t.Context(), "store-2"))
+	c.invoke(t, "unique", "", "{}")
+
+	require.NoError(t, c.Stop(t.Context(), "store-1"))
+	require.NoError(t, c.Restart(t.Context(), "store-1"))
+	c.invoke(t, "unique", "", "{}") // Its commits need store-1, which has only one peer.
+
+	require.NoError(t, c.Kill(t.Context(), "store-1"))
+	require.NoError(t, c.Restart(t.Context(), "store-1"))
+	const remedy = "store-1 has restarted and waits for store-2 in 14 groups. Start store-2; if its disk is lost, start it with an empty data directory"
+	c.waitForStatus(t, func(status api.Status) bool { return strings.Contains(strings.Join(status.Problems, "\n"), remedy) })
+	output, err := c.newCommand(t, "drain", "store-2").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), remedy)
+
+	require.NoError(t, c.Wipe(t.Context(), "store-2"))
+	require.NoError(t, c.Restart(t.Context(), "store-2"))
+	c.waitFullyReplicated(t)
+	require.Equal(t, expected, c.invoke(t, "unique", "saved", "{}").Body)
+}
+
+func TestLostStoreOfFiveDrainsAlthoughAnotherHasCrashed(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2, Stores: 5})
+	c.deployPython(t, "unique", uniqueResultSource)
+	results := map[string][]byte{}
+	for index := range 40 {
+		id := fmt.Sprint("id-", index)
+		results[id] = c.invoke(t, "unique", id, "{}").Body
+	}
+	c.waitFullyReplicated(t)
+	require.NoError(t, c.Kill(t.Context(), "store-0"))
+	require.NoError(t, c.Kill(t.Context(), "store-1"))
+	require.NoError(t, c.Restart(t.Context(), "store-1"))
+	c.waitForStatus(t, func(status api.Status) bool {
+		return strings.Contains(strings.Join(status.Problems, "\n"), "run `burst drain store-0`")
+	})
+	runCommand(t, c.newCommand(t, "drain", "store-0", "--timeout", waitTimeout.String()))
 	for id, expected := range results {
 		require.Equal(t, expected, c.invoke(t, "unique", id, "{}").Body)
 	}

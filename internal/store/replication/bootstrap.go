@@ -37,7 +37,9 @@ func (n *Node) discoverDirectory(ctx context.Context) (*wire.StoreDirectory, err
 	for {
 		others := slices.Clone(listed)
 		for _, caller := range n.callers.Range {
-			others = append(others, caller.(*wire.Store))
+			if caller := caller.(*wire.Store); !slices.ContainsFunc(listed, func(store *wire.Store) bool { return store.Address == caller.Address }) {
+				others = append(others, caller)
+			}
 		}
 		newest, silentNames := queryDirectories(ctx, config.Endpoint, others)
 		if newest != nil {

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +121,41 @@ func TestRollbackToAnOrderlyShutdownIsNotTrusted(t *testing.T) {
 			require.Error(t, err, "no store that has the write is running")
 			c.Restart(0)
 			c.requireAll(1, savedValue)
+		})
+	}
+}
+
+// Each round stops a store in order, lets it run again, and then returns it to the stopped disk. Each of the
+// three phases cuts off one of the other stores.
+func TestHistoryIsLinearizableUnderRollbacksToOrderlyShutdowns(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			storeCount, random := []int{5, 3, 4, 3}[seed%4], rand.New(rand.NewPCG(seed, 0))
+			c := startCluster(t, replicationtest.Config{StoreCount: storeCount}, useShortTimeout)
+			injector := &faultInjector{testCluster: c, storeCount: storeCount}
+			checkHistory := c.startClients(seed)
+			for range *faultCount / 2 {
+				order := random.Perm(storeCount)
+				runWithoutOneStore := func() {
+					c.network.heal()
+					injector.setLossAround(order[1+random.IntN(storeCount-1)], 1, 1)
+					time.Sleep(600 * time.Millisecond)
+				}
+				runWithoutOneStore()
+				c.Stop(order[0])
+				disk := cloneDisk(c.Disk(order[0]))
+				c.Restart(order[0])
+				runWithoutOneStore()
+				c.Kill(order[0])
+				c.SetDisk(order[0], disk)
+				c.Restart(order[0])
+				runWithoutOneStore()
+				c.network.heal()
+				c.WaitFullyReplicated()
+			}
+			checkHistory()
 		})
 	}
 }
