@@ -9,7 +9,8 @@ hosts must cost next to nothing.
 ## Design
 
 - **Crash.** Every node already holds a stream to the catalog's leader for the member view. Its reset
-  triggers a connection attempt, and only a refused connection ends the epoch. Reports from schedulers
+  triggers a connection attempt, and only a refused connection ends the epoch (for hosts this proved unsafe; see
+  [exit-reports.md](exit-reports.md)). Reports from schedulers
   were the alternative: they add a hop, and miss a host that dies together with its scheduler. The cost
   is that a host that crashes during a catalog election is found by lease expiry.
 - **Silence.** The holder counts 2.5 s from when it *sent* a renewal. The leader counts 2.625 s from

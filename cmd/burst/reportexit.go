@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -27,10 +26,7 @@ after the host's exit, with the host's flags. Never run it while the host runs.`
 		RunE: func(command *cobra.Command, _ []string) error {
 			// A signal that stops the host may be sent to this process too, and the report must still follow.
 			signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-			if _, err := io.Copy(io.Discard, os.Stdin); err != nil {
-				return err
-			}
-			return node.ReportExit(context.WithoutCancel(command.Context()), config)
+			return node.ReportExit(context.WithoutCancel(command.Context()), config, os.Stdin)
 		},
 	}
 	command.Flags().AddFlagSet(newNodeFlags(&config))

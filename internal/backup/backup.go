@@ -9,13 +9,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -29,6 +32,9 @@ const (
 	// queue on the stores' links, ahead of commits.
 	frameChunkCount = 32
 	readConcurrency = 4
+
+	// intentRenewalInterval allows several failed renewals in the hour that an intent lasts.
+	intentRenewalInterval = 10 * time.Minute
 )
 
 // writer writes the frames of one backup.
@@ -41,30 +47,39 @@ type writer struct {
 // Write saves the cluster while it serves. The backup has everything that was acknowledged before the
 // call. If the cluster cannot be reached, Write fails before it writes a byte.
 func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Router, output io.Writer) error {
-	w := &writer{output: output, source: origin.NewReplicaSource(endpoint, routes)}
-	initial, err := origin.ListRoots(ctx, routes)
+	// This listing forgets the retired versions that nothing needs, before the intent would keep them.
+	if _, err := origin.ListRoots(ctx, routes); err != nil {
+		return err
+	}
+	intent, err := origin.OpenIntent(ctx, routes, catalog.BackupIntentName)
 	if err != nil {
 		return err
 	}
+	defer intent.Close(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, intentRenewalInterval) {
+			_ = intent.Renew(ctx) // The last renewal reports an intent that has ended.
+		}
+	}()
+
+	w := &writer{output: output, source: origin.NewReplicaSource(endpoint, routes)}
 	if _, err := io.WriteString(output, signature); err != nil {
 		return err
 	}
-	if err := w.writeVersions(ctx, initial.Versions); err != nil {
-		return err
-	}
-	// The state refers to versions that are roots just before it is copied, or just afterwards.
-	before, err := origin.ListRoots(ctx, routes)
-	if err != nil {
+	// Most chunks are copied first, so that the state is as new as possible.
+	if err := w.writeRoots(ctx, routes); err != nil {
 		return err
 	}
 	if err := replication.Backup(ctx, routes, w); err != nil {
 		return err
 	}
-	after, err := origin.ListRoots(ctx, routes)
-	if err != nil {
+	// Every version that the state refers to is still a root, provided that the intent has stayed open.
+	if err := w.writeRoots(ctx, routes); err != nil {
 		return err
 	}
-	if err := w.writeVersions(ctx, slices.Concat(before.Versions, after.Versions)); err != nil {
+	if err := intent.Renew(ctx); err != nil {
 		return err
 	}
 	return w.writeFrame(&wire.BackupFrame{IsLast: true})
@@ -83,8 +98,12 @@ func (w *writer) writeFrame(frame *wire.BackupFrame) error {
 	return err
 }
 
-func (w *writer) writeVersions(ctx context.Context, versions []*wire.Version) error {
-	for _, version := range versions {
+func (w *writer) writeRoots(ctx context.Context, routes *router.Router) error {
+	roots, err := origin.ListRoots(ctx, routes)
+	if err != nil {
+		return err
+	}
+	for _, version := range roots.Versions {
 		if err := w.writeVersion(ctx, version); err != nil {
 			return fmt.Errorf("back up version %x of function %q: %w", version.Manifest, version.Function, err)
 		}

@@ -48,7 +48,7 @@ func Restore(ctx context.Context, target Target, input io.Reader) (err error) {
 			return nil
 		}
 		// The shards were copied before the catalog, so they may lack its latest deploys.
-		return catalog.RepeatPropagation(state)
+		return catalog.AmendRestored(state)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -22,16 +23,10 @@ func callCatalog[Request, Response any](
 	ctx context.Context, stores *router.Router,
 	method func(wire.CatalogClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (response Response, err error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
 	if err := probeCatalog(ctx, stores); err != nil {
 		return response, err
 	}
-	err = stores.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = method(wire.NewCatalogClient(conn), ctx, request)
-		return err
-	})
-	return response, err
+	return membership.CallCatalog(ctx, stores, catalogTimeout, method, request)
 }
 
 // checkFunction returns a NotFound error if function is not deployed.

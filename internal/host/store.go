@@ -18,6 +18,8 @@ import (
 const (
 	publishTimeout  = time.Minute
 	maxPublishDelay = 2 * time.Second
+
+	workingSetIntentName = "(working set)"
 )
 
 // drawPublishDelay returns a delay whose density grows exponentially. If all hostCount hosts learn the
@@ -45,6 +47,11 @@ func (h *Host) publishWorkingSet(ctx context.Context, version *wire.Version, tre
 	if err != nil || len(current.WorkingSets) != len(version.WorkingSets) {
 		return err
 	}
+	intent, err := origin.OpenIntent(ctx, h.config.Router, workingSetIntentName)
+	if err != nil {
+		return err
+	}
+	defer intent.Close(ctx)
 	uploader := origin.NewUploader(h.config.Endpoint, h.config.Router)
 	hash, storedBytes, err := tree.BuildWorkingSet(ctx, pages, uploader)
 	if err != nil {
@@ -56,7 +63,7 @@ func (h *Host) publishWorkingSet(ctx context.Context, version *wire.Version, tre
 	h.config.Logger.Info("working set learned", "function", version.Function, "pages", len(pages), "stored_bytes", storedBytes)
 	return h.config.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		_, err := wire.NewCatalogClient(conn).AddWorkingSet(ctx, &wire.AddWorkingSetRequest{
-			Key: key, WorkingSet: hash[:], StoredBytes: uint64(storedBytes), KnownCount: uint32(len(version.WorkingSets)),
+			Key: key, WorkingSet: hash[:], StoredBytes: uint64(storedBytes), KnownCount: uint32(len(version.WorkingSets)), IntentId: intent.ID,
 		})
 		return err
 	})

@@ -101,7 +101,7 @@ func (l *Lease) Run(ctx context.Context) error {
 func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, ok bool) {
 	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64(), InstanceId: l.config.InstanceID}
 	for {
-		err := callCatalog(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
+		err := callMembership(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
 			response, err = client.Register(ctx, request)
 			return err
 		})
@@ -209,21 +209,21 @@ func (l *Lease) update(next func() (State, time.Time)) {
 // ReportExit ends the epochs that were registered with instanceID, without a wait for their leases. The
 // caller must have seen that process exit.
 func ReportExit(ctx context.Context, groups GroupCaller, instanceID string) error {
-	return callCatalog(ctx, groups, func(ctx context.Context, client wire.MembershipClient) error {
+	return callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) error {
 		_, err := client.ReportExit(ctx, &wire.ExitReport{InstanceId: instanceID})
 		return err
 	})
 }
 
 func renewAtCatalog(ctx context.Context, groups GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
-	err = callCatalog(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
+	err = callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
 		response, err = client.Renew(ctx, request)
 		return err
 	})
 	return response, err
 }
 
-func callCatalog(ctx context.Context, groups GroupCaller, call func(context.Context, wire.MembershipClient) error) error {
+func callMembership(ctx context.Context, groups GroupCaller, call func(context.Context, wire.MembershipClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -24,7 +25,7 @@ import (
 // process, the exit reporter, whose standard input is a pipe from the host. The kernel closes it when the host
 // exits, together with the pipe that ends the sandboxes, and the reporter then tells the catalog.
 const (
-	// ReportExitCommand is the subcommand that reads its standard input to the end and calls ReportExit.
+	// ReportExitCommand is the subcommand that calls ReportExit with its standard input.
 	ReportExitCommand = "report-exit"
 
 	// exitReportTimeout is about the time after which the lease has expired anyway.
@@ -66,11 +67,16 @@ func (n *node) runReporterProcess() error {
 	return command.Run()
 }
 
-// ReportExit tells the catalog that the node with config.InstanceID has exited, so that its invocations run
-// again at once. It does nothing for a node without the host role.
-func ReportExit(ctx context.Context, config Config) error {
+// ReportExit waits for the end of input. It then tells the catalog that the node with config.InstanceID has
+// exited, so that its invocations run again at once. It does nothing for a node without the host role.
+func ReportExit(ctx context.Context, config Config, input io.Reader) error {
 	if !config.HasRole(api.RoleHost) {
 		return nil
+	}
+	// The report competes with the teardown of every sandbox. At a normal priority it is only slower.
+	_ = setNice(config.Nice)
+	if _, err := io.Copy(io.Discard, input); err != nil {
+		return err
 	}
 	stores, storesErr := config.ParseStores()
 	credentials, credentialsErr := pki.LoadCredentials(config.CertificateDirectory)

@@ -23,6 +23,7 @@ const (
 	Catalog_BeginDeploy_FullMethodName    = "/burst.v1.Catalog/BeginDeploy"
 	Catalog_CommitDeploy_FullMethodName   = "/burst.v1.Catalog/CommitDeploy"
 	Catalog_AbortDeploy_FullMethodName    = "/burst.v1.Catalog/AbortDeploy"
+	Catalog_RenewIntent_FullMethodName    = "/burst.v1.Catalog/RenewIntent"
 	Catalog_Rollback_FullMethodName       = "/burst.v1.Catalog/Rollback"
 	Catalog_DeleteFunction_FullMethodName = "/burst.v1.Catalog/DeleteFunction"
 	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
@@ -46,11 +47,15 @@ type CatalogClient interface {
 	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
 	// version is below 2.
 	BeginChange(ctx context.Context, in *Change, opts ...grpc.CallOption) (*Change, error)
-	// BeginDeploy commits an intent, which protects the chunks uploaded from now on.
+	// BeginDeploy commits an intent, which protects the chunks uploaded from now on. The upload of a working
+	// set and a backup open one too, under a name that no function can have.
 	BeginDeploy(ctx context.Context, in *BeginDeployRequest, opts ...grpc.CallOption) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(ctx context.Context, in *CommitDeployRequest, opts ...grpc.CallOption) (*Version, error)
 	AbortDeploy(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
+	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended. It is Unimplemented
+	// below cluster version 2.
+	RenewIntent(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
 	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
@@ -112,6 +117,16 @@ func (c *catalogClient) AbortDeploy(ctx context.Context, in *DeployIntent, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Catalog_AbortDeploy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) RenewIntent(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_RenewIntent_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -211,11 +226,15 @@ type CatalogServer interface {
 	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
 	// version is below 2.
 	BeginChange(context.Context, *Change) (*Change, error)
-	// BeginDeploy commits an intent, which protects the chunks uploaded from now on.
+	// BeginDeploy commits an intent, which protects the chunks uploaded from now on. The upload of a working
+	// set and a backup open one too, under a name that no function can have.
 	BeginDeploy(context.Context, *BeginDeployRequest) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(context.Context, *CommitDeployRequest) (*Version, error)
 	AbortDeploy(context.Context, *DeployIntent) (*Empty, error)
+	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended. It is Unimplemented
+	// below cluster version 2.
+	RenewIntent(context.Context, *DeployIntent) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
 	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(context.Context, *VersionKey) (*Version, error)
@@ -254,6 +273,9 @@ func (UnimplementedCatalogServer) CommitDeploy(context.Context, *CommitDeployReq
 }
 func (UnimplementedCatalogServer) AbortDeploy(context.Context, *DeployIntent) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbortDeploy not implemented")
+}
+func (UnimplementedCatalogServer) RenewIntent(context.Context, *DeployIntent) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewIntent not implemented")
 }
 func (UnimplementedCatalogServer) Rollback(context.Context, *VersionKey) (*Version, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rollback not implemented")
@@ -368,6 +390,24 @@ func _Catalog_AbortDeploy_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).AbortDeploy(ctx, req.(*DeployIntent))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_RenewIntent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeployIntent)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RenewIntent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RenewIntent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RenewIntent(ctx, req.(*DeployIntent))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -538,6 +578,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbortDeploy",
 			Handler:    _Catalog_AbortDeploy_Handler,
+		},
+		{
+			MethodName: "RenewIntent",
+			Handler:    _Catalog_RenewIntent_Handler,
 		},
 		{
 			MethodName: "Rollback",

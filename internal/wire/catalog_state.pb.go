@@ -28,6 +28,8 @@ type CatalogCommand struct {
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The administrative change that the operation belongs to. Cluster version 2.
 	ChangeId uint64 `protobuf:"varint,15,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// The operation fails unless this intent is open. Cluster version 2.
+	RequiredIntentId uint64 `protobuf:"varint,19,opt,name=required_intent_id,json=requiredIntentId,proto3" json:"required_intent_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*CatalogCommand_Register_
@@ -45,6 +47,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_FinishPrewarm
 	//	*CatalogCommand_BeginChange
 	//	*CatalogCommand_StartPrewarm
+	//	*CatalogCommand_RenewIntent
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -90,6 +93,13 @@ func (x *CatalogCommand) GetUnixMs() int64 {
 func (x *CatalogCommand) GetChangeId() uint64 {
 	if x != nil {
 		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetRequiredIntentId() uint64 {
+	if x != nil {
+		return x.RequiredIntentId
 	}
 	return 0
 }
@@ -236,6 +246,15 @@ func (x *CatalogCommand) GetStartPrewarm() *PrewarmRequest {
 	return nil
 }
 
+func (x *CatalogCommand) GetRenewIntent() *DeployIntent {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RenewIntent); ok {
+			return x.RenewIntent
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -303,6 +322,11 @@ type CatalogCommand_StartPrewarm struct {
 	StartPrewarm *PrewarmRequest `protobuf:"bytes,17,opt,name=start_prewarm,json=startPrewarm,proto3,oneof"`
 }
 
+type CatalogCommand_RenewIntent struct {
+	// Cluster version 2.
+	RenewIntent *DeployIntent `protobuf:"bytes,18,opt,name=renew_intent,json=renewIntent,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -332,6 +356,8 @@ func (*CatalogCommand_FinishPrewarm) isCatalogCommand_Operation() {}
 func (*CatalogCommand_BeginChange) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_StartPrewarm) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RenewIntent) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -904,11 +930,11 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\"\xe5\n" +
-	"\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\"\xd0\v\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
+	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12,\n" +
+	"\x12required_intent_id\x18\x13 \x01(\x04R\x10requiredIntentId\x12?\n" +
 	"\bregister\x18\x02 \x01(\v2!.burst.v1.CatalogCommand.RegisterH\x00R\bregister\x12C\n" +
 	"\n" +
 	"end_epochs\x18\x03 \x01(\v2\".burst.v1.CatalogCommand.EndEpochsH\x00R\tendEpochs\x12A\n" +
@@ -925,7 +951,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x10schedule_prewarm\x18\r \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\x0fschedulePrewarm\x12A\n" +
 	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x124\n" +
 	"\fbegin_change\x18\x10 \x01(\v2\x0f.burst.v1.EmptyH\x00R\vbeginChange\x12?\n" +
-	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x1a\\\n" +
+	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x12;\n" +
+	"\frenew_intent\x18\x12 \x01(\v2\x16.burst.v1.DeployIntentH\x00R\vrenewIntent\x1a\\\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1a#\n" +
@@ -1019,16 +1046,17 @@ var file_catalog_state_proto_depIdxs = []int32{
 	16, // 12: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
 	17, // 13: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Empty
 	16, // 14: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
-	18, // 15: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	18, // 16: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	18, // 17: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	18, // 18: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	19, // 19: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 15: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
+	18, // 16: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	18, // 17: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	18, // 18: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	18, // 19: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	19, // 20: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1055,6 +1083,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_FinishPrewarm)(nil),
 		(*CatalogCommand_BeginChange)(nil),
 		(*CatalogCommand_StartPrewarm)(nil),
+		(*CatalogCommand_RenewIntent)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -5,24 +5,16 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const listRootsTimeout = time.Minute
+const catalogTimeout = time.Minute
 
 // ListRoots returns the versions whose chunks must be kept.
 func ListRoots(ctx context.Context, groups membership.GroupCaller) (roots *wire.Roots, err error) {
-	ctx, cancel := context.WithTimeout(ctx, listRootsTimeout)
-	defer cancel()
-	err = groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		roots, err = wire.NewCatalogClient(conn).ListRoots(ctx, &wire.Empty{})
-		return err
-	})
+	roots, err = membership.CallCatalog(ctx, groups, catalogTimeout, wire.CatalogClient.ListRoots, &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("list roots: %w", err)
 	}
@@ -31,8 +23,9 @@ func ListRoots(ctx context.Context, groups membership.GroupCaller) (roots *wire.
 
 // marker is the mark phase of one collection.
 //
-// A deploy commits an intent before it uploads or retains a chunk. When the roots are listed, such a
-// chunk therefore belongs to a listed version, or was retained after the oldest open intent began.
+// A deploy, like a learned working set, commits an intent before it uploads or retains a chunk. When the
+// roots are listed, such a chunk therefore belongs to a listed version, or was retained after the oldest open
+// intent began.
 type marker struct {
 	service *Service
 	live    manifest.ChunkSet

@@ -41,6 +41,18 @@ func (s catalogServer) AbortDeploy(ctx context.Context, intent *wire.DeployInten
 	return &wire.Empty{}, err
 }
 
+func (s catalogServer) RenewIntent(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if !l.isVersion2() {
+		return nil, status.Error(codes.Unimplemented, "renewing an intent needs cluster version 2")
+	}
+	_, err = l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RenewIntent{RenewIntent: intent}})
+	return &wire.Empty{}, err
+}
+
 func (s catalogServer) Rollback(ctx context.Context, key *wire.VersionKey) (*wire.Version, error) {
 	result, err := s.commitFunctionChange(ctx, key.Function, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Rollback{Rollback: key}})
 	return result.version, err
@@ -83,7 +95,15 @@ func (s catalogServer) AddWorkingSet(ctx context.Context, request *wire.AddWorki
 	if _, err := chunk.HashFromBytes(request.WorkingSet); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "add working set: %v", err)
 	}
-	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_AddWorkingSet{AddWorkingSet: request}})
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_AddWorkingSet{AddWorkingSet: request}}
+	if l.isVersion2() {
+		command.RequiredIntentId = request.IntentId
+	}
+	_, err = l.propose(ctx, command)
 	return &wire.Empty{}, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/store/change"
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -135,8 +134,6 @@ func (s *state) applyChange(store kv.ReadWriter, request changeRequest, apply fu
 	return result
 }
 
-func (l *leader) hasChangeIDs() bool { return l.group.ClusterVersion() >= clusterversion.V2 }
-
 func (s catalogServer) BeginChange(ctx context.Context, request *wire.Change) (*wire.Change, error) {
 	if request.Id == 0 {
 		id, err := s.issueChangeID(ctx)
@@ -153,7 +150,7 @@ func (s catalogServer) BeginChange(ctx context.Context, request *wire.Change) (*
 // issueChangeID returns zero below cluster version 2.
 func (s *Service) issueChangeID(ctx context.Context) (uint64, error) {
 	l, err := s.getLeader()
-	if err != nil || !l.hasChangeIDs() {
+	if err != nil || !l.isVersion2() {
 		return 0, err
 	}
 	result, err := l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Empty{}}})

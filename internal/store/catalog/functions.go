@@ -37,13 +37,26 @@ func (s *state) beginDeploy(store kv.ReadWriter, function string, changeID uint6
 	return outcome{intentID: s.counters.LastIntentId}
 }
 
+func (s *state) renewIntent(store kv.ReadWriter, id uint64, unixMs int64) outcome {
+	if s.intents.rows[id].GetFunction() != BackupIntentName {
+		return outcome{err: newEndedIntentError(id)}
+	}
+	intent := s.intents.copyRow(id)
+	intent.CreatedUnixMs = unixMs
+	s.intents.set(store, id, intent)
+	return outcome{}
+}
+
+func newEndedIntentError(id uint64) error {
+	return status.Errorf(codes.FailedPrecondition, "intent %d was aborted or is older than %s, so its chunks may be collected; start again", id, intentLifetime)
+}
+
 func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequest, unixMs int64) outcome {
 	version := request.Version
 	intent := s.intents.rows[request.IntentId]
 	switch {
 	case intent == nil:
-		return outcome{err: status.Errorf(codes.FailedPrecondition,
-			"deploy intent %d was aborted or is older than %s; deploy again", request.IntentId, intentLifetime)}
+		return outcome{err: newEndedIntentError(request.IntentId)}
 	case intent.Function != version.Function:
 		return outcome{err: status.Errorf(codes.InvalidArgument,
 			"deploy intent %d is for function %q, not %q", request.IntentId, intent.Function, version.Function)}

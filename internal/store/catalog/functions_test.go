@@ -155,3 +155,30 @@ func TestPrewarmIsStoredOnlyForALaterTime(t *testing.T) {
 	require.True(t, mustCall(f, wire.CatalogClient.Prewarm, later).Scheduled)
 	require.False(t, mustCall(f, wire.CatalogClient.Prewarm, &wire.PrewarmRequest{Function: functionName, Concurrency: 10}).Scheduled)
 }
+
+func TestWorkingSetIsRefusedAfterItsIntentHasEnded(t *testing.T) {
+	f := startFixture(t, longLease)
+	f.waitUntil(func() bool { return mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id != 0 })
+	key := &wire.VersionKey{Function: functionName, Manifest: f.deploy(1).Manifest}
+	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: "(working set)"})
+	mustCall(f, wire.CatalogClient.AbortDeploy, intent)
+	_, err := call(f, wire.CatalogClient.AddWorkingSet, &wire.AddWorkingSetRequest{Key: key, WorkingSet: newManifest(2), IntentId: intent.Id})
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+}
+
+func TestBackupIntentKeepsDeletedVersions(t *testing.T) {
+	f := startFixture(t, longLease)
+	f.waitUntil(func() bool { return mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id != 0 })
+	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: BackupIntentName})
+	f.deploy(1)
+	mustCall(f, wire.CatalogClient.DeleteFunction, &wire.VersionKey{Function: functionName})
+	mustCall(f, wire.CatalogClient.RenewIntent, intent)
+	roots := mustCall(f, wire.CatalogClient.ListRoots, &wire.Empty{})
+	require.Equal(t, []byte{1}, listNumbers(roots.Versions))
+	require.Zero(t, roots.OldestIntentAgeMs, "a backup must not stop the sweep of a bucket")
+
+	mustCall(f, wire.CatalogClient.AbortDeploy, intent)
+	require.Empty(t, mustCall(f, wire.CatalogClient.ListRoots, &wire.Empty{}).Versions)
+	_, err := call(f, wire.CatalogClient.RenewIntent, intent)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+}

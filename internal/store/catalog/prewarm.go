@@ -35,7 +35,7 @@ func (s catalogServer) Prewarm(ctx context.Context, request *wire.PrewarmRequest
 	var result outcome
 	if request.Concurrency == 0 || !isPrewarmDue(request) {
 		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}})
-	} else if l.hasChangeIDs() {
+	} else if l.isVersion2() {
 		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_StartPrewarm{StartPrewarm: request}})
 	}
 	switch {

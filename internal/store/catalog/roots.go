@@ -3,12 +3,19 @@ package catalog
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// BackupIntentName takes the place of the function in a backup's intent. While one is open, every retired
+// version stays a root, and so the catalog also keeps the record of every deleted function.
+const BackupIntentName = "(backup)"
+
+func isBackupIntent(intent *wire.CatalogIntent) bool { return intent.Function == BackupIntentName }
 
 // ListRoots also removes the expired intents and the retired versions that it leaves out.
 func (s catalogServer) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, error) {
@@ -30,12 +37,12 @@ func (s catalogServer) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Root
 	if err != nil {
 		return nil, err
 	}
-	roots := &wire.Roots{}
+	roots, isBackupRunning := &wire.Roots{}, slices.ContainsFunc(slices.Collect(maps.Values(intents)), isBackupIntent)
 	for name, function := range functions {
 		roots.Versions = append(roots.Versions, function.Versions...)
 		unused := &wire.CatalogCommand_ForgetRetired{Function: name}
 		for _, version := range function.RetiredVersions {
-			if inUse[string(version.Manifest)] || !isPropagated(function) {
+			if inUse[string(version.Manifest)] || !isPropagated(function) || isBackupRunning {
 				roots.Versions = append(roots.Versions, version)
 			} else {
 				unused.Generations = append(unused.Generations, version.Generation)
@@ -51,12 +58,12 @@ func (s catalogServer) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Root
 	return roots, err
 }
 
-// expireIntents deletes the intents past their lifetime, and returns the age of the oldest that was
-// open. An expired intent still counts this once, because its commit may have overtaken the deletion.
+// expireIntents deletes the intents past their lifetime, and returns the age of the oldest open
+// upload. An expired intent still counts this once, because its commit may have overtaken the deletion.
 func (l *leader) expireIntents(ctx context.Context, intents map[uint64]*wire.CatalogIntent) (oldestAgeMs int64, err error) {
 	for id, intent := range intents {
 		age := time.Since(time.UnixMilli(intent.CreatedUnixMs))
-		if intent.CommittedVersion == nil {
+		if intent.CommittedVersion == nil && !isBackupIntent(intent) {
 			oldestAgeMs = max(oldestAgeMs, age.Milliseconds(), 1)
 		}
 		if age > intentLifetime {

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -131,6 +132,9 @@ func (s *Service) getConfirmedLeader(ctx context.Context) (*leader, error) {
 	}
 	return l, l.group.ConfirmLeader(ctx)
 }
+
+// isVersion2 reports whether the commands and fields of cluster version 2 may be proposed.
+func (l *leader) isVersion2() bool { return l.group.ClusterVersion() >= clusterversion.V2 }
 
 // propose commits a command and returns what Apply made of it.
 func (l *leader) propose(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {

@@ -111,6 +111,9 @@ func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 }
 
 func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
+	if id := command.RequiredIntentId; id != 0 && s.intents.rows[id] == nil {
+		return outcome{err: newEndedIntentError(id)}
+	}
 	id := command.ChangeId
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
@@ -128,6 +131,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_DeleteIntent:
 		s.intents.delete(store, operation.DeleteIntent.Id)
 		return outcome{}
+	case *wire.CatalogCommand_RenewIntent:
+		return s.renewIntent(store, operation.RenewIntent.Id, command.UnixMs)
 	case *wire.CatalogCommand_Rollback:
 		return s.applyChange(store, describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, operation.Rollback) })
 	case *wire.CatalogCommand_DeleteFunction:
