@@ -117,6 +117,10 @@ func adoptCluster(t *testing.T, cluster *localcluster.Cluster) *testCluster {
 	t.Cleanup(func() {
 		gateways.Close()
 		assert.NoError(t, cluster.Down())
+		// A rebuild from the other stores would hide that a store cannot read its data.
+		for _, store := range cluster.NodeNames(api.RoleStore) {
+			assert.NoDirExists(t, filepath.Join(cluster.DataDirectory(store), "raft.corrupt"))
+		}
 		if t.Failed() {
 			t.Log(cluster.FormatLogTails())
 		}

@@ -5,9 +5,11 @@ package upgrade
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/verify/history"
@@ -70,6 +72,31 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 				c.checkCurrent(t, d)
 			}
 		})
+	}
+}
+
+func TestStoreReturnsToTheReleaseUntilAllAreUpgraded(t *testing.T) {
+	t.Parallel()
+	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
+	d := c.deployExample(t, released, examples.SeatHold, 1)
+	var results []savedResult
+	for _, step := range []struct {
+		store string
+		build build
+	}{
+		{"store-0", current}, {"store-1", current}, {"store-0", released}, {"store-1", released},
+		{"store-2", current}, {"store-1", current}, {"store-0", current}, {"store-2", current},
+	} {
+		require.NoError(t, c.Stop(t.Context(), step.store))
+		require.NoError(t, c.RestartWithBinary(t.Context(), step.store, step.build.binary))
+		require.Eventually(t, func() bool {
+			status, err := c.client.GetStatus(t.Context())
+			return err == nil && status.FullyReplicated
+		}, waitTimeout, 50*time.Millisecond)
+		for range 6 { // 24 invocations reach most shards.
+			results = append(results, c.checkCurrent(t, d)...)
+		}
+		c.checkResults(t, results)
 	}
 }
 

@@ -3,13 +3,15 @@
 package upgrade
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -99,10 +101,22 @@ func (c *testCluster) writeReleasedState(t *testing.T) releasedState {
 	return state
 }
 
-func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
-	for _, result := range state.results {
+// readInvocation repeats a read after a 503, which an election or a busy machine can cause.
+func (c *testCluster) readInvocation(ctx context.Context, request client.Request) (*client.Invocation, error) {
+	for {
+		invocation, err := c.client.Get(ctx, request.Function, request.ID, 0)
+		if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Status != http.StatusServiceUnavailable {
+			return invocation, err
+		}
+	}
+}
+
+// checkResults reads each result and retries its request.
+func (c *testCluster) checkResults(t *testing.T, results []savedResult) {
+	t.Helper()
+	for _, result := range results {
 		expected := result.invocation
-		read, err := c.client.Get(newContext(t), result.request.Function, result.request.ID, time.Minute)
+		read, err := c.readInvocation(newContext(t), result.request)
 		require.NoError(t, err, "read %s/%s", result.request.Function, result.request.ID)
 		for _, actual := range []*client.Invocation{read, c.invoke(t, result.request)} {
 			require.Equal(t,
@@ -110,6 +124,10 @@ func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
 				[]any{actual.Version, actual.FunctionError, actual.Host, actual.Attempt, actual.Body})
 		}
 	}
+}
+
+func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
+	c.checkResults(t, state.results)
 	require.Equal(t, string(state.log), string(current.run(t, c.environment, "logs", "outcome", "id-0")))
 
 	functions, err := c.client.ListFunctions(newContext(t))
