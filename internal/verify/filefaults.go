@@ -118,7 +118,8 @@ func (s *session) listFileFaultSteps(fault *plannedFault) []step {
 		return ctx.Err()
 	}
 	if !strings.HasPrefix(kind.pattern, "raft/") {
-		return []step{stop, damageFile, cluster.Restart}
+		// A start writes the index of each segment of chunks.
+		return []step{stop, cluster.Restart, s.waitForNodeRecovery, stop, damageFile, cluster.Restart}
 	}
 	return []step{saveResults, sendLargeEvents, stop, damageFile, cluster.Restart, s.waitForNodeRecovery, readResults}
 }
