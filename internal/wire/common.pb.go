@@ -121,8 +121,10 @@ type FunctionConfig struct {
 	AllowEgress    []string `protobuf:"bytes,6,rep,name=allow_egress,json=allowEgress,proto3" json:"allow_egress,omitempty"`
 	NoReuse        bool     `protobuf:"varint,7,opt,name=no_reuse,json=noReuse,proto3" json:"no_reuse,omitempty"`
 	NoPreseed      bool     `protobuf:"varint,8,opt,name=no_preseed,json=noPreseed,proto3" json:"no_preseed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset if the function has no URL. Cluster version 2.
+	Url           *FunctionURL `protobuf:"bytes,12,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FunctionConfig) Reset() {
@@ -211,6 +213,76 @@ func (x *FunctionConfig) GetNoPreseed() bool {
 	return false
 }
 
+func (x *FunctionConfig) GetUrl() *FunctionURL {
+	if x != nil {
+		return x.Url
+	}
+	return nil
+}
+
+// FunctionURL holds the settings of /fn/NAME.
+type FunctionURL struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Otherwise a request needs a token.
+	IsPublic bool `protobuf:"varint,1,opt,name=is_public,json=isPublic,proto3" json:"is_public,omitempty"`
+	// Without any, the function answers CORS requests itself.
+	CorsOrigins     []string `protobuf:"bytes,2,rep,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
+	CorsCredentials bool     `protobuf:"varint,3,opt,name=cors_credentials,json=corsCredentials,proto3" json:"cors_credentials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FunctionURL) Reset() {
+	*x = FunctionURL{}
+	mi := &file_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionURL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionURL) ProtoMessage() {}
+
+func (x *FunctionURL) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionURL.ProtoReflect.Descriptor instead.
+func (*FunctionURL) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FunctionURL) GetIsPublic() bool {
+	if x != nil {
+		return x.IsPublic
+	}
+	return false
+}
+
+func (x *FunctionURL) GetCorsOrigins() []string {
+	if x != nil {
+		return x.CorsOrigins
+	}
+	return nil
+}
+
+func (x *FunctionURL) GetCorsCredentials() bool {
+	if x != nil {
+		return x.CorsCredentials
+	}
+	return false
+}
+
 // Version describes one deployed snapshot. It travels with every placement, so it stays small.
 type Version struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +307,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_common_proto_msgTypes[2]
+	mi := &file_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +319,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[2]
+	mi := &file_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +332,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{2}
+	return file_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Version) GetFunction() string {
@@ -357,7 +429,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +441,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +454,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetName() string {
@@ -466,7 +538,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +550,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +563,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Store) GetName() string {
@@ -522,7 +594,7 @@ type RunID struct {
 
 func (x *RunID) Reset() {
 	*x = RunID{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +606,7 @@ func (x *RunID) String() string {
 func (*RunID) ProtoMessage() {}
 
 func (x *RunID) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +619,7 @@ func (x *RunID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunID.ProtoReflect.Descriptor instead.
 func (*RunID) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunID) GetShard() uint32 {
@@ -599,7 +671,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +683,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +696,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetBody() []byte {
@@ -688,7 +760,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\x86\x02\n" +
+	"\x05Empty\"\xaf\x02\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -699,7 +771,12 @@ const file_common_proto_rawDesc = "" +
 	"\fallow_egress\x18\x06 \x03(\tR\vallowEgress\x12\x19\n" +
 	"\bno_reuse\x18\a \x01(\bR\anoReuse\x12\x1d\n" +
 	"\n" +
-	"no_preseed\x18\b \x01(\bR\tnoPreseed\"\x88\x03\n" +
+	"no_preseed\x18\b \x01(\bR\tnoPreseed\x12'\n" +
+	"\x03url\x18\f \x01(\v2\x15.burst.v1.FunctionURLR\x03url\"x\n" +
+	"\vFunctionURL\x12\x1b\n" +
+	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +
+	"\fcors_origins\x18\x02 \x03(\tR\vcorsOrigins\x12)\n" +
+	"\x10cors_credentials\x18\x03 \x01(\bR\x0fcorsCredentials\"\x88\x03\n" +
 	"\aVersion\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1e\n" +
@@ -764,25 +841,27 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_common_proto_goTypes = []any{
 	(Role)(0),              // 0: burst.v1.Role
 	(*Empty)(nil),          // 1: burst.v1.Empty
 	(*FunctionConfig)(nil), // 2: burst.v1.FunctionConfig
-	(*Version)(nil),        // 3: burst.v1.Version
-	(*Member)(nil),         // 4: burst.v1.Member
-	(*Store)(nil),          // 5: burst.v1.Store
-	(*RunID)(nil),          // 6: burst.v1.RunID
-	(*Result)(nil),         // 7: burst.v1.Result
+	(*FunctionURL)(nil),    // 3: burst.v1.FunctionURL
+	(*Version)(nil),        // 4: burst.v1.Version
+	(*Member)(nil),         // 5: burst.v1.Member
+	(*Store)(nil),          // 6: burst.v1.Store
+	(*RunID)(nil),          // 7: burst.v1.RunID
+	(*Result)(nil),         // 8: burst.v1.Result
 }
 var file_common_proto_depIdxs = []int32{
-	2, // 0: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
-	0, // 1: burst.v1.Member.role:type_name -> burst.v1.Role
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: burst.v1.FunctionConfig.url:type_name -> burst.v1.FunctionURL
+	2, // 1: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
+	0, // 2: burst.v1.Member.role:type_name -> burst.v1.Role
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -796,7 +875,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CallerKind int32
+
+const (
+	// An API that has checked a token.
+	CallerKind_CALLER_KIND_UNSPECIFIED       CallerKind = 0
+	CallerKind_CALLER_KIND_ANONYMOUS_URL     CallerKind = 1
+	CallerKind_CALLER_KIND_AUTHENTICATED_URL CallerKind = 2
+)
+
+// Enum value maps for CallerKind.
+var (
+	CallerKind_name = map[int32]string{
+		0: "CALLER_KIND_UNSPECIFIED",
+		1: "CALLER_KIND_ANONYMOUS_URL",
+		2: "CALLER_KIND_AUTHENTICATED_URL",
+	}
+	CallerKind_value = map[string]int32{
+		"CALLER_KIND_UNSPECIFIED":       0,
+		"CALLER_KIND_ANONYMOUS_URL":     1,
+		"CALLER_KIND_AUTHENTICATED_URL": 2,
+	}
+)
+
+func (x CallerKind) Enum() *CallerKind {
+	p := new(CallerKind)
+	*p = x
+	return p
+}
+
+func (x CallerKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallerKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (CallerKind) Type() protoreflect.EnumType {
+	return &file_ledger_proto_enumTypes[0]
+}
+
+func (x CallerKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallerKind.Descriptor instead.
+func (CallerKind) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 type InvocationStatus int32
 
 const (
@@ -71,11 +121,11 @@ func (x InvocationStatus) String() string {
 }
 
 func (InvocationStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_proto_enumTypes[0].Descriptor()
+	return file_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (InvocationStatus) Type() protoreflect.EnumType {
-	return &file_ledger_proto_enumTypes[0]
+	return &file_ledger_proto_enumTypes[1]
 }
 
 func (x InvocationStatus) Number() protoreflect.EnumNumber {
@@ -84,7 +134,7 @@ func (x InvocationStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InvocationStatus.Descriptor instead.
 func (InvocationStatus) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 type SubmitRequest struct {
@@ -106,8 +156,13 @@ type SubmitRequest struct {
 	OfferedEventBytes uint32 `protobuf:"varint,10,opt,name=offered_event_bytes,json=offeredEventBytes,proto3" json:"offered_event_bytes,omitempty"`
 	// The caller reads a large result's body with ReadResultPart.
 	AcceptsBodyReference bool `protobuf:"varint,11,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The answer is UNKNOWN_FUNCTION if the current version does not serve this kind. A store of cluster
+	// version 1 ignores it, so a gateway sets it only after GetFunctionURL has returned a URL.
+	CallerKind CallerKind `protobuf:"varint,20,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
+	// Compared in place of the event's hash, for an event that differs between the tries of one request.
+	RequestHash   []byte `protobuf:"bytes,21,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -217,6 +272,125 @@ func (x *SubmitRequest) GetAcceptsBodyReference() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetCallerKind() CallerKind {
+	if x != nil {
+		return x.CallerKind
+	}
+	return CallerKind_CALLER_KIND_UNSPECIFIED
+}
+
+func (x *SubmitRequest) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
+}
+
+type GetFunctionURLRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFunctionURLRequest) Reset() {
+	*x = GetFunctionURLRequest{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFunctionURLRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFunctionURLRequest) ProtoMessage() {}
+
+func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFunctionURLRequest.ProtoReflect.Descriptor instead.
+func (*GetFunctionURLRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetFunctionURLRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetFunctionURLRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+type CurrentURL struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the function is unknown or has no URL.
+	Url           *FunctionURL `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Generation    uint64       `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CurrentURL) Reset() {
+	*x = CurrentURL{}
+	mi := &file_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CurrentURL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CurrentURL) ProtoMessage() {}
+
+func (x *CurrentURL) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CurrentURL.ProtoReflect.Descriptor instead.
+func (*CurrentURL) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CurrentURL) GetUrl() *FunctionURL {
+	if x != nil {
+		return x.Url
+	}
+	return nil
+}
+
+func (x *CurrentURL) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type GetRequest struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -230,7 +404,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +416,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +429,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetShard() uint32 {
@@ -305,7 +479,7 @@ type BodyReference struct {
 
 func (x *BodyReference) Reset() {
 	*x = BodyReference{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +491,7 @@ func (x *BodyReference) String() string {
 func (*BodyReference) ProtoMessage() {}
 
 func (x *BodyReference) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +504,7 @@ func (x *BodyReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyReference.ProtoReflect.Descriptor instead.
 func (*BodyReference) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BodyReference) GetBucketId() uint64 {
@@ -360,7 +534,7 @@ type ReadResultPartRequest struct {
 
 func (x *ReadResultPartRequest) Reset() {
 	*x = ReadResultPartRequest{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +546,7 @@ func (x *ReadResultPartRequest) String() string {
 func (*ReadResultPartRequest) ProtoMessage() {}
 
 func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +559,7 @@ func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResultPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadResultPartRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadResultPartRequest) GetShard() uint32 {
@@ -432,7 +606,7 @@ type ResultPart struct {
 
 func (x *ResultPart) Reset() {
 	*x = ResultPart{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +618,7 @@ func (x *ResultPart) String() string {
 func (*ResultPart) ProtoMessage() {}
 
 func (x *ResultPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +631,7 @@ func (x *ResultPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultPart.ProtoReflect.Descriptor instead.
 func (*ResultPart) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResultPart) GetData() []byte {
@@ -486,7 +660,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +672,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +685,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreSpace) GetFreeBytes() int64 {
@@ -575,7 +749,7 @@ type InvocationState struct {
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +761,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +774,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -673,7 +847,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +859,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +872,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompleteRequest) GetRun() *RunID {
@@ -740,7 +914,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +926,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +939,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -798,7 +972,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +984,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +997,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -853,7 +1027,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1039,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1052,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -951,7 +1125,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1137,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1150,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1022,7 +1196,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1208,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1221,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1095,7 +1269,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1281,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1294,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -1140,7 +1314,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1326,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1339,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -1194,7 +1368,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1380,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1393,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -1265,7 +1439,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1451,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1464,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -1381,7 +1555,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1567,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1580,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -1434,7 +1608,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1620,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1633,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -1486,7 +1660,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1672,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1685,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -1540,7 +1714,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1726,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1739,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -1698,7 +1872,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1884,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1897,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -1761,13 +1935,15 @@ type LedgerCommand_Accept struct {
 	Event  []byte        `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	// The cap under which the leader admitted the invocation.
 	MaxConcurrency uint32 `protobuf:"varint,3,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since cluster version 2.
+	CallerKind    CallerKind `protobuf:"varint,8,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1955,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1968,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -1816,6 +1992,13 @@ func (x *LedgerCommand_Accept) GetMaxConcurrency() uint32 {
 	return 0
 }
 
+func (x *LedgerCommand_Accept) GetCallerKind() CallerKind {
+	if x != nil {
+		return x.CallerKind
+	}
+	return CallerKind_CALLER_KIND_UNSPECIFIED
+}
+
 // Move supersedes the named assignment.
 type LedgerCommand_Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1830,7 +2013,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2025,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2038,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -1898,7 +2081,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2093,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2106,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -1958,7 +2141,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2153,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2166,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2010,7 +2193,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2205,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2218,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2063,7 +2246,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2258,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2271,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -2109,7 +2292,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa3\x03\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xfd\x03\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2122,7 +2305,19 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\x12.\n" +
 	"\x13offered_event_bytes\x18\n" +
 	" \x01(\rR\x11offeredEventBytes\x124\n" +
-	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\"\xb2\x01\n" +
+	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\x125\n" +
+	"\vcaller_kind\x18\x14 \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
+	"callerKind\x12!\n" +
+	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\"I\n" +
+	"\x15GetFunctionURLRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
+	"\n" +
+	"CurrentURL\x12'\n" +
+	"\x03url\x18\x01 \x01(\v2\x15.burst.v1.FunctionURLR\x03url\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\xb2\x01\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -2245,7 +2440,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x87\t\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xbf\t\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -2253,11 +2448,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1aw\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
-	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x1a\x91\x01\n" +
+	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
+	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
+	"callerKind\x1a\x91\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
@@ -2277,7 +2474,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNsB\x06\n" +
-	"\x04kind*\xb1\x02\n" +
+	"\x04kind*k\n" +
+	"\n" +
+	"CallerKind\x12\x1b\n" +
+	"\x17CALLER_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19CALLER_KIND_ANONYMOUS_URL\x10\x01\x12!\n" +
+	"\x1dCALLER_KIND_AUTHENTICATED_URL\x10\x02*\xb1\x02\n" +
 	"\x10InvocationStatus\x12!\n" +
 	"\x1dINVOCATION_STATUS_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aINVOCATION_STATUS_ACCEPTED\x10\x01\x12\x1f\n" +
@@ -2286,11 +2488,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
 	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
-	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcc\x04\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\x95\x05\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12G\n" +
-	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x126\n" +
+	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12G\n" +
+	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
 	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x126\n" +
 	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
@@ -2310,95 +2513,104 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ledger_proto_goTypes = []any{
-	(InvocationStatus)(0),             // 0: burst.v1.InvocationStatus
-	(*SubmitRequest)(nil),             // 1: burst.v1.SubmitRequest
-	(*GetRequest)(nil),                // 2: burst.v1.GetRequest
-	(*BodyReference)(nil),             // 3: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),     // 4: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),                // 5: burst.v1.ResultPart
-	(*StoreSpace)(nil),                // 6: burst.v1.StoreSpace
-	(*InvocationState)(nil),           // 7: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 8: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 9: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 10: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 11: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 12: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 13: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 14: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 15: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 16: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 17: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 18: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 19: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 20: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 21: burst.v1.LedgerCommand
-	nil,                               // 22: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 23: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 24: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 25: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 26: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 27: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 28: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 29: burst.v1.LedgerCommand.AdvanceTime
-	(*Result)(nil),                    // 30: burst.v1.Result
-	(*RunID)(nil),                     // 31: burst.v1.RunID
-	(*Version)(nil),                   // 32: burst.v1.Version
-	(*Empty)(nil),                     // 33: burst.v1.Empty
+	(CallerKind)(0),                   // 0: burst.v1.CallerKind
+	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
+	(*SubmitRequest)(nil),             // 2: burst.v1.SubmitRequest
+	(*GetFunctionURLRequest)(nil),     // 3: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),                // 4: burst.v1.CurrentURL
+	(*GetRequest)(nil),                // 5: burst.v1.GetRequest
+	(*BodyReference)(nil),             // 6: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),     // 7: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),                // 8: burst.v1.ResultPart
+	(*StoreSpace)(nil),                // 9: burst.v1.StoreSpace
+	(*InvocationState)(nil),           // 10: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 11: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 12: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 13: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 14: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 15: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 16: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 17: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 18: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 19: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 20: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 21: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 22: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 23: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 24: burst.v1.LedgerCommand
+	nil,                               // 25: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 26: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 27: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 28: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 29: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 30: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 31: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 32: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 33: burst.v1.FunctionURL
+	(*Result)(nil),                    // 34: burst.v1.Result
+	(*RunID)(nil),                     // 35: burst.v1.RunID
+	(*Version)(nil),                   // 36: burst.v1.Version
+	(*Empty)(nil),                     // 37: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
-	0,  // 0: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	30, // 1: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	3,  // 2: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	31, // 3: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	30, // 4: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	32, // 5: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	22, // 6: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	12, // 7: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	32, // 8: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	16, // 9: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	7,  // 10: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	23, // 11: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	12, // 12: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	24, // 13: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	25, // 14: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	26, // 15: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	9,  // 16: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	28, // 17: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	29, // 18: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	27, // 19: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	17, // 20: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	31, // 21: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	16, // 22: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	31, // 23: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	30, // 24: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	13, // 25: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	12, // 26: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	1,  // 27: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	2,  // 28: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	4,  // 29: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	33, // 30: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	8,  // 31: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	9,  // 32: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	10, // 33: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	13, // 34: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	15, // 35: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	7,  // 36: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	7,  // 37: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	5,  // 38: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	6,  // 39: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	33, // 40: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	33, // 41: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	11, // 42: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	14, // 43: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	12, // 44: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	36, // [36:45] is the sub-list for method output_type
-	27, // [27:36] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	0,  // 0: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
+	33, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	1,  // 2: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	34, // 3: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	6,  // 4: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	35, // 5: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	34, // 6: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	36, // 7: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	25, // 8: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	15, // 9: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	36, // 10: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	19, // 11: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	10, // 12: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	26, // 13: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	15, // 14: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	27, // 15: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	28, // 16: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	29, // 17: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	12, // 18: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	31, // 19: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	32, // 20: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	30, // 21: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	20, // 22: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 23: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	35, // 24: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	19, // 25: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	35, // 26: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	34, // 27: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	16, // 28: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	15, // 29: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	2,  // 30: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	5,  // 31: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	7,  // 32: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	3,  // 33: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	37, // 34: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	11, // 35: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	12, // 36: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	13, // 37: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	16, // 38: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	18, // 39: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	10, // 40: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	10, // 41: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	8,  // 42: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	4,  // 43: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	9,  // 44: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	37, // 45: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	37, // 46: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	14, // 47: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	17, // 48: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	15, // 49: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	40, // [40:50] is the sub-list for method output_type
+	30, // [30:40] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2407,7 +2619,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[20].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[22].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -2421,8 +2633,8 @@ func file_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   29,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

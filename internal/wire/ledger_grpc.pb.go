@@ -22,6 +22,7 @@ const (
 	Ledger_Submit_FullMethodName         = "/burst.v1.Ledger/Submit"
 	Ledger_Get_FullMethodName            = "/burst.v1.Ledger/Get"
 	Ledger_ReadResultPart_FullMethodName = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_GetFunctionURL_FullMethodName = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetStoreSpace_FullMethodName  = "/burst.v1.Ledger/GetStoreSpace"
 	Ledger_Complete_FullMethodName       = "/burst.v1.Ledger/Complete"
 	Ledger_SetFunction_FullMethodName    = "/burst.v1.Ledger/SetFunction"
@@ -44,6 +45,8 @@ type LedgerClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
+	// GetFunctionURL returns the URL settings of a function's current version.
+	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
 	GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error)
 	// Complete returns once the outcome is committed or the run is superseded.
@@ -99,6 +102,16 @@ func (c *ledgerClient) ReadResultPart(ctx context.Context, in *ReadResultPartReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResultPart)
 	err := c.cc.Invoke(ctx, Ledger_ReadResultPart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CurrentURL)
+	err := c.cc.Invoke(ctx, Ledger_GetFunctionURL_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -179,6 +192,8 @@ type LedgerServer interface {
 	Get(context.Context, *GetRequest) (*InvocationState, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)
+	// GetFunctionURL returns the URL settings of a function's current version.
+	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
 	GetStoreSpace(context.Context, *Empty) (*StoreSpace, error)
 	// Complete returns once the outcome is committed or the run is superseded.
@@ -209,6 +224,9 @@ func (UnimplementedLedgerServer) Get(context.Context, *GetRequest) (*InvocationS
 }
 func (UnimplementedLedgerServer) ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadResultPart not implemented")
+}
+func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFunctionURL not implemented")
 }
 func (UnimplementedLedgerServer) GetStoreSpace(context.Context, *Empty) (*StoreSpace, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStoreSpace not implemented")
@@ -292,6 +310,24 @@ func _Ledger_ReadResultPart_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ReadResultPart(ctx, req.(*ReadResultPartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetFunctionURL_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetFunctionURLRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetFunctionURL(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetFunctionURL_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetFunctionURL(ctx, req.(*GetFunctionURLRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -418,6 +454,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadResultPart",
 			Handler:    _Ledger_ReadResultPart_Handler,
+		},
+		{
+			MethodName: "GetFunctionURL",
+			Handler:    _Ledger_GetFunctionURL_Handler,
 		},
 		{
 			MethodName: "GetStoreSpace",

@@ -34,6 +34,7 @@ type lease struct {
 	abort func()
 	// hasGrown is false for a lease that the budget does not know, which therefore needs no lock.
 	hasGrown         bool
+	isTransferEnded  bool
 	transferredBytes int
 	// stepTime is when the transfer last completed a step.
 	stepTime atomic.Pointer[time.Time]
@@ -93,7 +94,7 @@ func (l *lease) resizeLocked(byteCount int64) {
 	if b.bytesByAccount[l.account] == 0 {
 		delete(b.bytesByAccount, l.account)
 	}
-	if byteCount == 0 {
+	if byteCount == 0 || l.isTransferEnded {
 		delete(b.transfers, l)
 	} else {
 		b.transfers[l] = struct{}{}
@@ -107,8 +108,9 @@ func (l *lease) recordProgress(byteCount int) {
 	l.transferredBytes += byteCount
 }
 
-// endTransfer protects the lease from eviction until release. It returns false if it was evicted.
+// endTransfer protects the lease from eviction, even if it grows. It returns false if it was evicted.
 func (l *lease) endTransfer() bool {
+	l.isTransferEnded = true
 	if !l.hasGrown {
 		return true
 	}
@@ -116,6 +118,15 @@ func (l *lease) endTransfer() bool {
 	defer l.budget.mu.Unlock()
 	delete(l.budget.transfers, l)
 	return !l.isEvicted
+}
+
+// resumeTransfer undoes endTransfer.
+func (l *lease) resumeTransfer() {
+	l.isTransferEnded = false
+	if l.hasGrown {
+		l.stepTime.Store(new(time.Now()))
+		l.grow(l.byteCount)
+	}
 }
 
 // release returns the lease's bytes. Further calls do nothing.

@@ -29,7 +29,9 @@ var (
 type Event struct {
 	data []byte
 	// hasher has the event's SHA-256. It is nil for an event that was known to be small.
-	hasher        hash.Hash
+	hasher hash.Hash
+	// requestHash is set by Replace.
+	requestHash   []byte
 	arrivalUnixNs int64
 	receivedAt    time.Time
 	lease         *lease
@@ -104,6 +106,20 @@ func (e *Event) read(body io.Reader, length int64) error {
 
 // Bytes returns the event. It is nil after Release.
 func (e *Event) Bytes() []byte { return e.data }
+
+// Replace substitutes data, which the caller has built from the request, for the event. Two tries count as the
+// same invocation if their requestHash is equal. The decision's deadline starts again, because encoding
+// megabytes takes a large part of it. The error is as for ReadEvent.
+func (e *Event) Replace(data, requestHash []byte) error {
+	if len(data) > api.MaxEventBytes {
+		return problem.New(http.StatusRequestEntityTooLarge, "the request has %d bytes as an event, above the limit of %d", len(data), api.MaxEventBytes)
+	}
+	if len(data) > smallEventBytes && !e.lease.grow(int64(cap(data))) {
+		return newUnconfirmedError(errBudgetExhausted)
+	}
+	e.data, e.requestHash, e.receivedAt = data, requestHash, time.Now()
+	return nil
+}
 
 // Release returns the event's memory to the budget. Further calls do nothing.
 func (e *Event) Release() {

@@ -45,10 +45,12 @@ type ShardRouter interface {
 
 // Invoker is safe for concurrent use.
 type Invoker struct {
-	router  ShardRouter
-	clock   *clock.Clock
-	budget  *memoryBudget
-	metrics *metrics
+	router ShardRouter
+	clock  *clock.Clock
+	budget *memoryBudget
+	// resultBudget is charged by LoadResult.
+	resultBudget *memoryBudget
+	metrics      *metrics
 	// refusalTimes maps a function to the time.Time of its last refusal with a large event.
 	refusalTimes sync.Map
 	// probes maps a shard to the context.Context of its unanswered probe.
@@ -59,7 +61,10 @@ type Invoker struct {
 
 // New returns an Invoker.
 func New(shards ShardRouter, clusterClock *clock.Clock, registerer prometheus.Registerer) *Invoker {
-	return &Invoker{router: shards, clock: clusterClock, budget: newMemoryBudget(eventBudgetBytes), metrics: newMetrics(registerer)}
+	return &Invoker{
+		router: shards, clock: clusterClock, metrics: newMetrics(registerer),
+		budget: newMemoryBudget(eventBudgetBytes), resultBudget: newMemoryBudget(resultBudgetBytes),
+	}
 }
 
 // Request is an invocation to submit.
@@ -67,6 +72,7 @@ type Request struct {
 	Function, ID  string
 	Event         *Event
 	ClientContext string
+	CallerKind    wire.CallerKind
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -150,6 +156,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
 				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
 				OfferedEventBytes: uint32(len(event.data) - len(data)), AcceptsBodyReference: true,
+				CallerKind: request.CallerKind, RequestHash: event.requestHash,
 			})
 			if err == nil {
 				outcome.InvocationState, err = stream.Recv()

@@ -16,6 +16,9 @@ const offerInterval = 2 * time.Second
 func (i *Invoker) choosePayload(request Request) (data, offeredHash []byte) {
 	event := request.Event
 	if len(event.data) > largeEventBytes || len(event.data) > smallEventBytes && i.wasRefusedRecently(request.Function) {
+		if event.requestHash != nil {
+			return nil, event.requestHash
+		}
 		return nil, event.hasher.Sum(nil)
 	}
 	return event.data, nil

@@ -41,6 +41,7 @@ var (
 var kindByStatus = map[int]errorKind{
 	http.StatusBadRequest:            kindInvalidContent,
 	http.StatusRequestTimeout:        kindRequestTimeout,
+	http.StatusForbidden:             kindAccessDenied,
 	http.StatusNotFound:              kindNotFound,
 	http.StatusRequestEntityTooLarge: kindTooLarge,
 }

@@ -59,7 +59,7 @@ func Mount(mux *http.ServeMux, config Config) {
 }
 
 func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
-	findPermission, err := h.parseCredentials(r)
+	findGrant, err := h.parseCredentials(r)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,11 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer event.Release()
 	request.payloadHash = sha256.Sum256(event.Bytes())
-	if err := checkPermission(findPermission(request.payloadHash), request); err != nil {
+	grant, err := findGrant(request)
+	if err != nil {
+		return err
+	}
+	if err := checkGrant(grant, request); err != nil {
 		return err
 	}
 	if err := validatePayload(event.Bytes()); err != nil {
@@ -96,28 +100,27 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 
 // parseCredentials accepts a signature, which can be verified only with the payload's hash, or a
 // bearer token as the native API does.
-func (h *handler) parseCredentials(r *http.Request) (findPermission func(payloadHash [sha256.Size]byte) auth.Permission, err error) {
-	if permission := h.Tokens.GetBearerPermission(r); permission != auth.None {
-		return func([sha256.Size]byte) auth.Permission { return permission }, nil
+func (h *handler) parseCredentials(r *http.Request) (findGrant func(*invokeRequest) (auth.Grant, error), err error) {
+	if grant, err := h.Tokens.GetBearerGrant(r); grant.IsValid() || err != nil {
+		return func(*invokeRequest) (auth.Grant, error) { return grant, nil }, err
 	}
 	signature, err := parseSignature(r, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	return func(payloadHash [sha256.Size]byte) auth.Permission {
-		return signature.findPermission(r, payloadHash, h.Tokens)
-	}, nil
+	return func(request *invokeRequest) (auth.Grant, error) { return signature.findGrant(r, request, h.Tokens) }, nil
 }
 
-func checkPermission(permission auth.Permission, request *invokeRequest) error {
-	switch {
-	case permission == auth.None:
-		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be a token of this cluster")
-	case request.includeLogTail && permission < auth.Administer:
-		return newError(kindAccessDenied, "this token may only invoke functions; LogType=Tail needs the administrator's token")
-	default:
-		return nil
+func checkGrant(grant auth.Grant, request *invokeRequest) error {
+	if !grant.IsValid() {
+		return newError(kindInvalidSignature, "the request's signature does not match; the secret access key must be a token that is valid for function %q", request.function)
 	}
+	if request.includeLogTail {
+		if err := grant.Check(auth.ReadLogs, request.function); err != nil {
+			return newError(kindAccessDenied, "LogType=Tail: %s", problem.From(err).Detail)
+		}
+	}
+	return grant.Check(auth.Invoke, request.function)
 }
 
 // submitEvent returns the state of an accepted invocation. It does not wait for the result, so that

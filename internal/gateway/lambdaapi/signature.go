@@ -64,19 +64,15 @@ func parseSignature(r *http.Request, now time.Time) (*signature, error) {
 	return s, nil
 }
 
-// findPermission returns the permission of the token that signed r, or auth.None.
-func (s *signature) findPermission(r *http.Request, payloadHash [sha256.Size]byte, tokens auth.Tokens) auth.Permission {
-	stringToSign := fmt.Sprintf("%s\n%s\n%s\n%x", signatureAlgorithm, s.timestamp, s.scope, s.hashCanonicalRequest(r, payloadHash))
-	for _, token := range slices.Concat(tokens.Admin, tokens.Invoke) {
-		key := []byte("AWS4" + token)
+// findGrant returns the grant of the token that signed r.
+func (s *signature) findGrant(r *http.Request, request *invokeRequest, tokens auth.Tokens) (auth.Grant, error) {
+	stringToSign := fmt.Sprintf("%s\n%s\n%s\n%x", signatureAlgorithm, s.timestamp, s.scope, s.hashCanonicalRequest(r, request.payloadHash))
+	return tokens.FindSigner(request.function, func(key []byte) bool {
 		for part := range strings.SplitSeq(s.scope, "/") {
 			key = computeHMAC(key, part)
 		}
-		if hmac.Equal(hex.AppendEncode(nil, computeHMAC(key, stringToSign)), []byte(s.value)) {
-			return tokens.GetPermission(token)
-		}
-	}
-	return auth.None
+		return hmac.Equal(hex.AppendEncode(nil, computeHMAC(key, stringToSign)), []byte(s.value))
+	})
 }
 
 func (s *signature) hashCanonicalRequest(r *http.Request, payloadHash [sha256.Size]byte) []byte {

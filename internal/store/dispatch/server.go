@@ -80,7 +80,16 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 		return status.FromContextError(err).Err()
 	}
 	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.Wait)
-	if replies.EventHash = request.OfferedEventHash; replies.EventHash == nil {
+	if kind := request.CallerKind; kind != wire.CallerKind_CALLER_KIND_UNSPECIFIED && !ledger.AdmitsCaller(l.ledger.GetVersion(request.Function), kind) {
+		// Admission checks only new IDs, and a URL that is turned off returns no saved result either.
+		return stream.Send(&wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION})
+	}
+	switch {
+	case request.RequestHash != nil:
+		replies.EventHash = request.RequestHash
+	case request.OfferedEventHash != nil:
+		replies.EventHash = request.OfferedEventHash
+	default:
 		eventHash := sha256.Sum256(request.Event)
 		replies.EventHash = eventHash[:]
 	}

@@ -37,8 +37,8 @@ func (l *Ledger) findInvocation(state kv.Reader, key Key) Outcome {
 	return Outcome{Result: l.FindResult(state, key)}
 }
 
-// applyAccept records nothing if the function is unknown, or if a deploy has set a cap for which
-// the leader took no token.
+// applyAccept records nothing if the function is unknown or does not serve the caller, or if a deploy
+// has set a cap for which the leader took no token.
 func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Accept) Outcome {
 	record := accept.Record
 	key := GetRecordKey(record)
@@ -46,7 +46,7 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 		return known
 	}
 	version := l.GetVersion(key.Function)
-	if version == nil {
+	if !AdmitsCaller(version, accept.CallerKind) {
 		return Outcome{}
 	}
 	if limit := version.GetConfig().GetMaxConcurrency(); limit != 0 && limit != accept.MaxConcurrency {

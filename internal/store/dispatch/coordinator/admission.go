@@ -53,8 +53,9 @@ const (
 
 // admission is the state of an invocation between its first request and the decision.
 type admission struct {
-	stage     admissionStage
-	submitter *Caller
+	stage      admissionStage
+	submitter  *Caller
+	callerKind wire.CallerKind
 	// draft is the record to propose.
 	draft *wire.LedgerRecord
 	// version is the function's version at admission. The ledger may choose a later one.
@@ -101,6 +102,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	inv := &invocation{key: caller.Key, callers: []*Caller{caller}}
 	inv.admission = &admission{
 		submitter:       caller,
+		callerKind:      request.CallerKind,
 		isOverBudget:    !c.cacheEvent(inv, request.Event),
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
@@ -154,7 +156,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		// starting less.
 		c.metrics.abandonments.Inc()
 		c.removeInvocation(inv)
-	case state.version == nil:
+	case !ledger.AdmitsCaller(state.version, state.callerKind):
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
@@ -196,7 +198,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state.stage = stageProposal
 	state.stopTimer()
 	state.draft.Slot = call.getSlot()
-	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency}
+	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
 	proposalTime := c.env.Now()
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
 		if state.draft.EventBytes <= SmallPayloadBytes {
@@ -218,7 +220,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 			c.finishInvocation(inv, outcome.Result)
 			return
 		}
-		// The function was deleted, or its cap changed, between admission and the commit.
+		// The function was deleted, or its cap or URL changed, between admission and the commit.
 		c.setUnplaced(inv, false)
 		c.returnToken(inv)
 		state.maxConcurrency = 0

@@ -1,0 +1,31 @@
+package invoker
+
+import (
+	"context"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// GetURL asks a random shard for the URL settings of function. The error is always an *UnconfirmedError.
+func (i *Invoker) GetURL(ctx context.Context, function string) (current *wire.CurrentURL, err error) {
+	if i.router.ShardCount() == 0 {
+		return nil, newUnconfirmedError(errNoStore)
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	request := &wire.GetFunctionURLRequest{Shard: i.router.ShardFor(function, uuid.NewString()), Function: function}
+	err = i.router.Call(ctx, request.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		current, err = wire.NewLedgerClient(conn).GetFunctionURL(ctx, request)
+		return err
+	})
+	// No function has a URL while a store lacks the method.
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return nil, newUnconfirmedError(err)
+	}
+	return current, nil
+}
