@@ -686,8 +686,14 @@ type HostLoad struct {
 	PeerBytes uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
 	// Further reservations that the host has the CPU for. Zero means no such limit.
 	StartCapacity uint32 `protobuf:"varint,5,opt,name=start_capacity,json=startCapacity,proto3" json:"start_capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Processors that sandboxes may use.
+	CoreCount uint32 `protobuf:"varint,6,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// Memory that the host offers for the pages of filled versions.
+	ResidencyBytes uint64 `protobuf:"varint,7,opt,name=residency_bytes,json=residencyBytes,proto3" json:"residency_bytes,omitempty"`
+	// Total size of the chunks that the host owned and had to evict.
+	EvictedOwnedBytes uint64 `protobuf:"varint,8,opt,name=evicted_owned_bytes,json=evictedOwnedBytes,proto3" json:"evicted_owned_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -755,17 +761,41 @@ func (x *HostLoad) GetStartCapacity() uint32 {
 	return 0
 }
 
+func (x *HostLoad) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *HostLoad) GetResidencyBytes() uint64 {
+	if x != nil {
+		return x.ResidencyBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetEvictedOwnedBytes() uint64 {
+	if x != nil {
+		return x.EvictedOwnedBytes
+	}
+	return 0
+}
+
 // VersionReport replaces what the scheduler knows about one version on one host.
 type VersionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First eight bytes of the manifest hash.
-	Key           uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	BusyCount     uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	IdleCount     uint32 `protobuf:"varint,3,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
-	Cached        bool   `protobuf:"varint,4,opt,name=cached,proto3" json:"cached,omitempty"`
-	Loading       bool   `protobuf:"varint,5,opt,name=loading,proto3" json:"loading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key       uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	BusyCount uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	IdleCount uint32 `protobuf:"varint,3,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
+	Cached    bool   `protobuf:"varint,4,opt,name=cached,proto3" json:"cached,omitempty"`
+	Loading   bool   `protobuf:"varint,5,opt,name=loading,proto3" json:"loading,omitempty"`
+	// Thousandths of the version, weighted by expected use, that are on the host's disk and in its page cache.
+	StoredPermille    uint32 `protobuf:"varint,6,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
+	InstalledPermille uint32 `protobuf:"varint,7,opt,name=installed_permille,json=installedPermille,proto3" json:"installed_permille,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VersionReport) Reset() {
@@ -831,6 +861,20 @@ func (x *VersionReport) GetLoading() bool {
 		return x.Loading
 	}
 	return false
+}
+
+func (x *VersionReport) GetStoredPermille() uint32 {
+	if x != nil {
+		return x.StoredPermille
+	}
+	return 0
+}
+
+func (x *VersionReport) GetInstalledPermille() uint32 {
+	if x != nil {
+		return x.InstalledPermille
+	}
+	return 0
 }
 
 type ReservationAck struct {
@@ -1025,9 +1069,11 @@ func (x *HostReport) GetPrefetchResults() []*PrefetchResult {
 }
 
 type Reservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// As in Prefetch.
+	Peers         []string `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,13 +1122,26 @@ func (x *Reservation) GetVersion() *Version {
 	return nil
 }
 
+func (x *Reservation) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 type Prefetch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Idle sandboxes to restore once the working set is cached, and how long to keep them.
-	SandboxCount  uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
-	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	SandboxCount uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
+	HoldMs       uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// Make the whole version resident after its working set. The result does not wait for that.
+	Fill bool `protobuf:"varint,5,opt,name=fill,proto3" json:"fill,omitempty"`
+	// Have the cell's owners hold every chunk of the version.
+	Retain bool `protobuf:"varint,6,opt,name=retain,proto3" json:"retain,omitempty"`
+	// Addresses of hosts that have run the version, and therefore have samples of its faults.
+	Peers         []string `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1202,27 @@ func (x *Prefetch) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *Prefetch) GetFill() bool {
+	if x != nil {
+		return x.Fill
+	}
+	return false
+}
+
+func (x *Prefetch) GetRetain() bool {
+	if x != nil {
+		return x.Retain
+	}
+	return false
+}
+
+func (x *Prefetch) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
 }
 
 // HostCommands are executed in the order of their fields.
@@ -1635,7 +1715,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xb6\x01\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xae\x02\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1643,7 +1723,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x1d\n" +
 	"\n" +
 	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\x12%\n" +
-	"\x0estart_capacity\x18\x05 \x01(\rR\rstartCapacity\"\x91\x01\n" +
+	"\x0estart_capacity\x18\x05 \x01(\rR\rstartCapacity\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x06 \x01(\rR\tcoreCount\x12'\n" +
+	"\x0fresidency_bytes\x18\a \x01(\x04R\x0eresidencyBytes\x12.\n" +
+	"\x13evicted_owned_bytes\x18\b \x01(\x04R\x11evictedOwnedBytes\"\xe9\x01\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1651,7 +1735,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"idle_count\x18\x03 \x01(\rR\tidleCount\x12\x16\n" +
 	"\x06cached\x18\x04 \x01(\bR\x06cached\x12\x18\n" +
-	"\aloading\x18\x05 \x01(\bR\aloading\"Q\n" +
+	"\aloading\x18\x05 \x01(\bR\aloading\x12'\n" +
+	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
+	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\"Q\n" +
 	"\x0eReservationAck\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x06R\rreservationId\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\"c\n" +
@@ -1665,15 +1751,19 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\v2\x12.burst.v1.HostLoadR\x04load\x123\n" +
 	"\bversions\x18\x03 \x03(\v2\x17.burst.v1.VersionReportR\bversions\x12,\n" +
 	"\x04acks\x18\x04 \x03(\v2\x18.burst.v1.ReservationAckR\x04acks\x12C\n" +
-	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\"J\n" +
+	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\"`\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
-	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\"\x85\x01\n" +
+	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
+	"\x05peers\x18\x03 \x03(\tR\x05peers\"\xc7\x01\n" +
 	"\bPrefetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
 	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xb9\x01\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x12\n" +
+	"\x04fill\x18\x05 \x01(\bR\x04fill\x12\x16\n" +
+	"\x06retain\x18\x06 \x01(\bR\x06retain\x12\x14\n" +
+	"\x05peers\x18\a \x03(\tR\x05peers\"\xb9\x01\n" +
 	"\fHostCommands\x129\n" +
 	"\freservations\x18\x01 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12:\n" +
 	"\x19cancelled_reservation_ids\x18\x02 \x03(\x06R\x17cancelledReservationIds\x122\n" +
