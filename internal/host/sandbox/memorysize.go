@@ -44,7 +44,9 @@ func (s *Sandbox) completeSysinfo(call *seccomp.Notification) {
 		Uptime: host.Uptime, Loads: host.Loads, TotalBytes: limit, FreeBytes: limit, ProcessCount: uint64(host.Procs), Unit: 1,
 	})
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.ThreadID), os.O_WRONLY, 0)
-	defer memory.Close()
+	if err == nil {
+		defer memory.Close()
+	}
 	if !call.IsPending() {
 		return // the thread ID may belong to another process
 	} else if err != nil {
