@@ -124,12 +124,18 @@ import { execSync } from "node:child_process";
 import { getRandomValues, randomBytes, randomFillSync } from "node:crypto";
 let lazyKey;
 const getKey = () => { if (!lazyKey || lazyKey.length < 32) { lazyKey = randomBytes(32); } return lazyKey; };
+let rotatingKey, useCount;
+function sign() {
+  if (!rotatingKey || useCount > 1000) { rotatingKey = randomBytes(64); useCount = 0; }
+  return [rotatingKey.toString("hex"), useCount++];
+}
+sign();
 let before = 0;
 const table = new Uint32Array(1024);
 randomFillSync(table);
 let after = 0;
 const values = [table, randomBytes(5), randomBytes(4096), getRandomValues(new Uint8Array(256)), process.pid > 0];
-const digest = () => [...values, getKey()].map((value) => JSON.stringify(value)).join();
+const digest = () => [...values, getKey(), rotatingKey].map((value) => JSON.stringify(value)).join();
 const expected = digest();
 export const handler = async () => {
   if (digest() !== expected || Number(execSync("echo $PPID")) !== process.pid) throw new Error("a value or the process ID is wrong");

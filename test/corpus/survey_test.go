@@ -23,11 +23,11 @@ var (
 	nodeSurveyBundles = newSuite(bundle.Options{Runtime: bundle.RuntimeNode, Handler: "plain.handler"}, func(directory string) error {
 		const libraries = "testdata/nodejs_libraries/"
 		buildBundle := func(name string, options ...string) error {
-			return runCommand(libraries+"node_modules/.bin/esbuild", append(options, libraries+"survey.mjs", "--bundle", "--platform=node", "--format=esm",
-				`--banner:js=import { createRequire as newRequire } from "node:module"; const require = newRequire(import.meta.url);`,
-				"--outfile="+filepath.Join(directory, name))...)
+			return runCommand(libraries+"node_modules/.bin/esbuild",
+				append(options, libraries+"survey.mjs", "--bundle", "--platform=node", "--outfile="+filepath.Join(directory, name))...)
 		}
-		return errors.Join(buildBundle("plain.mjs"), buildBundle("minified.mjs", "--minify"))
+		return errors.Join(buildBundle("plain.js", "--format=cjs"), buildBundle("minified.mjs", "--format=esm", "--minify",
+			`--banner:js=import { createRequire as newRequire } from "node:module"; const require = newRequire(import.meta.url);`))
 	})
 )
 

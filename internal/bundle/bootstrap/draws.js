@@ -53,22 +53,22 @@ function readLines(file) {
   }
 }
 
-function classifyFrame(frame) {
-  return getCached(classifiedFrames, formatFrame(frame), () => {
+function classifyFrame(frame, isDraw) {
+  return getCached(classifiedFrames, `${formatFrame(frame)} ${isDraw}`, () => {
     const lines = getCached(sources, frame.file, () => readLines(frame.file));
     const [index, text] = [frame.line - 1, lines[frame.line - 1] ?? ""];
     const lineCount = SOURCE_WINDOW_LENGTH / 10;
     const before = [...lines.slice(Math.max(index - lineCount, 0), index), text.slice(0, frame.column - 1)].join("\n");
     const after = [text.slice(frame.column - 1), ...lines.slice(index + 1, index + lineCount)].join("\n");
-    return { ...frame, ...classifyCall(before.slice(-SOURCE_WINDOW_LENGTH), after.slice(0, SOURCE_WINDOW_LENGTH)) };
+    return { ...frame, ...classifyCall(before.slice(-SOURCE_WINDOW_LENGTH), after.slice(0, SOURCE_WINDOW_LENGTH), isDraw) };
   });
 }
 
 /** Returns the innermost frames of the current call, classified. */
 function recordCall(isDraw) {
   const frames = captureFrames();
-  const classified = frames.slice(0, CLASSIFIED_FRAME_COUNT).map(classifyFrame);
-  const resettable = classified.slice(0, isDraw ? 2 : 1).find((frame) => frame.reset);
+  const classified = frames.slice(0, isDraw ? CLASSIFIED_FRAME_COUNT : 1).map((frame) => classifyFrame(frame, isDraw));
+  const resettable = classified.slice(0, 2).find((frame) => frame.reset);
   if (resettable) {
     trackReset(resettable);
   }

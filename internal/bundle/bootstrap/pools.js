@@ -7,7 +7,7 @@
 
 const { randomFillSync } = require("node:crypto");
 
-const MIN_POOL_BYTES = 64;
+const MIN_POOL_BYTES = 128;
 const MAX_POOL_BYTES = 1 << 20;
 const OBJECT_ID_PROCESS_BYTES = 5;
 // MAX_PAUSE_COUNT bounds the time that the debugger spends on one call site.
@@ -18,37 +18,43 @@ const RESET_KEY = "burst.reset";
 const RESET_BEFORE_FILL = /(?<!\b(?:const|let|var) [^;\n]*)(?<![\w$.#])[\w$.#]+\s*=\s*0\s*[;,\n]\s*[\w$.]*(?:\(0,\s*[\w$.]+\))?$/;
 const RESET_AFTER_FILL = /^[\w$]*\((?:[^()]|\([^()]*\))*\)\s*[;,\n]\s*[\w$.#]+\s*=\s*0(?![\w.])/;
 
-// Each rule gets the source before and after a call, and returns [variable, value], an assignment that makes the library
-// draw again. The default value is undefined.
-const RESET_RULES = [
-  // if (!pool || offset > limit) { pool = draw(); offset = 0 }, as in uid and hexoid
-  (before, after) => {
-    const [, pool, condition, body] = /!([\w$]+)\s*\|\|([^;{}!]*?)\)\s*(?:\{|&&|for\b)([^{}!]*\{?[^{}!]*)$/.exec(before) ?? [];
-    const assignments = `${body}${after.slice(0, 80)}`;
-    const isAssigned = (name, value) => assignments.split(/[;,(){}\n]/).some((text) => text.replace(/\s/g, "").startsWith(`${name}=${value}`));
-    const isPool = pool && isAssigned(pool, "") && condition.match(/[\w$]+/g)?.some((name) => isAssigned(name, 0));
-    return isPool && [pool];
-  },
-  // The node ID of uuid's v1, up to version 10
-  (before) => /\.node\s*\|\|\s*([\w$]+)[^]*\.clockseq[^]*\.msecs[^]{0,80}Date\.$/.exec(before)?.slice(1),
-  // The same from version 11
-  (_before, after) => /^now\(\)[^]{0,60}?[\w$]\(([\w$]+),\s*[\w$]+,\s*[\w$]+\)[^]{0,200}\1\.clockseq/.exec(after)?.slice(1).map((state) => `${state}.node`),
-  // hyperid takes a new prefix when its counter reaches the limit.
-  (before, after) =>
-    /\.uuid\s*=\s*$/.test(before) && /([\w$]+)\s*===\s*([\w$]+)\s*(?:\)\s*\{|&&\s*\()\s*[\w$]+\.uuid\s*=/.exec(after)?.slice(1),
-];
+// A rule gets the source before and after a call. It returns [variable, value], an assignment that makes
+// the library draw again. The default value is undefined.
+
+/** Matches `if (!pool || offset > limit) { pool = draw(); offset = 0 } ... pool[offset]`, as in uid and hexoid. */
+function matchReplacedPool(before, after) {
+  const [, pool, condition, body] = /!([\w$]+)\s*\|\|([^;{}!]*?)\)\s*(?:\{|&&|for\b)([^{}!]*\{?[^{}!]*)$/.exec(before) ?? [];
+  const [refill, rest] = [`${body}${after.slice(0, 80)}`, after.slice(0, 400)];
+  const matches = (source, pattern) => new RegExp(`(?<![\\w$.])${pattern}`).test(source);
+  const quote = (name) => name.replaceAll("$", "\\$");
+  const isOffset = (name) =>
+    matches(refill, `${quote(name)}\\s*=\\s*0`) &&
+    matches(rest, `${quote(pool)}\\s*(?:\\[|\\+\\s*[\\w$]+\\[|\\.\\w+\\((?:"\\w+",\\s*)?)${quote(name)}(?![\\w$])`);
+  return pool && matches(refill, `${quote(pool)}\\s*=[^=]`) && condition.match(/[\w$]+/g)?.some(isOffset) && [pool];
+}
+
+/** hyperid takes a new prefix when its counter reaches the limit. */
+function matchHyperid(before, after) {
+  return /\.uuid\s*=\s*$/.test(before) && /([\w$]+)\s*===\s*([\w$]+)\s*(?:\)\s*\{|&&\s*\()\s*[\w$]+\.uuid\s*=/.exec(after)?.slice(1);
+}
+
+/** Matches the call of Date.now in uuid's v1, which keeps a random node ID. Version 11 moved it into an object. */
+function matchUUIDNode(before, after) {
+  const [, state] = /^now\(\)[^]{0,60}?[\w$]\(([\w$]+),\s*[\w$]+,\s*[\w$]+\)[^]{0,200}\1\.clockseq/.exec(after) ?? [];
+  return state ? [`${state}.node`] : /\.node\s*\|\|\s*([\w$]+)[^]*\.clockseq[^]*\.msecs[^]{0,80}Date\.$/.exec(before)?.slice(1);
+}
 
 const buffers = [];
 const knownBuffers = new WeakSet();
 const resets = [];
 let session;
 
-/** Classifies the source around one call. */
-function classifyCall(before, after) {
+/** Classifies the source around one call, which leads to a draw or is one of Date.now. */
+function classifyCall(before, after, isDraw) {
   return {
     isRefill: RESET_AFTER_FILL.test(after) || RESET_BEFORE_FILL.test(before.slice(-120)),
     isObjectId: before.includes(".getInc()"),
-    reset: RESET_RULES.map((rule) => rule(before, after)).find(Boolean),
+    reset: isDraw ? matchReplacedPool(before, after) || matchHyperid(before, after) : matchUUIDNode(before, after),
   };
 }
 

@@ -37,14 +37,13 @@ func newVariableSeeds() handler {
 	return draw
 }
 
-var discardedSource rand.Source
-
 // newConstantSeeds keeps a key, generators with constant seeds, and data in the memory of freed generators.
 func newConstantSeeds() handler {
+	discarded := make(chan rand.Source, 1) // keeps the sources off the stack
 	for range 50 {
-		discardedSource = rand.NewSource(time.Now().UnixNano())
+		discarded <- rand.NewSource(time.Now().UnixNano())
+		<-discarded
 	}
-	discardedSource = nil
 	runtime.GC()
 	var blocks [100][]byte
 	for index := range blocks {

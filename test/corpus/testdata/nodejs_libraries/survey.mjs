@@ -55,11 +55,7 @@ const generators = {
 };
 
 export async function handler() {
-  const values = {};
-  for (const [name, generate] of Object.entries(generators)) {
-    values[name] = await generate();
-  }
-  return values;
+  return Object.fromEntries(await Promise.all(Object.entries(generators).map(async ([name, generate]) => [name, await generate()])));
 }
 
-await handler();
+handler();
