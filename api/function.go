@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -49,6 +50,11 @@ type FunctionConfig struct {
 	AllowEgress    []string `json:"allow_egress,omitempty"`
 	NoReuse        bool     `json:"no_reuse,omitempty"`
 	NoPreseed      bool     `json:"no_preseed,omitempty"`
+	// URL is URLPublic, URLToken, or empty for a function without a URL.
+	URL string `json:"url,omitempty"`
+	// With CORSOrigins, the gateway answers CORS requests in place of the function.
+	CORSOrigins     []string `json:"cors_origins,omitempty"`
+	CORSCredentials bool     `json:"cors_credentials,omitempty"`
 }
 
 // DeploySpec is the first part of a deploy request.
@@ -83,10 +89,7 @@ func (s *DeploySpec) Normalize() error {
 			return fmt.Errorf("warm-up event %d has %d bytes, above the limit of %d", index+1, len(event), MaxEventBytes)
 		}
 	}
-	if err := validateEgress(s.AllowEgress); err != nil {
-		return err
-	}
-	return validateEnv(s.Env)
+	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateEnv(s.Env))
 }
 
 func validateEgress(addresses []string) error {

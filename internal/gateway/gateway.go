@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
+	"github.com/burst-runtime/burst/internal/gateway/functionurl"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
@@ -77,6 +78,7 @@ func Mount(mux *http.ServeMux, config Config) {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
+	functionurl.Mount(mux, functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens})
 	dashboard.Mount(mux)
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/hex"
-	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,13 +24,13 @@ func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) (err 
 		return err
 	}
 	if request.Event, err = g.invoker.ReadEvent(w, r, request.Function); err != nil {
-		return describeUnconfirmed(w, request.ID, err)
+		return invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	outcome, err := g.invoker.Submit(r.Context(), request)
 	if err != nil {
-		return describeUnconfirmed(w, request.ID, err)
+		return invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
-	w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(outcome.AcceptLatency))
+	w.Header().Set(api.HeaderAcceptLatencyMs, invoker.FormatMilliseconds(outcome.AcceptLatency))
 	return g.writeState(w, r, request.Function, request.ID, outcome.InvocationState)
 }
 
@@ -48,7 +47,7 @@ func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := checkAccepted(w, r.PathValue("function"), r.PathValue("id"), state); err != nil {
+	if err := invoker.CheckAccepted(w, r.PathValue("function"), r.PathValue("id"), state); err != nil {
 		return err
 	}
 	if state.Result == nil {
@@ -68,7 +67,7 @@ func (g *Gateway) readState(w http.ResponseWriter, r *http.Request) (*wire.Invoc
 		return nil, err
 	}
 	state, err := g.invoker.Get(r.Context(), r.PathValue("function"), id, wait)
-	return state, describeUnconfirmed(w, id, err)
+	return state, invoker.DescribeUnconfirmed(w, id, err)
 }
 
 // parseInvocationRequest checks id and returns the wait parameter.
@@ -87,39 +86,8 @@ func parseInvocationRequest(r *http.Request, id string) (time.Duration, error) {
 	return min(wait, api.MaxWait), nil
 }
 
-// describeUnconfirmed sets the headers of a 503 if err calls for one, and returns err.
-func describeUnconfirmed(w http.ResponseWriter, id string, err error) error {
-	if unconfirmed, ok := errors.AsType[*invoker.UnconfirmedError](err); ok {
-		w.Header().Set(api.HeaderInvocationID, id)
-		problem.SetRetryAfter(w.Header(), unconfirmed.RetryAfter)
-		if unconfirmed.DecisionLatency > 0 {
-			w.Header().Set(api.HeaderAcceptLatencyMs, formatMilliseconds(unconfirmed.DecisionLatency))
-		}
-	}
-	return err
-}
-
-// checkAccepted returns the problem for a state that describes no accepted invocation.
-func checkAccepted(w http.ResponseWriter, function, id string, state *wire.InvocationState) error {
-	switch state.Status {
-	case wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, wire.InvocationStatus_INVOCATION_STATUS_COMPLETED:
-		return nil
-	case wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
-		problem.SetRetryAfter(w.Header(), time.Duration(state.RetryAfterMs)*time.Millisecond)
-		return problem.New(http.StatusTooManyRequests, "the invocation was refused and nothing was recorded: %s", state.RefusalReason)
-	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
-		return problem.New(http.StatusNotFound, "function %q is not deployed", function)
-	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
-		return problem.New(http.StatusNotFound, "function %q has no invocation %q, or its result has expired", function, id)
-	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
-		return problem.New(http.StatusUnprocessableEntity, "invocation ID %q was already used with a different event", id)
-	default:
-		return problem.New(http.StatusInternalServerError, "the shard answered with unknown status %d", state.Status)
-	}
-}
-
 func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, id string, state *wire.InvocationState) error {
-	if err := checkAccepted(w, function, id, state); err != nil {
+	if err := invoker.CheckAccepted(w, function, id, state); err != nil {
 		return err
 	}
 	header, version, result := w.Header(), hex.EncodeToString(state.Manifest), state.Result
@@ -129,24 +97,5 @@ func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, i
 		header.Set("Location", "/v1/functions/"+function+"/invocations/"+url.PathEscape(id))
 		return writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
 	}
-
-	header = http.Header{} // only for a 200
-	start := api.StartRestore
-	if result.Reused {
-		start = api.StartReuse
-	}
-	header.Set(api.HeaderStart, start)
-	header.Set(api.HeaderHost, result.Host)
-	header.Set(api.HeaderAttempt, strconv.Itoa(int(result.Attempt)))
-	header.Set(api.HeaderStartLatencyMs, formatMilliseconds(time.Duration(state.StartLatencyNs)))
-	header.Set(api.HeaderHostClockOffsetNs, strconv.FormatInt(result.HostClockOffsetNs, 10))
-	if result.FunctionError != "" {
-		// The function chose this text. Escaping leaves type names such as Runtime.ExitError as they are.
-		header.Set(api.HeaderFunctionError, url.PathEscape(result.FunctionError))
-	}
-	return describeUnconfirmed(w, id, g.invoker.WriteResult(r.Context(), w, header, function, id, state))
-}
-
-func formatMilliseconds(duration time.Duration) string {
-	return strconv.FormatFloat(float64(duration)/float64(time.Millisecond), 'f', 3, 64)
+	return invoker.DescribeUnconfirmed(w, id, g.invoker.WriteResult(r.Context(), w, invoker.DescribeResult(state), function, id, state))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/clock"
@@ -51,6 +52,7 @@ type Invoker struct {
 	// resultBudget is charged by LoadResult.
 	resultBudget *memoryBudget
 	metrics      *metrics
+	urlLookups   *semaphore.Weighted
 	// refusalTimes maps a function to the time.Time of its last refusal with a large event.
 	refusalTimes sync.Map
 	// probes maps a shard to the context.Context of its unanswered probe.
@@ -62,7 +64,7 @@ type Invoker struct {
 // New returns an Invoker.
 func New(shards ShardRouter, clusterClock *clock.Clock, registerer prometheus.Registerer) *Invoker {
 	return &Invoker{
-		router: shards, clock: clusterClock, metrics: newMetrics(registerer),
+		router: shards, clock: clusterClock, metrics: newMetrics(registerer), urlLookups: semaphore.NewWeighted(maxURLLookups),
 		budget: newMemoryBudget(eventBudgetBytes), resultBudget: newMemoryBudget(resultBudgetBytes),
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// maxURLLookups bounds the calls in flight that requests without a token can cause.
+const maxURLLookups = 64
+
 // GetURL asks a random shard for the URL settings of function. The error is always an *UnconfirmedError.
 func (i *Invoker) GetURL(ctx context.Context, function string) (current *wire.CurrentURL, err error) {
 	if i.router.ShardCount() == 0 {
@@ -18,6 +21,10 @@ func (i *Invoker) GetURL(ctx context.Context, function string) (current *wire.Cu
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	if err := i.urlLookups.Acquire(ctx, 1); err != nil {
+		return nil, newUnconfirmedError(err)
+	}
+	defer i.urlLookups.Release(1)
 	request := &wire.GetFunctionURLRequest{Shard: i.router.ShardFor(function, uuid.NewString()), Function: function}
 	err = i.router.Call(ctx, request.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		current, err = wire.NewLedgerClient(conn).GetFunctionURL(ctx, request)

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// URLPathPrefix precedes a function's name in the path of its URL.
+const URLPathPrefix = "/fn/"
+
+// Values of FunctionConfig.URL. Normalize replaces URLOff with the empty string.
+const (
+	URLOff    = "off"
+	URLPublic = "public"
+	URLToken  = "token"
+)
+
+// MaxCORSOriginCount bounds FunctionConfig.CORSOrigins.
+const MaxCORSOriginCount = 32
+
+var originPattern = regexp.MustCompile(`^[a-z][a-z0-9+.-]{0,31}://([a-z0-9_.-]{1,253}|\[[0-9a-f:.]{2,45}\])(:[0-9]{1,5})?$`)
+
+// normalizeURL drops the CORS settings of a URL that is off, and writes origins as a browser sends them.
+func (c *FunctionConfig) normalizeURL() error {
+	if c.URL == URLOff {
+		c.URL, c.CORSOrigins, c.CORSCredentials = "", nil, false
+	}
+	switch {
+	case c.URL != "" && c.URL != URLPublic && c.URL != URLToken:
+		return fmt.Errorf("url %.40q must be public, token or off", c.URL)
+	case c.URL == "" && len(c.CORSOrigins) > 0:
+		return errors.New("CORS origins need a URL; set url to public or token")
+	case len(c.CORSOrigins) > MaxCORSOriginCount:
+		return fmt.Errorf("%d CORS origins exceed the limit of %d", len(c.CORSOrigins), MaxCORSOriginCount)
+	case c.CORSCredentials && (len(c.CORSOrigins) == 0 || slices.Contains(c.CORSOrigins, "*")):
+		return errors.New("CORS credentials need a list of origins without *")
+	}
+	c.CORSOrigins = slices.Clone(c.CORSOrigins)
+	for index, given := range c.CORSOrigins {
+		origin := strings.TrimSuffix(strings.ToLower(given), "/")
+		if origin != "*" && !originPattern.MatchString(origin) {
+			return fmt.Errorf("CORS origin %.80q must be * or SCHEME://HOST[:PORT]", given)
+		}
+		for scheme, defaultPort := range map[string]string{"http:": ":80", "https:": ":443"} {
+			if strings.HasPrefix(origin, scheme) {
+				origin = strings.TrimSuffix(origin, defaultPort)
+			}
+		}
+		c.CORSOrigins[index] = origin
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+// Package functionurl serves /fn/NAME/... as AWS Lambda serves a function URL, with payload format 2.0.
+//
+// A gateway caches each function's URL settings only to skip a lookup for the requests that they admit.
+// The shard checks every submit against the version that it accepts, and every refusal here rests on a
+// new lookup, so a change of the settings takes effect when its deploy is acknowledged.
+package functionurl
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// sandboxPolicy omits allow-same-origin, so a browser gives the response an opaque origin. It then cannot
+// read the storage or the windows of the dashboard, which shares the gateway's origin.
+const sandboxPolicy = "sandbox allow-scripts allow-forms allow-modals allow-downloads allow-popups allow-popups-to-escape-sandbox"
+
+var errURLChanged = errors.New("the function's URL settings changed during the request; send it again")
+
+// Config configures the API.
+type Config struct {
+	Invoker *invoker.Invoker
+	Tokens  auth.Tokens
+}
+
+type handler struct {
+	Config
+	// urls maps a function that had a URL at its last lookup to the *wire.CurrentURL.
+	urls sync.Map
+}
+
+// exchange is the state of one request.
+type exchange struct {
+	*handler
+	w        http.ResponseWriter
+	r        *http.Request
+	function string
+	grant    auth.Grant
+	// current is nil until the settings are known.
+	current *wire.CurrentURL
+}
+
+// Mount adds the API's routes to mux.
+func Mount(mux *http.ServeMux, config Config) {
+	h := &handler{Config: config}
+	serve := problem.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set("Content-Security-Policy", sandboxPolicy)
+		x := &exchange{handler: h, w: w, r: r, function: r.PathValue("function")}
+		err := x.serve()
+		if err != nil {
+			w.Header().Set("Cache-Control", "no-store")
+			x.addCORSHeaders()
+		}
+		return err
+	})
+	mux.Handle(api.URLPathPrefix+"{function}", serve)
+	mux.Handle(api.URLPathPrefix+"{function}/", serve)
+}
+
+func (x *exchange) serve() (err error) {
+	if err := api.ValidateFunctionName(x.function); err != nil {
+		return problem.New(http.StatusNotFound, "%v", err)
+	}
+	if cached, found := x.urls.Load(x.function); found {
+		x.current = cached.(*wire.CurrentURL)
+	}
+	if x.grant, err = x.Tokens.GetBearerGrant(x.r); err != nil {
+		return err
+	}
+	if isPreflight(x.r) || x.checkAccess() != nil {
+		if err := x.refreshSettings(); err != nil {
+			return err
+		}
+	}
+	if isPreflight(x.r) && x.handlesCORS() {
+		x.answerPreflight()
+		return nil
+	}
+	if err := x.checkAccess(); err != nil {
+		return x.addChallenge(err)
+	}
+	id := x.chooseInvocationID()
+	return invoker.DescribeUnconfirmed(x.w, id, x.invoke(x.r.Context(), id))
+}
+
+func (x *exchange) refreshSettings() error {
+	current, err := x.Invoker.GetURL(x.r.Context(), x.function)
+	if err != nil {
+		return err
+	}
+	if x.current = current; current.GetUrl() == nil {
+		x.urls.Delete(x.function)
+	} else {
+		x.urls.Store(x.function, current)
+	}
+	return nil
+}
+
+// checkAccess does not tell an unknown function from one without a URL.
+func (x *exchange) checkAccess() error {
+	switch url := x.current.GetUrl(); {
+	case url == nil:
+		return problem.New(http.StatusNotFound, "function %q has no URL; deploy or update it with --url", x.function)
+	case url.IsPublic:
+		return nil
+	default:
+		return x.grant.Check(auth.Invoke, x.function)
+	}
+}
+
+func (x *exchange) addChallenge(err error) error {
+	if problem.From(err).Status == http.StatusUnauthorized {
+		x.w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	return err
+}
+
+func (x *exchange) getCallerKind() wire.CallerKind {
+	if x.grant.Check(auth.Invoke, x.function) == nil {
+		return wire.CallerKind_CALLER_KIND_AUTHENTICATED_URL
+	}
+	return wire.CallerKind_CALLER_KIND_ANONYMOUS_URL
+}
+
+func (x *exchange) invoke(ctx context.Context, id string) error {
+	event, err := x.readEvent(id)
+	if err != nil {
+		return err
+	}
+	outcome, err := x.Invoker.Submit(ctx, invoker.Request{Function: x.function, ID: id, Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait})
+	if err != nil {
+		return err
+	}
+	x.w.Header().Set(api.HeaderAcceptLatencyMs, invoker.FormatMilliseconds(outcome.AcceptLatency))
+	switch outcome.Status {
+	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
+		return x.explainDenial()
+	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
+		return problem.New(http.StatusUnprocessableEntity, "this %s was already used with a different method, path, query, body or credentials", api.HeaderIdempotencyKey)
+	}
+	if err := invoker.CheckAccepted(x.w, x.function, id, outcome.InvocationState); err != nil {
+		return err
+	}
+	if outcome.Generation > x.current.Generation {
+		_ = x.refreshSettings() // after a failure, the result goes out with the earlier CORS settings
+	}
+	return x.writeResponse(id, outcome.InvocationState)
+}
+
+// explainDenial returns the error for a request that the cached settings admitted and the shard did not.
+func (x *exchange) explainDenial() error {
+	if err := x.refreshSettings(); err != nil {
+		return err
+	}
+	if err := x.checkAccess(); err != nil {
+		return x.addChallenge(err)
+	}
+	return errURLChanged
+}
