@@ -2,20 +2,19 @@ package origin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
-	"os"
-	"path"
-	"strings"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
@@ -33,51 +32,16 @@ const (
 	bucketLayout = "v1"
 )
 
+// permanentErrorCodes are S3's refusals whose HTTP status is neither 401 nor 403.
+var permanentErrorCodes = []string{minio.NoSuchBucket, "ExpiredToken", "InvalidToken", "PermanentRedirect"}
+
 // bucket is the backend that keeps each chunk as one object of an S3 bucket.
 type bucket struct {
-	config       Config
-	metrics      *metrics
-	client       *minio.Client
-	name, prefix string
-}
-
-func openBucket(config Config, metrics *metrics) (*bucket, error) {
-	location, err := url.Parse(config.URL)
-	if err != nil || location.Scheme != "s3" || location.Host == "" || location.User != nil {
-		return nil, errors.New("origin URL must have the form s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]")
-	}
-	query := location.Query()
-	endpointURL := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(endpointURL)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", endpointURL)
-	}
-	httpTransport, err := minio.DefaultTransport(endpoint.Scheme == "https")
-	if err != nil {
-		return nil, fmt.Errorf("create S3 transport: %w", err)
-	}
-	httpTransport.MaxIdleConnsPerHost = httpTransport.MaxIdleConns
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewChainCredentials(listCredentialProviders()),
-		Secure:     endpoint.Scheme == "https",
-		Region:     cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Transport:  httpTransport,
-		MaxRetries: bucketRetryCount,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create S3 client for %s: %w", endpointURL, err)
-	}
-	prefix := path.Join(strings.Trim(location.Path, "/"), bucketLayout)
-	return &bucket{config: config, metrics: metrics, client: client, name: location.Host, prefix: prefix}, nil
-}
-
-// listCredentialProviders honors AWS_EC2_METADATA_DISABLED, which minio-go itself ignores.
-func listCredentialProviders() []credentials.Provider {
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		providers = append(providers, &credentials.IAM{})
-	}
-	return providers
+	config         Config
+	metrics        *metrics
+	client         *minio.Client
+	name, prefix   string
+	uploadWarnings rate.Sometimes
 }
 
 func (b *bucket) getChunkPrefix() string { return b.prefix + "/chunks/" }
@@ -86,6 +50,19 @@ func (b *bucket) getKey(hash chunk.Hash) string { return b.getChunkPrefix() + ha
 
 func isNoSuchKey(err error) bool {
 	return minio.ToErrorResponse(err).Code == minio.NoSuchKey
+}
+
+// reportUploadError logs a failed request of an upload. If a retry cannot help, it returns the code PermissionDenied.
+func (b *bucket) reportUploadError(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	b.uploadWarnings.Do(func() { b.config.Logger.Warn("upload to the bucket failed", "error", err) })
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden || slices.Contains(permanentErrorCodes, response.Code) {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return err
 }
 
 func (b *bucket) run(ctx context.Context) error {
@@ -129,14 +106,14 @@ func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 // forEachObject calls visit for the indexes below count, once no sweep is deleting objects.
 func (b *bucket) forEachObject(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	if err := b.waitForSweep(ctx); err != nil {
-		return err
+		return b.reportUploadError(ctx, err)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(bucketWriteConcurrency)
 	for index := range count {
-		group.Go(func() error { return visit(ctx, index) })
+		group.Go(func() error { return visit(groupCtx, index) })
 	}
-	return group.Wait()
+	return b.reportUploadError(ctx, group.Wait())
 }
 
 func (b *bucket) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {

@@ -17,7 +17,8 @@ import (
 
 // S3 cannot restart an object's grace period and delete it conditionally, so a sweep excludes deploys
 // instead. The sweep writes a lock object and then checks that no deploy intent is open. A deploy commits
-// its intent and then checks that no lock exists. At least one of them sees the other.
+// its intent and then checks that no lock exists. At least one of them sees the other. The upload of a learned
+// working set counts as a deploy.
 const (
 	// A lock expires after sweepLockLifetime, in case its store has died. The deletions under one lock
 	// must end within sweepBatchTimeout, which leaves the rest for clock skew and requests in flight.
@@ -29,18 +30,26 @@ const (
 
 func (b *bucket) getLockPrefix() string { return b.prefix + "/locks/" }
 
+// isLocked reports whether the bucket has an unexpired lock.
+func (b *bucket) isLocked(ctx context.Context) (bool, error) {
+	for lock := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.getLockPrefix(), Recursive: true}) {
+		if lock.Err != nil {
+			return false, fmt.Errorf("list s3://%s/%s: %w", b.name, b.getLockPrefix(), lock.Err)
+		}
+		if time.Since(lock.LastModified) < sweepLockLifetime {
+			return true, nil
+		}
+	}
+	return false, ctx.Err() // A listing that ctx interrupts ends without an error.
+}
+
 // waitForSweep returns when the bucket has no unexpired lock.
 func (b *bucket) waitForSweep(ctx context.Context) error {
 	for {
-		isLocked := false
-		for lock := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.getLockPrefix(), Recursive: true}) {
-			if lock.Err != nil {
-				return fmt.Errorf("list s3://%s/%s: %w", b.name, b.getLockPrefix(), lock.Err)
-			}
-			isLocked = isLocked || time.Since(lock.LastModified) < sweepLockLifetime
+		if isLocked, err := b.isLocked(ctx); err != nil || !isLocked {
+			return err
 		}
-		// A listing that ctx interrupts ends without an error.
-		if !isLocked || !membership.SleepWithJitter(ctx, sweepPollInterval) {
+		if !membership.SleepWithJitter(ctx, sweepPollInterval) {
 			return ctx.Err()
 		}
 	}

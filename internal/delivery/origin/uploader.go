@@ -150,8 +150,8 @@ func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batc
 	return stream.CloseAndRecv()
 }
 
-// callAnyStore makes an idempotent call on one store after another, until an attempt succeeds or ctx
-// ends. Each store has at most one attempt open.
+// callAnyStore makes an idempotent call on one store after another, until an attempt succeeds, ctx ends,
+// or the bucket has denied most stores. Each store has at most one attempt open.
 func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
 	type outcome struct {
 		store string
@@ -162,6 +162,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 	defer cancel()
 	outcomes, isOpen := make(chan outcome), map[string]bool{}
 	var lastErr error
+	isDenied := map[string]bool{}
 	retryDelay := minUploadRetryDelay
 	for ctx.Err() == nil {
 		store := u.selectStore(isOpen)
@@ -180,6 +181,11 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 			if ended.err == nil || status.Code(ended.err) == codes.InvalidArgument {
 				u.slowStores.Delete(ended.store)
 				return ended.reply, ended.err
+			}
+			if status.Code(ended.err) == codes.PermissionDenied {
+				if isDenied[ended.store] = true; 2*len(isDenied) > len(u.router.Stores()) {
+					return nil, fmt.Errorf("%s: %s", ended.store, status.Convert(ended.err).Message())
+				}
 			}
 			delete(isOpen, ended.store)
 			u.slowStores.Store(ended.store, struct{}{})

@@ -1,0 +1,119 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/time/rate"
+)
+
+// bucketCheckTimeout bounds the search for credentials and the requests at start.
+const bucketCheckTimeout = 20 * time.Second
+
+// openBucket fails unless the bucket allows every kind of request that the origin makes.
+func openBucket(config Config, metrics *metrics) (*bucket, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), bucketCheckTimeout)
+	defer cancel()
+	location, err := url.Parse(config.URL)
+	if err != nil || location.Scheme != "s3" || location.Host == "" || location.User != nil {
+		return nil, errors.New("origin URL must have the form s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]")
+	}
+	client, err := newBucketClient(ctx, location.Query())
+	if err != nil {
+		return nil, err
+	}
+	b := &bucket{
+		config: config, metrics: metrics, client: client, uploadWarnings: rate.Sometimes{Interval: 10 * time.Second},
+		name: location.Host, prefix: path.Join(strings.Trim(location.Path, "/"), bucketLayout),
+	}
+	b.config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := b.checkAccess(ctx); err != nil {
+		return nil, fmt.Errorf("check access to the bucket at %s: %w", client.EndpointURL(), err)
+	}
+	return b, nil
+}
+
+func newBucketClient(ctx context.Context, query url.Values) (*minio.Client, error) {
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("origin URL has the parameter %q, expected only endpoint and region", name)
+		}
+	}
+	endpointURL := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(endpointURL)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", endpointURL)
+	}
+	if strings.Trim(endpoint.Path, "/") != "" || endpoint.RawQuery != "" || endpoint.User != nil {
+		return nil, fmt.Errorf("S3 endpoint %q must have no path, query or user; name the bucket and prefix as s3://BUCKET/PREFIX", endpoint.Redacted())
+	}
+	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	// Exchanging a web identity token needs some region.
+	settings, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithDefaultRegion(cmp.Or(region, "us-east-1")))
+	if err == nil {
+		_, err = settings.Credentials.Retrieve(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find credentials for the bucket (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, write ~/.aws/credentials, or attach a role): %w", err)
+	}
+	httpTransport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, fmt.Errorf("create S3 transport: %w", err)
+	}
+	httpTransport.MaxIdleConnsPerHost = httpTransport.MaxIdleConns
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(credentialProvider{settings.Credentials}), Secure: endpoint.Scheme == "https",
+		Region: region, Transport: httpTransport, MaxRetries: bucketRetryCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create S3 client for %s: %w", endpointURL, err)
+	}
+	return client, nil
+}
+
+// checkAccess puts, gets, lists and deletes an object. S3 reports a missing object as 403 to a caller that
+// may not list the bucket, so it also asks for the deleted one.
+func (b *bucket) checkAccess(ctx context.Context) error {
+	key := b.prefix + "/checks/" + rand.Text()
+	if err := b.putObject(ctx, key, []byte("access check")); err != nil {
+		return err
+	}
+	_, getErr := b.hasObject(ctx, key)
+	if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
+		return fmt.Errorf("delete s3://%s/%s: %w", b.name, key, err)
+	}
+	_, listErr := b.isLocked(ctx)
+	_, missingErr := b.hasObject(ctx, key)
+	return cmp.Or(getErr, listErr, missingErr)
+}
+
+// credentialProvider gives minio-go the AWS SDK's credentials. The SDK caches and refreshes them.
+type credentialProvider struct{ source aws.CredentialsProvider }
+
+func (credentialProvider) IsExpired() bool { return true }
+
+func (p credentialProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return p.Retrieve()
+}
+
+func (p credentialProvider) Retrieve() (credentials.Value, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), bucketTimeout)
+	defer cancel()
+	value, err := p.source.Retrieve(ctx)
+	return credentials.Value{
+		AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey, SessionToken: value.SessionToken, SignerType: credentials.SignatureV4,
+	}, err
+}
