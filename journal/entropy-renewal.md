@@ -22,7 +22,9 @@ on a 32-core virtual machine at a load average of 100 (times were noise):
 | Before | 201, 197, 203 | 291, 299, 299 | 303, 301, 325 |
 | After | 202, 203, 203 | 285, 289, 293 | 314, 324, 312 |
 
-These functions have no pool. Each pool or generator adds one refill to a start; that was not measured.
+These functions have no pool. Each pool or generator adds one refill to a start; that was not measured. Observation slows
+initialization's draws, in CPU time against the same loop in a copy: 200,000 `uuid4` took 2.9 s against 0.6 s, and 10
+million `Math.random` 0.8 s against 0.2 s.
 
 ## Python
 

@@ -1,6 +1,6 @@
 """Records the entropy that initialization draws, and how it seeds generators.
 
-Every wrapper that this module installs is removed before the snapshot.
+Before the snapshot, each wrapper is removed, or only forwards if the function has kept a reference to it.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from types import FrameType, ModuleType
-from typing import Any
+from typing import Any, cast
 
 # Observers get a call's result and then its arguments.
 Observer = Callable[..., None]
@@ -44,8 +44,14 @@ class _Forwarder(functools.partial):  # type: ignore[type-arg]
     def __get__(self, instance: object, owner: object = None) -> _Forwarder:
         return self  # a built-in function does not bind as a method
 
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__dict__.get("__wrapped__"), name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return functools.partial, (self.__wrapped__,)
+
     def set_target(self, target: Callable[..., Any]) -> None:
-        self.__setstate__((target, (), None, self.__dict__))  # type: ignore[attr-defined]
+        self.__setstate__((target, (), None, self.__dict__))
 
 
 def replace_attribute(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
@@ -53,12 +59,16 @@ def replace_attribute(owner: object, name: str, wrapper: Callable[..., Any]) -> 
     original = getattr(owner, name)
     replacement = functools.wraps(original)(wrapper if isinstance(owner, type) else _Forwarder(wrapper))
     setattr(owner, name, replacement)
+    reference = weakref.ref(replacement)
 
     def undo() -> None:
-        if isinstance(replacement, _Forwarder):
-            replacement.set_target(original)
-        if getattr(owner, name) is replacement:
+        if isinstance(reference(), _Forwarder):
+            cast(_Forwarder, reference()).set_target(original)
+        if getattr(owner, name) is reference():
             setattr(owner, name, original)
+            # A library such as Numba recognizes the function that it saw at import by its identity.
+            if isinstance(reference(), _Forwarder):
+                setattr(owner, name, reference())
 
     _undo_steps.append(undo)
 
