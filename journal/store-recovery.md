@@ -37,12 +37,40 @@ Details that the first sketch lacked:
 - A heartbeat's commit index is ignored unless the follower's log ends in the leader's term. A rolled-back
   log can have a divergent suffix below that index.
 
-## Cost
+## Cost, and the two exceptions
 
 A restarted replica needs both peers. With one store dead, restarting a second one stops the shared groups,
-where plain Raft would go on. There is no safe shortcut: the live peer may be a deposed leader, and only the
-dead one knows. `--trust-disk` skips the missing answer after 2 s. It is off because it gives up exactly
-the guarantee above.
+where plain Raft would go on. The live peer may be a deposed leader, and only the dead one knows.
+`--trust-disk` skips the missing answer after 2 s. It is off because it gives up exactly the guarantee above.
+
+The first version overlooked that the directory group stops too. With five stores, the dead one could then
+neither be drained nor time out, and 40% of submits still failed after 150 s.
+
+| Option for the directory | Why not, or why |
+| --- | --- |
+| Declare a store lost without the directory group | A second, weaker way to change membership, which can fork the directory. Not built. |
+| Accept the answers of a majority of peers | Unsafe with five voters: quorums {X, A, Z} and {Y, A, W} share only the forgetful A. Not built. |
+| Up to five replicas for the directory and the catalog | Chosen. With five, the three untouched replicas are a quorum. With four, any two quorums share a store besides the forgetful one, so it may skip one answer, provided that no change of voters is in the log. |
+
+The catalog is included because a drain needs a change ID from it, and because leases depend on it. The first
+directory keeps three replicas, since stores of different releases must compute the same one.
+
+| Option for an orderly restart | Why not, or why |
+| --- | --- |
+| Trust a "clean shutdown" mark on the disk | An old copy of the disk has the mark too. |
+| Any peer confirms the mark | Run 2 starts through C while B is cut off. The disk returns to the mark, and B still confirms it. |
+| Send a token to a peer during shutdown | The endpoint closes at the same time, and a lost message loses the proof. |
+| The mark names one witness for each group, and peers remember run IDs in memory | Chosen. Every later run needs the witness's answer, so a witness that saw no run in between proves the disk. Memory cannot be rolled back. |
+
+The price of one witness: if it is the store that fails while the restarted one is down, the group waits as
+before. With four or more stores the proof has a gap: a run does start without a witness that has left the directory,
+or that is one of four voters. The second case was overlooked at first, and matters once the group shrinks to three.
+The restarted store therefore also requires the directory version of its shutdown, on itself and on every other member
+but the silent one. Only a change that the silent store alone has applied escapes that.
+
+Writing the proof down found a bug before any test did: the term that recovery adopts is saved only with the next
+entry, so the shutdown now saves it. With the comparison of run IDs removed,
+`TestRollbackToAnOrderlyShutdownIsNotTrusted` fails. Four random schedules of such rollbacks did not.
 
 ## Evidence
 

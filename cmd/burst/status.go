@@ -72,32 +72,30 @@ func newDrainCommand() *cobra.Command {
 A node with the store role is removed from the cluster for good. To upgrade one, just restart it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			if err := c.SetDraining(ctx, arguments[0], !undo); err != nil {
-				return addProblems(ctx, c, err)
-			} else if undo {
-				return nil
-			}
-			waitContext, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			err := waitDrained(waitContext, c, arguments[0])
-			if err != nil && errors.Is(waitContext.Err(), context.DeadlineExceeded) {
-				return addProblems(ctx, c, fmt.Errorf("%s is still draining after %v; repeat the command to wait longer", arguments[0], timeout))
+			err := drainNode(ctx, c, arguments[0], undo)
+			if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return fmt.Errorf("draining %s has not finished after --timeout %v; repeat the command to wait longer", arguments[0], timeout)
 			}
 			return err
 		}),
 	}
 	command.Flags().BoolVar(&undo, "undo", false, "let a host, scheduler or gateway take work again")
-	command.Flags().DurationVar(&timeout, "timeout", 20*time.Minute, "fail if the node cannot be stopped after this time; it goes on draining")
+	command.Flags().DurationVar(&timeout, "timeout", 20*time.Minute, "fail if the node cannot be stopped after this time; a drain that has begun goes on")
 	return command
 }
 
-// addProblems appends the cluster's problems, which name causes and remedies, to err.
-func addProblems(ctx context.Context, c *client.Client, err error) error {
-	status, _ := c.GetStatus(ctx) // Without a status, err stands alone.
+// drainNode first prints the cluster's problems, because they may make the request wait and fail.
+func drainNode(ctx context.Context, c *client.Client, name string, undo bool) error {
+	status, _ := c.GetStatus(ctx) // The next request reports an error too.
 	for _, description := range status.Problems {
-		err = fmt.Errorf("%w\nProblem: %s", err, description)
+		printNotice("Problem: %s", description)
 	}
-	return err
+	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
+		return err
+	}
+	return waitDrained(ctx, c, name)
 }
 
 // waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and

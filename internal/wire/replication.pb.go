@@ -1001,9 +1001,10 @@ type ShutdownRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// By group, the one store that can confirm that no other run has followed.
-	Witnesses     map[uint32]uint64 `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses        map[uint32]uint64 `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	DirectoryVersion uint64            `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShutdownRecord) Reset() {
@@ -1048,6 +1049,13 @@ func (x *ShutdownRecord) GetWitnesses() map[uint32]uint64 {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *ShutdownRecord) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 // PeerHeartbeat is sent to every peer on every tick.
@@ -2073,10 +2081,11 @@ const file_replication_proto_rawDesc = "" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
 	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12+\n" +
 	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xac\x01\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\x01\n" +
 	"\x0eShutdownRecord\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
-	"\twitnesses\x18\x02 \x03(\v2'.burst.v1.ShutdownRecord.WitnessesEntryR\twitnesses\x1a<\n" +
+	"\twitnesses\x18\x02 \x03(\v2'.burst.v1.ShutdownRecord.WitnessesEntryR\twitnesses\x12+\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x87\x02\n" +

@@ -135,7 +135,7 @@ func TestStoreRestartsWhileAnotherIsLost(t *testing.T) {
 	require.NoError(t, c.Restart(t.Context(), "store-1"))
 	const remedy = "store-1 has restarted and waits for store-2 in 14 groups. Start store-2; if its disk is lost, start it with an empty data directory"
 	c.waitForStatus(t, func(status api.Status) bool { return strings.Contains(strings.Join(status.Problems, "\n"), remedy) })
-	output, err := c.newCommand(t, "drain", "store-2").CombinedOutput()
+	output, err := c.newCommand(t, "drain", "store-2", "--timeout", "10s").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), remedy)
 

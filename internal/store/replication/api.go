@@ -65,7 +65,7 @@ type Config struct {
 	ScrubInterval time.Duration
 	// TrustDisk lets this store vote without an answer from every peer. It is off because a disk that
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
-	// restarted while another is lost for good. See journal/store-recovery.md.
+	// crashed while another is lost for good. See journal/store-recovery.md.
 	TrustDisk bool
 	// SupportedVersion is clusterversion.Latest by default. Tests lower it to act as an older binary.
 	SupportedVersion uint32

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -102,4 +103,28 @@ func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest}
 	_, err := openOrReplaceDatabase(t.Context(), config)
 	require.ErrorIs(t, err, errUnknownFormat)
+}
+
+// BenchmarkStart verifies and opens a database of 2 million records of 200 bytes, half of them random.
+func BenchmarkStart(b *testing.B) {
+	const shardCount, batchCount, batchLength = 12, 504, 4000
+	config := Config{FileSystem: vfs.Default, DataDirectory: b.TempDir(), Logger: slog.New(slog.DiscardHandler), SupportedVersion: clusterversion.Latest}
+	db, err := openDatabase(b.Context(), config)
+	require.NoError(b, err)
+	initializeDatabase(db, makeFirstDirectory([]*wire.Store{{Name: "store"}}, shardCount, 0), getStoreID("store"), nil)
+	record, random := make([]byte, 200), rand.NewChaCha8([32]byte{})
+	for i := range uint32(batchCount) {
+		db.write(pebble.NoSync, func(batch *pebble.Batch) {
+			for range batchLength {
+				_, _ = random.Read(record[:100])
+				newRecordWriter(batch, makeRecordPrefix(1+i%shardCount, 0)).insert(append([]byte{'k'}, record[:30]...), record[30:])
+			}
+		})
+	}
+	require.NoError(b, errors.Join(db.Flush(), db.close()))
+	for b.Loop() {
+		db, err := openDatabase(b.Context(), config)
+		require.NoError(b, err)
+		require.NoError(b, db.close())
+	}
 }

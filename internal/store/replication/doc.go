@@ -6,7 +6,8 @@
 // A command whose Propose succeeded is on the disks of a majority of its group's replicas. It survives
 // any one store being killed, paused or cut off, or returning with an empty, rolled-back or corrupted
 // disk, and it survives a power loss of all stores. A store never trusts its disk after a start: each
-// replica first polls its peers (recovery.go).
+// replica first polls its peers (recovery.go). Before that, the store verifies its whole database
+// (verify.go), and replicas keep comparing the checksums of their states (comparison.go).
 //
 // An I/O error other than a full disk panics, because a state machine cannot be told that a read
 // failed without risking a wrong answer. A full disk blocks writes until there is space again, and the

@@ -31,7 +31,7 @@ func (p *peer) listLastRunIDs() []uint64 { return p.runIDs[max(len(p.runIDs)-2, 
 // that was heard last.
 func (e *engine) recordShutdown() {
 	var writes []*logWrite
-	record := &wire.ShutdownRecord{RunId: e.hello.RunId, Witnesses: map[uint32]uint64{}}
+	record := &wire.ShutdownRecord{RunId: e.hello.RunId, DirectoryVersion: e.directory.Version, Witnesses: map[uint32]uint64{}}
 	for _, r := range e.orderedReplicas {
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
 			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
@@ -48,11 +48,11 @@ func (e *engine) recordShutdown() {
 // isDiskProven reports whether the replica's witness confirms that the previous run was the recorded one.
 func (r *replica) isDiskProven(silentID uint64) bool {
 	e, witnessID := r.engine, r.recovery.witnessID
-	if r.recovery.answers[witnessID] == nil || e.peers[witnessID] == nil {
+	if r.recovery.answers[witnessID] == nil || e.peers[witnessID] == nil || e.lastShutdown.DirectoryVersion != e.directory.Version {
 		return false
 	}
-	// A run does start without a witness that has left the directory. That witness may not know it, but the
-	// other members do.
+	// A run does start without a witness that has left the directory, or that is one of four voters. Both
+	// matter only after a change of the directory, which the witness may have missed, but not all members.
 	for _, entry := range e.directory.Entries {
 		if id := getStoreID(entry.Name); isMember(entry) && id != e.storeID && id != silentID && !e.peers[id].hasCurrentDirectory() {
 			return false
