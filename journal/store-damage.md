@@ -47,7 +47,18 @@ rule considered, and one non-deterministic command would have made it erase all 
 
 ## Cost
 
-Each write now looks up the old value. An `Insert` method for keys known to be new would spare most lookups, but one wrong use would
-give all replicas the same bad checksum and stop every store at its next start, so it is not offered to state machines.
+A write must subtract the old record's hash. `BenchmarkCommit` at 60,000 commands a second, CPU time of three stores for one
+command with two writes, alternating runs on 4 cores of a 32-core AMD EPYC machine with a load average of 85 to 110. Latencies
+meant nothing under that load.
 
-COSTS
+| Version | CPU time, µs | Without checksums, in the same series |
+| --- | --- | --- |
+| Look up the old value in Pebble | 70, 73, 74 | 61, 53, 54 |
+| Keep the hashes of unbucketed records in memory | 52, 51, 46 | 51, 47, 50 |
+
+The guess had been 1 µs for a lookup; it was about 3. With the hashes in memory, only the write of a result needs one, which this
+benchmark does not include, and deleting a 6 MB event no longer reads it. An `Insert` method for keys known to be new would spare that
+lookup too, but one wrong use would give all replicas the same bad checksum and stop every store at its next start.
+
+`BenchmarkStart` verifies 2 million records of 200 bytes in 2.4, 2.6 and 3.2 s under the same conditions, from the page cache. The time
+grows with the database. Sampling would be faster, but a store must not vote on records that nobody has checked.

@@ -3,7 +3,7 @@
 package kv
 
 // A bucket is the records whose keys start with BucketTable and the same big-endian 64-bit ID. Buckets are
-// for bulk deletion, and a group should have few.
+// for bulk deletion, and a group should have few. Every key outside BucketTable takes memory.
 const (
 	BucketTable       = 'r'
 	BucketPrefixBytes = 1 + 8

@@ -39,6 +39,8 @@ type applier struct {
 	mutex   sync.Mutex
 	// needsLoad is set when the machine's memory does not match state. Guarded by mutex.
 	needsLoad bool
+	// hashes is loaded with the machine. Guarded by mutex.
+	hashes recordHashes
 }
 
 func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
@@ -90,16 +92,17 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 	previous := a.state.Load()
 	prefix := makeRecordPrefix(a.groupID, previous.Generation)
 	if a.needsLoad {
-		if err := a.machine.Load(&recordReader{source: a.db, prefix: prefix}); err != nil {
+		reader := &recordReader{source: a.db, prefix: prefix}
+		if err := a.machine.Load(reader); err != nil {
 			return fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
 		}
-		a.needsLoad = false
+		a.hashes, a.needsLoad = loadRecordHashes(reader), false
 	}
 	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation}
 	batch := a.db.NewIndexedBatch()
 	defer batch.Close()
 	records, samples := newRecordWriter(batch, prefix), *a.samples.Load()
-	records.checksum = decodeChecksum(previous.Checksum)
+	records.checksum, records.hashes = decodeChecksum(previous.Checksum), a.hashes
 	for _, job := range jobs {
 		for _, entry := range job.entries {
 			if entry.GetIndex() != state.Index+1 {

@@ -40,6 +40,8 @@ type recordWriter struct {
 	lookups *pebble.Iterator
 	// checksum follows the writes. The caller sets it to that of the records before them.
 	checksum checksum
+	// hashes, unless it is nil, follows them too, and spares the lookups of the keys that it covers.
+	hashes recordHashes
 }
 
 func newRecordWriter(batch *pebble.Batch, prefix []byte) *recordWriter {
@@ -70,15 +72,31 @@ func (w *recordWriter) close() {
 }
 
 func (w *recordWriter) Set(key, value []byte) {
-	if previous, exists := w.lookUp(key); exists {
+	w.subtract(key)
+	w.insert(key, value)
+}
+
+// subtract takes a record out of the checksum, and reports whether it exists.
+func (w *recordWriter) subtract(key []byte) bool {
+	if w.hashes.covers(key) {
+		hash, exists := w.hashes[string(key)]
+		w.checksum.adjust(key, -hash)
+		delete(w.hashes, string(key))
+		return exists
+	}
+	previous, exists := w.lookUp(key)
+	if exists {
 		w.checksum.remove(key, previous)
 	}
-	w.insert(key, value)
+	return exists
 }
 
 // insert sets a key that does not exist. It reads nothing, so the batch need not be indexed.
 func (w *recordWriter) insert(key, value []byte) {
-	w.checksum.add(key, value)
+	hash := hashRecord(key, value)
+	if w.checksum.adjust(key, hash); w.hashes.covers(key) {
+		w.hashes[string(key)] = hash
+	}
 	operation := w.batch.SetDeferred(len(w.prefix)+len(key), len(value))
 	copy(operation.Key[copy(operation.Key, w.prefix):], key)
 	copy(operation.Value, value)
@@ -86,8 +104,7 @@ func (w *recordWriter) insert(key, value []byte) {
 }
 
 func (w *recordWriter) Delete(key []byte) {
-	if previous, exists := w.lookUp(key); exists {
-		w.checksum.remove(key, previous)
+	if w.subtract(key) {
 		mustSucceed(w.batch.Delete(slices.Concat(w.prefix, key), nil))
 	}
 }
@@ -102,6 +119,7 @@ func (w *recordWriter) DeleteRange(start, end []byte) {
 	}
 	w.Scan(scanStart, end, func(key, value []byte) bool {
 		w.checksum.remove(key, value)
+		delete(w.hashes, string(key))
 		return true
 	})
 	lower, upper := w.makeBounds(start, end)

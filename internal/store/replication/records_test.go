@@ -73,7 +73,9 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 				}
 				sum := records.checksum
 				records = newRecordWriter(db.NewIndexedBatch(), prefix)
-				records.checksum = sum
+				if records.checksum = sum; rapid.Bool().Draw(t, "load hashes") {
+					records.hashes = loadRecordHashes(records)
+				}
 			},
 			"scan": func(t *rapid.T) {
 				actual := map[string]string{}
