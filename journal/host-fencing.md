@@ -27,3 +27,6 @@ rejection has to be final.
   a wrong result. So the bootstraps announce when the function's hooks begin, and only then does its timeout run.
 - **Closed versions stay cached.** Hosts first reported only their 32 open versions, while preseeding 6,000
   versions on 2,000 hosts puts about 190 on each. The gain from reporting the rest was not measured.
+- **Pauses are sampled every 10 ms while a run is active.** The threshold was 150 ms, and a handler that needs 1 s of its 2.5 s got
+  a saved timeout on a host that was stopped for 80 ms in every 100. `SIGCONT` would show such a pause, but not one of a cgroup or a
+  virtual machine. A handler that watches its own deadline gains nothing from an extension, so its late error after a stall runs again.

@@ -35,8 +35,37 @@ machine. A burst of functions that all make connections still pays for new names
 
 The namespace has no route out. The host listens inside it on each allowed address and forwards, so there is no rule
 to get wrong. Names get fixed loopback addresses in `/etc/hosts`, which stay valid in a snapshot, and the host resolves
-the real name for each connection. The costs are a copy through the host, TCP only, and a `connect` that succeeds
-before the server has answered.
+the real name for each connection. The cost is a copy through the host.
+
+## The outcome of connect
+
+The listener first completed every handshake itself, so `connect` succeeded for a dead server and libpq never tried its standby.
+
+| Option | Verdict |
+| --- | --- |
+| Intercept `connect`, and dial before it runs | A non-blocking call would block, or the host would have to imitate `EINPROGRESS`, `poll` and `SO_ERROR`. |
+| Give the sandbox a socket of the host's network | It could be connected again, to any address. |
+| A user-space TCP stack behind a TUN device | Far more code and CPU for each byte. |
+| Hold the SYN until the dial ends | Chosen, and the only one built. The sandbox's own kernel then produces every result. |
+
+A socket filter makes the listener drop a SYN without a mark. A raw socket sees it, and after the dial sends it again with the mark,
+or a reset, or an ICMP error. After a timeout it sends nothing, and the client's retransmission causes the next dial.
+
+NETCOST
+
+## UDP
+
+Each allowed address also gets a UDP relay, at the sandbox's first UDP socket. The hard part is failing other sends: a datagram to
+a closed loopback port, such as statsd's default, succeeds on any Linux machine.
+
+| Option | Verdict |
+| --- | --- |
+| `IP_RECVERR` | Fails the next call, not this one, and leaves `POLLERR` set. |
+| Intercept `sendto` and `sendmsg` | Would slow TCP too, for programs that write with `sendmsg`. |
+| Routing rules that deny UDP by default | Chosen. `bind` is intercepted, so that a function still reaches its own sockets. |
+
+My first plan allowed any datagram from a bound port, for replies. Node.js binds every socket before it sends, so that would have
+allowed everything. The rules allow the ephemeral ports instead, which a namespace moves to 61000 and above.
 
 ## A wrong guess
 

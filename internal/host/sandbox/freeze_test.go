@@ -127,7 +127,15 @@ os.kill(stopped, signal.SIGSTOP)
 assert os.WIFSTOPPED(os.waitpid(stopped, os.WUNTRACED)[1])
 while not received:
     time.sleep(0.001)
-received.clear()`)
+received.clear()
+reader, writer = socket.socketpair()
+reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, bytes((ctypes.c_long * 2)(600, 0)))
+poller, buffer = select.epoll(), ctypes.create_string_buffer(16)
+def wait(call):
+    call()
+    received.append((ctypes.get_errno(), writer))
+for call in (lambda: libc.recv(reader.fileno(), buffer, 1, 0), lambda: libc.epoll_wait(poller.fileno(), buffer, 1, -1)):
+    threading.Thread(target=wait, args=(call,), daemon=True).start()`)
 	freezeAndWait(t, s)
 	invoke[any](t, s, `
 time.sleep(0.05)

@@ -27,7 +27,8 @@ for tid in os.listdir("/proc/self/task"):
 		"system calls outside the allowlist": {"", `
 for name, number in {"ptrace": 101, "chroot": 161, "mount": 165, "keyctl": 250, "unshare": 272, "bpf": 321, "io_uring_setup": 425}.items():
     assert libc.syscall(number, -1, 0, 0, 0, 0, 0) == -1 and ctypes.get_errno() == errno.ENOSYS, name
-assert libc.syscall(56, 0x10000000, 0, 0, 0, 0, 0) == -1 and ctypes.get_errno() == errno.EPERM
+for flag in (0x10000000, 0x800000):  # CLONE_NEWUSER and CLONE_UNTRACED
+    assert libc.syscall(56, flag, 0, 0, 0, 0, 0) == -1 and ctypes.get_errno() == errno.EPERM
 assert get_errno(socket.socket, socket.AF_PACKET, socket.SOCK_RAW) == errno.EAFNOSUPPORT`},
 		"read-only root": {"", `
 assert get_errno(open, "/var/task/new", "w") == errno.EROFS and get_errno(open, "/dev/new", "w") == errno.EROFS

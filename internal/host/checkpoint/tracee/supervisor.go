@@ -68,7 +68,7 @@ func NewSupervisor(pid int, observer Observer) *Supervisor {
 // osthread.RunDisposable.
 func (s *Supervisor) Run(onAttached func()) error {
 	defer close(s.done)
-	if err := errors.Join(enableWakeSignal(), s.attach()); err != nil {
+	if err := errors.Join(prepareProcess(), s.attach()); err != nil {
 		return fmt.Errorf("attach to process %d: %w", s.pid, err)
 	}
 	onAttached()
@@ -225,7 +225,7 @@ func (s *Supervisor) resume(stop Stop) {
 	case stop.Event == unix.PTRACE_EVENT_STOP && stop.Signal != unix.SIGTRAP:
 		_ = thread.request(unix.PTRACE_LISTEN, 0, 0) // a group stop lasts until SIGCONT
 	default:
-		_ = thread.Continue(0)
+		_ = thread.DeliverSignal(0)
 	}
 }
 

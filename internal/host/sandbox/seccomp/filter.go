@@ -57,7 +57,8 @@ const allowedCalls = `
 `
 
 const forbiddenCloneFlags = unix.CLONE_NEWNS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC |
-	unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_PARENT
+	unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_PARENT |
+	unix.CLONE_UNTRACED // would escape the supervisor, and so freezing
 
 // Offsets in struct seccomp_data.
 const (
