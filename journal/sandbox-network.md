@@ -51,7 +51,14 @@ The listener first completed every handshake itself, so `connect` succeeded for 
 A socket filter makes the listener drop a SYN without a mark. A raw socket sees it, and after the dial sends it again with the mark,
 or a reset, or an ICMP error. After a timeout it sends nothing, and the client's retransmission causes the next dial.
 
-NETCOST
+`-bench Connect -benchtime 300x -cpu 4`, alternately, on the same machine at a load average of about 107:
+
+| µs | Before | After |
+| --- | --- | --- |
+| A sandbox's first connection, with its network's setup and release | 933, 693, 716 | 1,211, 1,404, 1,023 |
+| A later connection | 521, 487, 439 | 675, 595, 413 |
+
+With a closed port first and PostgreSQL 15 second in its list of hosts, libpq in a deployed function connected to the second.
 
 ## UDP
 

@@ -50,7 +50,30 @@ Only the last row of each table was built. The verdicts on the others come from 
 
 ## Cost
 
-COSTS
+`go test ./internal/host/sandbox -run '^$' -bench Supervision -benchtime 200x -cpu 4`, before and after this change alone, alternately,
+three runs each. The machine was a 32-core AMD EPYC virtual machine with Linux 7.3 **at a load average of 93 to 126** from other work, so
+only the CPU times mean much. They cover the host and the sandbox, and a restore includes the first invocation and the teardown.
+
+| ms | CPU before | CPU after | p50 before | p50 after |
+| --- | --- | --- | --- | --- |
+| Restore, Python | 8.2, 7.8, 7.2 | 9.3, 8.3, 8.4 | 8.8, 4.7, 6.5 | 4.8, 6.6, 9.5 |
+| Restore, Go | 9.6, 9.7, 10.9 | 11.4, 10.6, 12.0 | 11.5, 8.7, 9.2 | 7.5, 8.2, 7.1 |
+| Restore, Node.js | 11.5, 11.3, 11.6 | 13.4, 12.7, 12.4 | 6.7, 9.6, 12.8 | 7.4, 10.8, 6.9 |
+| Reuse at once, Python | 0.55, 0.49, 0.37 | 0.49, 0.48, 0.53 | 0.39, 0.26, 0.33 | 0.33, 0.30, 0.35 |
+| Reuse at once, Go | 1.00, 0.84, 1.02 | 1.05, 0.72, 0.88 | 0.84, 0.72, 0.92 | 0.78, 0.65, 0.60 |
+| Reuse at once, Node.js | 1.02, 0.71, 0.63 | 0.68, 0.41, 0.57 | 0.49, 0.49, 0.42 | 0.45, 0.31, 0.35 |
+| Reuse after 20 ms, Python | 1.8, 1.8, 1.7 | 3.1, 2.6, 2.6 | 1.6, 1.3, 1.3 | 1.3, 1.7, 1.6 |
+| Reuse after 20 ms, Go | 2.3, 2.5, 2.4 | 4.1, 3.4, 3.5 | 3.1, 2.7, 2.4 | 2.3, 3.0, 2.3 |
+| Reuse after 20 ms, Node.js | 2.1, 1.9, 2.0 | 3.3, 3.1, 3.4 | 1.4, 1.6, 1.5 | 1.8, 2.1, 1.7 |
+
+So a restore costs about 12% more CPU, and a freeze with its thaw about 1.1 ms on that machine. Keeping tracer threads for reuse might
+recover part of the first, and was not tried.
+
+I had expected no cost that grows with density. With 4,000 copies in one host process, one run each at a load average of 100 or more,
+restores fell from 802 to 116 a second, and the samples of a profile rose from 5,952 to 10,185. They were in `waitid`, on the kernel's task
+list lock, and in `sigprocmask`. My reading is that the kernel walks all waiters of a process at each exit, and all its threads while a
+`SIGCHLD` is pending. At 1,500 copies the rates were 567 and 259 against 474 and 222 before, and the samples 7,194 against 6,999. The host
+now discards `SIGCHLD`. I did not repeat the run with 4,000, so thousands of `--slots` in one process remain doubtful.
 
 ## Not covered
 
