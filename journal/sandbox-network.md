@@ -74,6 +74,9 @@ a closed loopback port, such as statsd's default, succeeds on any Linux machine.
 My first plan allowed any datagram from a bound port, for replies. Node.js binds every socket before it sends, so that would have
 allowed everything. The rules allow the ephemeral ports instead, which a namespace moves to 61000 and above.
 
+I also took `IFA_F_NODAD` to make an IPv6 address usable at once. Its route comes later, from a work queue, and on a loaded machine
+20 of 150 first sends failed with `ENETUNREACH`. The host now waits for the route: 0 of 150.
+
 ## A wrong guess
 
 The first forwarder did not look at the lease, on the reasoning that suspended sandboxes send nothing. `burst verify`

@@ -32,7 +32,7 @@ func TestDatagramsReachAllowedAddressesAndOtherSendsFail(t *testing.T) {
 	for _, address := range innerAddresses {
 		private := openNetwork(t, pool, address.String())
 		fd, converted := openSocket(t, private, unix.SOCK_DGRAM, address)
-		require.NoError(t, unix.Sendto(fd, []byte("seats:1|c"), 0, converted))
+		require.NoError(t, unix.Sendto(fd, []byte("seats:1|c"), 0, converted), address)
 		byteCount, client, err := server.ReadFrom(buffer)
 		require.NoError(t, err)
 		assert.Equal(t, "seats:1|c", string(buffer[:byteCount]))

@@ -9,10 +9,16 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+)
+
+const (
+	routePollInterval = 100 * time.Microsecond
+	routeTimeout      = 30 * time.Second
 )
 
 // loopback has index 1 in every namespace.
@@ -83,6 +89,14 @@ func (n *namespace) addAddress(address netip.Addr) error {
 		return fmt.Errorf("add address %v: %w", address, err)
 	}
 	n.addresses = append(n.addresses, address)
+	// The kernel adds the route of an IPv6 address later, from a work queue.
+	for deadline := time.Now().Add(routeTimeout); address.Is6(); time.Sleep(routePollInterval) {
+		if routes, _ := netlink.RouteGet(address.AsSlice()); len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL {
+			break
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("address %v has no local route after %s", address, routeTimeout)
+		}
+	}
 	return nil
 }
 

@@ -17,7 +17,8 @@ import (
 
 const codeKernel = 0x80 // SI_KERNEL
 
-// forwardedSignals holds the siginfo of each signal that is on its way to the main thread.
+// forwardedSignals holds the siginfo with which each signal was last sent on to the main thread. An entry
+// outlasts its delivery, because a second signal may already be on its way.
 type forwardedSignals map[syscall.Signal]childInfo
 
 // forward handles a signal-delivery stop in process pid or a descendant. If it returns true, the main
@@ -28,7 +29,6 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 		return false
 	}
 	if original, isForwarded := f[stop.Signal]; isForwarded && info.code == codeThreadKill && info.pid == 0 {
-		delete(f, stop.Signal)
 		_ = stop.Thread.Request(unix.PTRACE_SETSIGINFO, 0, unsafe.Pointer(&original))
 		return false
 	}
