@@ -56,7 +56,7 @@ func TestJavaMatchesFresh(t *testing.T) {
 }
 
 func TestDotnetMatchesFresh(t *testing.T) {
-	comparePrograms(t, dotnet, []string{"threads"})
+	comparePrograms(t, dotnet, []string{"garbage_collection", "threads"})
 }
 
 func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {

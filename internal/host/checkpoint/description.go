@@ -84,8 +84,8 @@ type Process struct {
 	// RandomSeeds is memory that each copy fills with new random bytes.
 	RandomSeeds []Range `json:",omitempty"`
 	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
-	ProcessIDFields []uint64 `json:",omitempty"`
-	zeroedWords     []uint64 // addresses that Load has found
+	ProcessIDFields []uint64    `json:",omitempty"`
+	patches         []wordPatch // not stored; see retrofit.go
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`

@@ -33,7 +33,7 @@ func (c *capture) openGoProgram() (*goProgram, error) {
 	program := &goProgram{version: info.GoVersion}
 	for _, segment := range executable.Progs {
 		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W != 0 {
-			start := (segment.Vaddr + c.getAuxValue(auxEntryPoint) - executable.Entry) &^ 7
+			start := (segment.Vaddr + c.process.getAuxValue(auxEntryPoint) - executable.Entry) &^ 7
 			program.data = append(program.data, Range{start, start + segment.Memsz&^7})
 		}
 	}
@@ -79,9 +79,9 @@ func (c *capture) listVariableUses(name string) (uses []variableUse, err error) 
 	return uses, nil
 }
 
-func (c *capture) getAuxValue(key uint64) uint64 {
-	for entry := range slices.Chunk(c.process.AuxVector, 16) {
-		if binary.LittleEndian.Uint64(entry) == key {
+func (p *Process) getAuxValue(key uint64) uint64 {
+	for entry := range slices.Chunk(p.AuxVector, 16) {
+		if len(entry) == 16 && binary.LittleEndian.Uint64(entry) == key {
 			return binary.LittleEndian.Uint64(entry[8:])
 		}
 	}

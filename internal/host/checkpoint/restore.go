@@ -88,9 +88,7 @@ func (r *restorer) restoreMemory() {
 	for _, seed := range r.process.RandomSeeds {
 		r.Call(unix.SYS_GETRANDOM, seed.Start, seed.Length(), 0)
 	}
-	for _, address := range r.process.zeroedWords {
-		r.copyMemory(address, r.Words(0), 8)
-	}
+	r.applyPatches()
 }
 
 // copyMemory goes through a pipe, because the stub stores only below 4 GiB. Descriptors 0 and 1 must be free.

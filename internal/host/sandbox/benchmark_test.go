@@ -37,6 +37,7 @@ func BenchmarkRestoreLatency(b *testing.B) {
 	forEachImage(b, func(b *testing.B, image *Image) {
 		var latencies []time.Duration
 		var memory map[string]float64
+		initialCPUTime := readCPUTime(b)
 		for b.Loop() {
 			start := time.Now()
 			s := restoreAndInvoke(b, image)
@@ -47,12 +48,49 @@ func BenchmarkRestoreLatency(b *testing.B) {
 			s.Kill()
 			<-s.Done()
 		}
+		b.ReportMetric((readCPUTime(b)-initialCPUTime).Seconds()*1e3/float64(b.N), "cpu-ms")
 		slices.Sort(latencies)
 		b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 		b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
 		b.ReportMetric(memory["RssAnon:"], "private-KiB")
 		b.ReportMetric(memory["VmPTE:"], "pagetable-KiB")
 	})
+}
+
+// BenchmarkNewProcessID restores one snapshot alternately with a new process ID and, as format 1
+// does for a Python process with threads, with the old one. It reports medians, from a prepared
+// process to the first response, and of the CPU time until the sandbox is gone.
+func BenchmarkNewProcessID(b *testing.B) {
+	directory := python.withInit("import threading; threading.Thread(target=threading.Event().wait, daemon=True).start()").snapshot(b)
+	variants := []struct {
+		name                string
+		image               *Image
+		latencies, cpuTimes []time.Duration
+	}{{name: "new", image: openImage(b, sharedManager, directory)}, {name: "old"}}
+	variants[1].image = openImage(b, sharedManager, editSnapshot(b, directory, setFormat1))
+	for b.Loop() {
+		for index := range variants {
+			variant, initialCPUTime := &variants[index], readCPUTime(b)
+			mounts, err := variant.image.getMounts(b.Context())
+			require.NoError(b, err)
+			s, err := sharedManager.newSandbox(b.Context(), variant.image, 1024, variant.image.allowlist)
+			require.NoError(b, err)
+			require.NoError(b, s.process.WaitPrepared())
+			start := time.Now()
+			variant.image.resume(s, mounts)
+			invoke[any](b, s, "")
+			variant.latencies = append(variant.latencies, time.Since(start))
+			s.Kill()
+			<-s.Done()
+			variant.cpuTimes = append(variant.cpuTimes, readCPUTime(b)-initialCPUTime)
+		}
+	}
+	for _, variant := range variants {
+		for unit, samples := range map[string][]time.Duration{"-p50-ms": variant.latencies, "-cpu-ms": variant.cpuTimes} {
+			slices.Sort(samples)
+			b.ReportMetric(samples[len(samples)/2].Seconds()*1e3, variant.name+unit)
+		}
+	}
 }
 
 // BenchmarkRestoreThroughput restores, invokes and kills copies on every core.

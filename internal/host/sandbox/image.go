@@ -60,10 +60,22 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	var settings metadata
+	if err := json.Unmarshal(process.Metadata, &settings); err != nil {
+		return nil, fmt.Errorf("parse metadata: %w", err)
+	}
+	if missing := cpufeature.Detect().Missing(settings.CPUFeatures); missing != 0 {
+		return nil, fmt.Errorf("this CPU lacks %s", missing)
+	}
+	if avx512, _ := cpufeature.Lookup("avx512f"); cpufeature.Detect()&^settings.CPUFeatures&avx512 != 0 {
+		if err := process.EnlargeXSaveBuffer(files); err != nil {
+			return nil, err
+		}
+	}
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	image := &Image{manager: m, entry: launcher.NewRestoreEntry(directory, process), process: process}
+	image := &Image{manager: m, metadata: settings, entry: launcher.NewRestoreEntry(directory, process), process: process}
 	var largeFileDirectory string
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
 		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)
@@ -77,12 +89,6 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	}
 	if size := image.entry.Size(); size > launcher.MaxProgramBytes {
 		return nil, fmt.Errorf("restore program has %d bytes, and the limit is %d", size, launcher.MaxProgramBytes)
-	}
-	if err := json.Unmarshal(process.Metadata, &image.metadata); err != nil {
-		return nil, fmt.Errorf("parse metadata: %w", err)
-	}
-	if missing := cpufeature.Detect().Missing(image.metadata.CPUFeatures); missing != 0 {
-		return nil, fmt.Errorf("this CPU lacks %s", missing)
 	}
 	image.allowlist, err = network.ParseAllowlist(image.metadata.AllowEgress)
 	return image, err
@@ -100,9 +106,13 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
+	i.resume(s, mounts)
+	return s, nil
+}
+
+func (i *Image) resume(s *Sandbox, mounts *launcher.Mounts) {
 	s.start(i.entry, mounts)
 	s.session.Resume(runtimeapi.Poll{Endpoint: i.metadata.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: i.metadata.ClosesConnection})
-	return s, nil
 }
 
 // Fail kills every copy, and refuses new ones, because the snapshot cannot be

@@ -1,9 +1,16 @@
 package sandbox
 
 import (
+	"encoding/binary"
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/cpufeature"
 )
 
 // guardedBlock has 2 MiB of data and, where the kernel has them, guard pages at indexes 1 and 300.
@@ -144,4 +151,37 @@ code.write(bytes.fromhex("53 b80d000000 b901000000 0fa2 5b c3"))
 has_xsavec = ctypes.CFUNCTYPE(ctypes.c_uint)(ctypes.addressof(ctypes.c_char.from_buffer(code)))() & 2 != 0
 is_masked = libc.syscall(158, 0x1011) == 0  # ARCH_GET_CPUID`).openImage(t)
 	require.False(t, invoke[bool](t, restore(t, image), "return is_masked and has_xsavec"))
+}
+
+// The snapshot is edited to be that of a CPU with only AVX2, on which glibc reserves 896 bytes.
+func TestSmallXSaveBufferOfTheDynamicLinkerIsEnlarged(t *testing.T) {
+	t.Parallel()
+	avx512, _ := cpufeature.Lookup("avx512f")
+	directory := python.withInit(pythonPrelude).snapshot(t)
+	editSnapshot(t, directory, func(process *checkpoint.Process) {
+		var settings metadata
+		require.NoError(t, json.Unmarshal(process.Metadata, &settings))
+		settings.CPUFeatures &^= avx512
+		process.Metadata, _ = json.Marshal(settings)
+		editCount := 0
+		for index := range process.DataFileCount {
+			path := filepath.Join(directory, checkpoint.DataFileName(index+1))
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			for rest := data; len(rest) >= 24; rest = rest[8:] {
+				size, fullSize, cacheBytes := binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:]), binary.LittleEndian.Uint64(rest[16:])
+				if size%64 == 0 && 896 <= size && size <= fullSize && fullSize < 16<<10 && (cacheBytes == 32<<10 || cacheBytes == 48<<10) {
+					binary.LittleEndian.PutUint64(rest, 896)
+					editCount++
+				}
+			}
+			require.NoError(t, os.WriteFile(path, data, 0o644))
+		}
+		require.Positive(t, editCount)
+	})
+	// The first call of each of these functions goes through the dynamic linker.
+	require.Equal(t, "1970", invoke[string](t, restore(t, openImage(t, sharedManager, directory)), `
+import math
+math.atanh(0.5), os.getloadavg()
+return time.strftime("%Y", time.gmtime(0))`))
 }

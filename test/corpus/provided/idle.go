@@ -11,7 +11,7 @@ var idleHeap []*seat
 
 type seat struct {
 	previous *seat
-	row      [15]int
+	_        [15]int
 }
 
 // newIdleHeap ends its initialization with much garbage, and with a collection in progress if

@@ -23,6 +23,7 @@ var programs = map[string]func() handler{
 	"zstd":               newZstd,
 	"pebble":             newPebble,
 	"idle_heap":          newIdleHeap,
+	"postgres":           newPostgres,
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
