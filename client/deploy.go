@@ -40,9 +40,16 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 	if err := errors.Join(api.ValidateFunctionName(deployment.Function), deployment.Normalize()); err != nil {
 		return version, err
 	}
+	return c.retryDeploy(ctx, func(tries *change, endpoint string) (api.Version, error) {
+		return c.deployOnce(ctx, tries, endpoint, deployment)
+	})
+}
+
+// retryDeploy calls try with successive endpoints, as one change.
+func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoint string) (api.Version, error)) (version api.Version, err error) {
 	nextEndpoint, tries := c.newRotation(), &change{client: c.withOwnConnection()}
 	for remainingCount := max(deployAttemptCount, len(c.endpoints)); ; {
-		version, err = c.deployOnce(ctx, tries, nextEndpoint(), deployment)
+		version, err = try(tries, nextEndpoint())
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		if isProblem && problem.Status == http.StatusTooManyRequests {
 			select {

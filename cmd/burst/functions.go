@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -53,19 +54,36 @@ func writeVersions(w io.Writer, versions ...api.Version) {
 }
 
 func newRollbackCommand() *cobra.Command {
-	return &cobra.Command{
+	var isDryRun bool
+	command := &cobra.Command{
 		Use:               "rollback NAME [VERSION]",
-		Short:             "Make a retained version current, by default the previous one",
+		Short:             "Make a retained version current with its settings, by default the previous one",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeFunctionName,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			version, err := c.Rollback(ctx, arguments[0], strings.Join(arguments[1:], ""))
-			if err != nil {
-				return err
-			}
-			return printOutput(version, func(w io.Writer) { writeVersions(w, version) })
+			function, versionID := arguments[0], strings.Join(arguments[1:], "")
+			writeVersion := func(w io.Writer, version api.Version) { writeVersions(w, version) }
+			return runVersionChange(ctx, c, function, writeVersion, func() (api.Version, error) {
+				if isDryRun {
+					return findRollbackTarget(ctx, c, function, versionID)
+				}
+				return c.Rollback(ctx, function, versionID)
+			})
 		}),
 	}
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the version and the settings that would change")
+	return command
+}
+
+func findRollbackTarget(ctx context.Context, c *client.Client, function, versionID string) (api.Version, error) {
+	if versionID != "" {
+		return c.GetVersion(ctx, function, versionID)
+	}
+	versions, err := c.ListVersions(ctx, function)
+	if len(versions) < 2 {
+		return api.Version{}, cmp.Or(err, fmt.Errorf("function %q has no previous version", function))
+	}
+	return versions[1], nil
 }
 
 func newDeleteCommand() *cobra.Command {

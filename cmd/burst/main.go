@@ -45,10 +45,10 @@ or else use the local cluster that "burst cluster up" started last.`,
 	}
 	root.PersistentFlags().BoolVar(&isJSONOutput, "json", false, "print JSON")
 
-	addGroup(root, "Functions", newDeployCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
+	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
 	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(),
-		newBackupCommand(), newRestoreCommand(), newCertCommand(), newDoctorCommand())
+		newBackupCommand(), newRestoreCommand(), newTokenCommand(), newCertCommand(), newDoctorCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newReportExitCommand())
 	addArgumentChecks(root)

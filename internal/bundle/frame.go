@@ -24,10 +24,14 @@ const (
 	lastFrame                       // ends the archive
 )
 
+func newCompressor(w io.Writer) (*zstd.Encoder, error) {
+	return zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
+}
+
 // writeFrame writes every entry, parents first.
 func (t tree) writeFrame(ctx context.Context, w io.Writer, position framePosition) error {
-	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
+	compressor, err := newCompressor(w)
 	if err != nil {
 		return fmt.Errorf("create compressor: %w", err)
 	}

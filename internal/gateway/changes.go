@@ -47,6 +47,14 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 	}
 }
 
+// requireVersion2 refuses a feature in a handler of withChangeID, which finds no ID below cluster version 2.
+func requireVersion2(w http.ResponseWriter, feature string) error {
+	if w.Header().Get(api.HeaderChangeID) == "" {
+		return problem.New(http.StatusConflict, "%s needs cluster version 2; upgrade every store first", feature)
+	}
+	return nil
+}
+
 // resolveChangeID checks id, or has a new one issued if it is zero. It returns zero below cluster version 2.
 func (g *Gateway) resolveChangeID(ctx context.Context, id uint64) (uint64, error) {
 	resolved, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginChange, &wire.Change{Id: id})

@@ -20,7 +20,7 @@ import (
 // preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
 const preseedTimeout = 3 * time.Second
 
-func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
+func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	upload := r.WithContext(r.Context()) // a copy, since the server inspects the original's body
 	upload.Body = idleTimeoutBody{r.Body, http.NewResponseController(w), uploadIdleTimeout}
 	spec, bundle, err := readDeployRequest(upload)
@@ -29,13 +29,26 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 	}
 	// 100 Continue has been sent, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
+	if spec.Config.Url != nil {
+		if err := requireVersion2(w, "a function URL"); err != nil {
+			return err
+		}
+	}
+	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		built, err := g.build(ctx, spec, bundle)
+		return built, nil, err
+	})
+}
+
+// runDeploy makes the version that build returns current. If build also returns a base, that must still be current.
+func (g *Gateway) runDeploy(w http.ResponseWriter, r *http.Request, build func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)) (err error) {
 	ctx := r.Context()
 	release, err := g.deploys.acquire(ctx, w.Header())
 	if err != nil {
 		return err
 	}
 	defer release()
-	intent, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: spec.Function})
+	intent, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: r.PathValue("function")})
 	if err != nil {
 		return err
 	}
@@ -49,14 +62,15 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (err error) {
 			go callCatalog(context.WithoutCancel(ctx), g.Router, wire.CatalogClient.AbortDeploy, intent) //nolint:errcheck // as above
 		}
 	}()
-	built, err := g.build(ctx, spec, bundle)
+	built, base, err := build(ctx)
 	if err != nil {
 		return err
 	}
-	if !spec.Config.NoPreseed {
+	if !built.Version.GetConfig().GetNoPreseed() {
 		g.preseed(ctx, built.Version)
 	}
-	version, err := callCatalog(ctx, g.Router, wire.CatalogClient.CommitDeploy, &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version})
+	commit := &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseManifest: base.GetManifest()}
+	version, err := callCatalog(ctx, g.Router, wire.CatalogClient.CommitDeploy, commit)
 	if err != nil {
 		return err
 	}
@@ -87,13 +101,18 @@ func readDeployRequest(r *http.Request) (_ *wire.BuildSpec, bundle io.Reader, _ 
 		return nil, nil, err
 	}
 	bundle, err = readNextPart(parts, api.PartBundle)
+	return encodeSpec(r.PathValue("function"), spec), bundle, err
+}
+
+func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	return &wire.BuildSpec{
-		Function: r.PathValue("function"), Env: spec.Env, WarmupEvents: spec.WarmupEvents,
+		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents,
 		Config: &wire.FunctionConfig{
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
+			Url: encodeURL(spec.FunctionConfig),
 		},
-	}, bundle, err
+	}
 }
 
 func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, error) {

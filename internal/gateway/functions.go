@@ -141,6 +141,7 @@ func describeVersion(version *wire.Version) api.Version {
 			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 			MaxConcurrency: config.GetMaxConcurrency(), AllowEgress: config.GetAllowEgress(),
 			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
+			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
 		},
 	}
 }

@@ -2,6 +2,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/functionurl"
@@ -48,11 +51,14 @@ type Gateway struct {
 	Config
 	invoker *invoker.Invoker
 	deploys deployQueue
+	chunks  chunk.Source
 }
 
-// Mount adds the API's routes to mux.
-func Mount(mux *http.ServeMux, config Config) {
+// Mount adds the API's routes to mux. Scoped tokens are accepted while the returned task runs.
+func Mount(mux *http.ServeMux, config Config) (run func(context.Context) error) {
+	config.Tokens.Scoped = new(auth.ScopedTokens)
 	g := &Gateway{Config: config, deploys: newDeployQueue(), invoker: invoker.New(config.Router, config.Clock, config.Metrics)}
+	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {
 		pattern    string
 		permission auth.Permission
@@ -68,6 +74,11 @@ func Mount(mux *http.ServeMux, config Config) {
 		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(g.deploy)},
 		{"GET /v1/functions/{function}/versions", auth.Deploy, g.listVersions},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, g.getVersion},
+		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, g.compareSettings},
+		{"PATCH /v1/functions/{function}", auth.Deploy, g.withChangeID(g.update)},
+		{"GET /v1/tokens", auth.Administer, g.listTokens},
+		{"POST /v1/tokens", auth.Administer, g.withChangeID(g.createToken)},
+		{"DELETE /v1/tokens/{id}", auth.Administer, g.withChangeID(g.revokeToken)},
 		{"POST /v1/changes", auth.Deploy, g.beginChange},
 		{"GET /v1/backup", auth.Administer, g.getBackup},
 		{"GET /v1/status", auth.Administer, g.getStatus},
@@ -80,6 +91,10 @@ func Mount(mux *http.ServeMux, config Config) {
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
 	functionurl.Mount(mux, functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens})
 	dashboard.Mount(mux)
+	return func(ctx context.Context) error {
+		config.Tokens.Scoped.Run(ctx, g.fetchTokens)
+		return nil
+	}
 }
 
 func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
@@ -94,7 +109,11 @@ func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
 }
 
 func readJSON(w http.ResponseWriter, r *http.Request, document any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxJSONBytes))
+	return readLimitedJSON(w, r, maxJSONBytes, document)
+}
+
+func readLimitedJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, document any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(document); err != nil {
 		return problem.New(http.StatusBadRequest, "parse the request body as JSON: %v", err)

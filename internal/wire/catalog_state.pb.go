@@ -48,6 +48,8 @@ type CatalogCommand struct {
 	//	*CatalogCommand_BeginChange
 	//	*CatalogCommand_StartPrewarm
 	//	*CatalogCommand_RenewIntent
+	//	*CatalogCommand_CreateToken
+	//	*CatalogCommand_RevokeToken
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -255,6 +257,24 @@ func (x *CatalogCommand) GetRenewIntent() *DeployIntent {
 	return nil
 }
 
+func (x *CatalogCommand) GetCreateToken() *Token {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_CreateToken); ok {
+			return x.CreateToken
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetRevokeToken() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RevokeToken); ok {
+			return x.RevokeToken
+		}
+	}
+	return 0
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -327,6 +347,16 @@ type CatalogCommand_RenewIntent struct {
 	RenewIntent *DeployIntent `protobuf:"bytes,18,opt,name=renew_intent,json=renewIntent,proto3,oneof"`
 }
 
+type CatalogCommand_CreateToken struct {
+	// Cluster version 2.
+	CreateToken *Token `protobuf:"bytes,20,opt,name=create_token,json=createToken,proto3,oneof"`
+}
+
+type CatalogCommand_RevokeToken struct {
+	// Cluster version 2.
+	RevokeToken uint64 `protobuf:"varint,21,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -359,6 +389,10 @@ func (*CatalogCommand_StartPrewarm) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RenewIntent) isCatalogCommand_Operation() {}
 
+func (*CatalogCommand_CreateToken) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RevokeToken) isCatalogCommand_Operation() {}
+
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -366,9 +400,11 @@ type CatalogCounters struct {
 	Revision  uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	LastEpoch uint64 `protobuf:"varint,3,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// Counts changes to the functions. Generations are drawn from it.
-	LastSequence  uint64 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	LastIntentId  uint64 `protobuf:"varint,5,opt,name=last_intent_id,json=lastIntentId,proto3" json:"last_intent_id,omitempty"`
-	LastChangeId  uint64 `protobuf:"varint,6,opt,name=last_change_id,json=lastChangeId,proto3" json:"last_change_id,omitempty"`
+	LastSequence uint64 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastIntentId uint64 `protobuf:"varint,5,opt,name=last_intent_id,json=lastIntentId,proto3" json:"last_intent_id,omitempty"`
+	LastChangeId uint64 `protobuf:"varint,6,opt,name=last_change_id,json=lastChangeId,proto3" json:"last_change_id,omitempty"`
+	// Counts changes to the tokens.
+	TokenRevision uint64 `protobuf:"varint,7,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +477,13 @@ func (x *CatalogCounters) GetLastIntentId() uint64 {
 func (x *CatalogCounters) GetLastChangeId() uint64 {
 	if x != nil {
 		return x.LastChangeId
+	}
+	return 0
+}
+
+func (x *CatalogCounters) GetTokenRevision() uint64 {
+	if x != nil {
+		return x.TokenRevision
 	}
 	return 0
 }
@@ -930,7 +973,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\"\xd0\v\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xab\f\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12,\n" +
@@ -952,7 +995,9 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x124\n" +
 	"\fbegin_change\x18\x10 \x01(\v2\x0f.burst.v1.EmptyH\x00R\vbeginChange\x12?\n" +
 	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x12;\n" +
-	"\frenew_intent\x18\x12 \x01(\v2\x16.burst.v1.DeployIntentH\x00R\vrenewIntent\x1a\\\n" +
+	"\frenew_intent\x18\x12 \x01(\v2\x16.burst.v1.DeployIntentH\x00R\vrenewIntent\x124\n" +
+	"\fcreate_token\x18\x14 \x01(\v2\x0f.burst.v1.TokenH\x00R\vcreateToken\x12#\n" +
+	"\frevoke_token\x18\x15 \x01(\x04H\x00R\vrevokeToken\x1a\\\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1a#\n" +
@@ -964,7 +1009,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rForgetRetired\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\x04R\vgenerationsB\v\n" +
-	"\toperation\"\xe4\x01\n" +
+	"\toperation\"\x8b\x02\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -972,7 +1017,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"last_epoch\x18\x03 \x01(\x04R\tlastEpoch\x12#\n" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
 	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\x12$\n" +
-	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\"=\n" +
+	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
+	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\"=\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xcb\x01\n" +
@@ -1027,8 +1073,9 @@ var file_catalog_state_proto_goTypes = []any{
 	(*AddWorkingSetRequest)(nil),          // 15: burst.v1.AddWorkingSetRequest
 	(*PrewarmRequest)(nil),                // 16: burst.v1.PrewarmRequest
 	(*Empty)(nil),                         // 17: burst.v1.Empty
-	(*Version)(nil),                       // 18: burst.v1.Version
-	(*RegisterRequest)(nil),               // 19: burst.v1.RegisterRequest
+	(*Token)(nil),                         // 18: burst.v1.Token
+	(*Version)(nil),                       // 19: burst.v1.Version
+	(*RegisterRequest)(nil),               // 20: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	6,  // 0: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
@@ -1047,16 +1094,17 @@ var file_catalog_state_proto_depIdxs = []int32{
 	17, // 13: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Empty
 	16, // 14: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
 	13, // 15: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
-	18, // 16: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	18, // 17: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	18, // 18: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	18, // 19: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	19, // 20: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 16: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
+	19, // 17: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	19, // 18: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	19, // 19: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	19, // 20: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	20, // 21: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1067,6 +1115,7 @@ func file_catalog_state_proto_init() {
 	file_catalog_proto_init()
 	file_common_proto_init()
 	file_membership_proto_init()
+	file_tokens_proto_init()
 	file_catalog_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_Register_)(nil),
 		(*CatalogCommand_EndEpochs_)(nil),
@@ -1084,6 +1133,8 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_BeginChange)(nil),
 		(*CatalogCommand_StartPrewarm)(nil),
 		(*CatalogCommand_RenewIntent)(nil),
+		(*CatalogCommand_CreateToken)(nil),
+		(*CatalogCommand_RevokeToken)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

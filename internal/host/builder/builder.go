@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/burst-runtime/burst/internal/buildinput"
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
@@ -191,6 +192,9 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 }
 
 func (b *build) chunkSnapshot(ctx context.Context) error {
+	if err := buildinput.SaveSpec(b.directory, b.spec); err != nil {
+		return err
+	}
 	summary, err := b.manifests.Build(ctx, b.directory, b.spool)
 	b.version.Manifest = summary.Hash[:]
 	b.version.SnapshotBytes, b.version.StoredBytes = uint64(summary.SnapshotBytes), uint64(summary.StoredBytes)

@@ -64,7 +64,14 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
 	}
 	version.CreatedUnixMs = unixMs
-	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), func() outcome { return s.makeCurrent(store, version) })
+	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), func() outcome {
+		versions := s.functions.rows[version.Function].GetVersions()
+		if base := request.BaseManifest; len(base) > 0 && (len(versions) == 0 || !bytes.Equal(versions[0].Manifest, base)) {
+			return outcome{err: status.Errorf(codes.Aborted,
+				"version %x of function %q was replaced during the update, which changed nothing; run it again", base, version.Function)}
+		}
+		return s.makeCurrent(store, version)
+	})
 	if result.err == nil {
 		intent = proto.CloneOf(intent)
 		intent.CommittedVersion = result.version

@@ -26,6 +26,7 @@ type state struct {
 	intents   table[uint64, *wire.CatalogIntent]
 	prewarms  table[string, *wire.PrewarmRequest]
 	changes   table[uint64, *wire.CatalogChange]
+	tokens    table[uint64, *wire.Token]
 
 	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
 	changedEpochs []uint64
@@ -59,6 +60,7 @@ func newState() *state {
 		intents:   newTable[uint64, *wire.CatalogIntent]('i'),
 		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
 		changes:   newTable[uint64, *wire.CatalogChange]('a'),
+		tokens:    newTable[uint64, *wire.Token]('t'),
 
 		unpropagated: make(map[string]struct{}),
 	}
@@ -78,7 +80,7 @@ func (s *state) Load(store kv.Reader) error {
 		return fmt.Errorf("load catalog: format version is %d, expected %d", s.counters.FormatVersion, formatVersion)
 	}
 	for _, load := range []func(kv.Reader) error{
-		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load, s.changes.load,
+		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load, s.changes.load, s.tokens.load,
 	} {
 		if err := load(store); err != nil {
 			return err
@@ -150,6 +152,11 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return s.applyChange(store, describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
 	case *wire.CatalogCommand_FinishPrewarm:
 		return s.finishPrewarm(store, operation.FinishPrewarm)
+	case *wire.CatalogCommand_CreateToken:
+		token := operation.CreateToken
+		return s.applyChange(store, describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })
+	case *wire.CatalogCommand_RevokeToken:
+		return s.applyChange(store, describeRevocation(id, operation.RevokeToken), func() outcome { return s.revokeToken(store, operation.RevokeToken) })
 	default:
 		panic(fmt.Sprintf("catalog: operation %T has no implementation", operation))
 	}

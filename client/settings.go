@@ -1,0 +1,35 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// Update builds a new version from the current one's package, with the settings that request names changed.
+// It returns as Deploy does, and fails with status 409 if another version has become current meanwhile.
+func (c *Client) Update(ctx context.Context, function string, request api.UpdateRequest) (api.Version, error) {
+	body, err := json.Marshal(request)
+	if err := errors.Join(err, api.ValidateFunctionName(function), request.Validate()); err != nil {
+		return api.Version{}, err
+	}
+	return c.retryDeploy(ctx, func(tries *change, endpoint string) (version api.Version, err error) {
+		response, err := tries.send(ctx, http.MethodPatch, endpoint, formatFunctionPath(function), nil, bytes.NewReader(body))
+		if err == nil {
+			err = decodeResponse(response, &version)
+		}
+		return version, err
+	})
+}
+
+// CompareSettings lists the settings that change from one retained version to another.
+func (c *Client) CompareSettings(ctx context.Context, function, fromVersionID, toVersionID string) (diff api.SettingsDiff, err error) {
+	path := formatFunctionPath(function) + "/versions/" + url.PathEscape(toVersionID) + "/diff?from=" + url.QueryEscape(fromVersionID)
+	err = c.callJSON(ctx, http.MethodGet, path, nil, &diff)
+	return diff, err
+}

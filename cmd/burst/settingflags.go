@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+// settingFlags are the flags that deploy and update share.
+type settingFlags struct {
+	flags                      *pflag.FlagSet
+	config                     api.FunctionConfig
+	env, envPaths, warmupPaths []string
+	timeout                    time.Duration
+}
+
+func (f *settingFlags) addTo(command *cobra.Command) {
+	f.flags = pflag.NewFlagSet("settings", pflag.ContinueOnError)
+	flags, config := f.flags, &f.config
+	flags.StringVar(&config.Handler, "handler", "", "MODULE.FUNCTION, for python and nodejs")
+	flags.StringArrayVar(&f.env, "env", nil, "environment variable as `KEY=VALUE` (repeatable)")
+	flags.StringArrayVar(&f.envPaths, "env-file", nil, "`FILE` with KEY=VALUE lines, or - for standard input; --env overrides it (repeatable)")
+	flags.Uint32Var(&config.MemoryMB, "memory", api.DefaultMemoryMB, "memory limit in MB")
+	flags.DurationVar(&f.timeout, "timeout", api.DefaultTimeout, "time limit of one invocation")
+	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on running invocations")
+	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
+	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
+	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host ahead of demand")
+	flags.StringArrayVar(&f.warmupPaths, "warmup-event", nil, "`FILE` with a sample event that is safe to run at deploy (repeatable)")
+	flags.StringVar(&config.URL, "url", "", "`ACCESS` to the function's URL, /fn/NAME/: public, token or off")
+	flags.StringArrayVar(&config.CORSOrigins, "cors-origin", nil, "`ORIGIN` whose pages may call the URL, or * (repeatable)")
+	flags.BoolVar(&config.CORSCredentials, "cors-credentials", false, "let those pages send cookies")
+	command.Flags().AddFlagSet(flags)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("url",
+		cobra.FixedCompletions([]string{api.URLPublic, api.URLToken, api.URLOff}, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+// getConfigField returns the JSON name of the api.FunctionConfig field that a flag of settingFlags sets.
+func getConfigField(flagName string) (name string, isConfig bool) {
+	irregularNames := map[string]string{"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins"}
+	return cmp.Or(irregularNames[flagName], strings.ReplaceAll(flagName, "-", "_")), !slices.Contains([]string{"env", "env-file", "warmup-event"}, flagName)
+}
+
+func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
+	spec := api.DeploySpec{FunctionConfig: f.config, Env: map[string]string{}}
+	if f.timeout < time.Millisecond || f.timeout > api.MaxTimeout {
+		return spec, fmt.Errorf("--timeout %s must be between 1ms and %s", f.timeout, api.MaxTimeout)
+	}
+	if f.flags.Changed("url") && spec.URL == "" {
+		return spec, errors.New("--url is empty, expected public, token or off")
+	}
+	spec.TimeoutMs = uint32(f.timeout.Milliseconds())
+	spec.AllowEgress, spec.CORSOrigins = parseList(spec.AllowEgress), parseList(spec.CORSOrigins)
+	for _, path := range f.envPaths {
+		env, err := readEnvFile(path)
+		if err != nil {
+			return spec, err
+		}
+		maps.Copy(spec.Env, env)
+	}
+	for _, entry := range f.env {
+		key, value, ok := strings.Cut(entry, "=")
+		if !ok {
+			return spec, fmt.Errorf("--env %q must be KEY=VALUE", entry)
+		}
+		spec.Env[key] = value
+	}
+	for _, path := range parseList(f.warmupPaths) {
+		event, err := readEventFile(path)
+		if err != nil {
+			return spec, err
+		}
+		spec.WarmupEvents = append(spec.WarmupEvents, event)
+	}
+	return spec, nil
+}
+
+// parseList takes a single empty value for an empty list.
+func parseList(values []string) []string {
+	if slices.Equal(values, []string{""}) {
+		return nil
+	}
+	return values
+}

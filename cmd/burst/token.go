@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{Use: "token", Short: "Manage tokens that are limited to functions and scopes"}
+	command.AddCommand(newTokenCreateCommand(), &cobra.Command{
+		Use:   "list",
+		Short: "List the scoped tokens, without their secrets",
+		Args:  cobra.NoArgs,
+		RunE:  withClient(listTokens),
+	}, &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Revoke a token on every gateway",
+		Args:  cobra.ExactArgs(1),
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			id, err := strconv.ParseUint(arguments[0], 10, 64)
+			if err != nil {
+				return errors.New("ID must be a number that `burst token list` shows")
+			}
+			return c.RevokeToken(ctx, id)
+		}),
+	})
+	return command
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var spec api.TokenSpec
+	command := &cobra.Command{
+		Use:     "create --function NAME --scope SCOPE",
+		Short:   "Create a token and print it, which happens only once",
+		Example: "  burst token create --function checkout --scope invoke",
+		Args:    cobra.NoArgs,
+		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			token, err := c.CreateToken(ctx, spec)
+			if err != nil {
+				return err
+			}
+			return printOutput(token, func(w io.Writer) {
+				printNotice("Created token %d. It cannot be shown again.", token.ID)
+				fmt.Fprintln(w, token.Secret)
+			})
+		}),
+	}
+	command.Flags().StringSliceVar(&spec.Functions, "function", nil, "`NAME` of a function that the token is valid for (repeatable)")
+	command.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "`SCOPE`: invoke, logs or deploy (repeatable)")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("function"), command.MarkFlagRequired("scope"),
+		command.RegisterFlagCompletionFunc("function", completeFunctionName),
+		command.RegisterFlagCompletionFunc("scope", cobra.FixedCompletions([]string{api.ScopeInvoke, api.ScopeLogs, api.ScopeDeploy}, cobra.ShellCompDirectiveNoFileComp))))
+	return command
+}
+
+func listTokens(ctx context.Context, c *client.Client, _ []string) error {
+	tokens, err := c.ListTokens(ctx)
+	if err != nil {
+		return err
+	}
+	return printOutput(tokens, func(w io.Writer) {
+		fmt.Fprintln(w, "ID\tFUNCTIONS\tSCOPES\tCREATED")
+		for _, token := range tokens {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", token.ID, strings.Join(token.Functions, ","), strings.Join(token.Scopes, ","), token.CreatedAt.Format(time.RFC3339))
+		}
+	})
+}

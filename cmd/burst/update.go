@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+)
+
+func newUpdateCommand() *cobra.Command {
+	var settings settingFlags
+	var unsetEnv []string
+	command := &cobra.Command{
+		Use:   "update NAME",
+		Short: "Change a function's settings, and keep its package and all that are not named",
+		Long: `Change a function's settings, and keep its package and all that are not named.
+
+The function initializes again, and the result is a new version. A repeatable flag other than
+--env and --env-file replaces its whole list, and an empty value clears the list.`,
+		Example:           "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			request, err := settings.buildUpdate(unsetEnv)
+			if err != nil {
+				return err
+			}
+			return runVersionChange(ctx, c, arguments[0], writeDeployed, func() (api.Version, error) { return c.Update(ctx, arguments[0], request) })
+		}),
+	}
+	settings.addTo(command)
+	settings.flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name == "memory" || flag.Name == "timeout" {
+			flag.DefValue = "0" // which the help text leaves out
+		}
+	})
+	command.Flags().StringArrayVar(&unsetEnv, "unset-env", nil, "`KEY` of an environment variable to remove (repeatable)")
+	return command
+}
+
+func (f *settingFlags) buildUpdate(unsetEnv []string) (request api.UpdateRequest, err error) {
+	spec, err := f.buildSpec()
+	if err != nil {
+		return request, err
+	}
+	request = api.UpdateRequest{Config: map[string]any{}, Env: spec.Env, UnsetEnv: unsetEnv}
+	fields := spec.EncodeFields()
+	f.flags.VisitAll(func(flag *pflag.Flag) {
+		if name, isConfig := getConfigField(flag.Name); isConfig && flag.Changed {
+			request.Config[name] = fields[name] // null for a zero value
+		}
+	})
+	if f.flags.Changed("warmup-event") {
+		request.WarmupEvents = append([][]byte{}, spec.WarmupEvents...)
+	}
+	if len(request.Config)+len(request.Env)+len(unsetEnv) == 0 && request.WarmupEvents == nil {
+		return request, errors.New("no setting is named; see `burst update --help`")
+	}
+	return request, nil
+}

@@ -1,0 +1,92 @@
+// Package buildinput keeps a build's spec in its snapshot, and recovers the spec and the bundle from a stored
+// version, so that a function can be built again without its package.
+package buildinput
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// specFile holds a wire.BuildSpec, outside the sandbox's root. The number is the format's version.
+const specFile = "build-spec-1"
+
+// ErrNoSpec reports a version that a release without this package has built.
+var ErrNoSpec = errors.New("the version was built by an earlier release, which recorded neither its environment nor its warm-up events")
+
+// SaveSpec adds spec to a snapshot's directory.
+func SaveSpec(snapshotDirectory string, spec *wire.BuildSpec) error {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(snapshotDirectory, specFile), encoded, 0o600)
+}
+
+// Input is what a version was built from.
+type Input struct {
+	Spec *wire.BuildSpec
+	tree *manifest.Manifest
+}
+
+// Load reads a version's directory tree and spec.
+func Load(ctx context.Context, source chunk.Source, hash chunk.Hash) (*Input, error) {
+	root, err := manifest.LoadRoot(ctx, source, hash)
+	if err != nil {
+		return nil, err
+	}
+	input := &Input{Spec: &wire.BuildSpec{}}
+	if input.tree, err = root.LoadTree(ctx, source); err != nil {
+		return nil, err
+	}
+	node, found := input.tree.FindPath(specFile)
+	if !found {
+		return nil, ErrNoSpec
+	}
+	contents := openContents(ctx, input.tree, []manifest.NodeID{node})
+	defer contents.close()
+	encoded, err := io.ReadAll(contents)
+	if err != nil {
+		return nil, fmt.Errorf("read %s of version %s: %w", specFile, hash, err)
+	}
+	return input, proto.Unmarshal(encoded, input.Spec)
+}
+
+// WriteBundle writes a bundle that extracts to the version's root file system.
+func (i *Input) WriteBundle(ctx context.Context, w io.Writer) error {
+	var headers []*tar.Header
+	var files []manifest.NodeID
+	for id := range manifest.NodeID(i.tree.NodeCount()) { // parents come first
+		name, isInRoot := strings.CutPrefix(i.tree.GetPath(id), sandbox.RootDirectory+"/")
+		if !isInRoot {
+			continue
+		}
+		node := i.tree.Node(id)
+		header := &tar.Header{Typeflag: tar.TypeDir, Name: name, Mode: int64(node.Mode & 0o777)}
+		switch node.Type() {
+		case syscall.S_IFLNK:
+			header.Typeflag, header.Linkname = tar.TypeSymlink, node.LinkTarget
+		case syscall.S_IFREG:
+			header.Typeflag, header.Size = tar.TypeReg, node.Size
+			files = append(files, id)
+		}
+		headers = append(headers, header)
+	}
+	contents := openContents(ctx, i.tree, files)
+	defer contents.close()
+	return bundle.Repack(ctx, w, headers, contents)
+}

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// describeTokenCreation identifies the request by a hash, because descriptions appear in error messages.
+func describeTokenCreation(id uint64, token *wire.Token) changeRequest {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%x %q %q", token.Digest, token.Functions, token.Scopes))
+	return changeRequest{id: id, description: fmt.Sprintf("create a token with fingerprint %x", hash[:8]), subjects: []string{formatTokenSubject(id)}}
+}
+
+// describeRevocation also fences a token that does not exist, whose creation may be delayed.
+func describeRevocation(id, tokenID uint64) changeRequest {
+	return changeRequest{id: id, description: fmt.Sprintf("revoke token %d", tokenID), subjects: []string{formatTokenSubject(tokenID)}, fencesOnError: true}
+}
+
+func formatTokenSubject(tokenID uint64) string { return fmt.Sprintf("token/%d", tokenID) }
+
+// createToken's limits are replicated behavior, so they may change only with the cluster version.
+func (s *state) createToken(store kv.ReadWriter, token *wire.Token, changeID uint64, unixMs int64) outcome {
+	if len(s.tokens.rows) >= api.MaxTokenCount {
+		return outcome{err: status.Errorf(codes.FailedPrecondition, "the cluster has %d tokens, which is the limit; revoke one", api.MaxTokenCount)}
+	}
+	tokenCounts := map[string]int{}
+	for _, other := range s.tokens.rows {
+		if bytes.Equal(other.Digest, token.Digest) {
+			return outcome{err: status.Errorf(codes.FailedPrecondition, "token %d has the same secret", other.Id)}
+		}
+		for _, function := range other.Functions {
+			tokenCounts[function]++
+		}
+	}
+	for _, function := range token.Functions {
+		if tokenCounts[function] >= api.MaxTokensPerFunction {
+			return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has %d tokens, which is the limit; revoke one", function, api.MaxTokensPerFunction)}
+		}
+	}
+	token.Id, token.CreatedUnixMs = changeID, unixMs
+	s.tokens.set(store, token.Id, token)
+	s.counters.TokenRevision++
+	return outcome{}
+}
+
+func (s *state) revokeToken(store kv.ReadWriter, tokenID uint64) outcome {
+	if s.tokens.rows[tokenID] == nil {
+		return outcome{err: status.Errorf(codes.NotFound, "token %d does not exist", tokenID)}
+	}
+	s.tokens.delete(store, tokenID)
+	s.counters.TokenRevision++
+	return outcome{}
+}
+
+// tokensServer implements wire.TokensServer, whose definition documents the methods.
+type tokensServer struct {
+	wire.UnimplementedTokensServer
+	*Service
+}
+
+func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire.Token, error) {
+	if len(token.Digest) != sha256.Size {
+		return nil, status.Errorf(codes.InvalidArgument, "create token: the digest has %d bytes, expected %d", len(token.Digest), sha256.Size)
+	}
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}}
+	if err := s.commitTokenChange(ctx, command); err != nil {
+		return nil, err
+	}
+	s.state.mu.RLock()
+	defer s.state.mu.RUnlock()
+	if created := s.state.tokens.rows[command.ChangeId]; created != nil {
+		return created, nil
+	}
+	return nil, status.Errorf(codes.Aborted, "token %d was created and has been revoked since", command.ChangeId)
+}
+
+func (s tokensServer) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
+	return &wire.Empty{}, s.commitTokenChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
+}
+
+func (s tokensServer) commitTokenChange(ctx context.Context, command *wire.CatalogCommand) error {
+	if err := s.setChangeID(ctx, command); err != nil {
+		return err
+	}
+	if command.ChangeId == 0 {
+		return status.Error(codes.FailedPrecondition, "scoped tokens need cluster version 2")
+	}
+	_, err := s.commit(ctx, command)
+	return err
+}
+
+func (s tokensServer) ListTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {
+	l, err := s.getConfirmedLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.state.mu.RLock()
+	defer s.state.mu.RUnlock()
+	list := &wire.TokenList{Revision: s.state.counters.TokenRevision}
+	if list.Revision != request.Revision {
+		for _, id := range slices.Sorted(maps.Keys(s.state.tokens.rows)) {
+			list.Tokens = append(list.Tokens, s.state.tokens.rows[id])
+		}
+	}
+	// The state is reloaded only on a follower, so it is trusted only if the term outlasts the read.
+	if l.termCtx.Err() != nil {
+		return nil, router.NotLeaderError(router.CatalogGroup)
+	}
+	return list, nil
+}
