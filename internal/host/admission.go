@@ -3,10 +3,8 @@ package host
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"runtime"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
@@ -14,38 +12,6 @@ import (
 	"github.com/burst-runtime/burst/internal/scheduler/session"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// memoryReserveDivisor makes the host keep one twentieth of the machine's memory available.
-const memoryReserveDivisor = 20
-
-// memoryMonitor tracks the machine's available memory. Sandboxes share most of their pages, so
-// the sum of their limits says little about what they use.
-type memoryMonitor struct {
-	isLow atomic.Bool
-}
-
-func (m *memoryMonitor) refresh() {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return
-	}
-	if info, err := proc.Meminfo(); err == nil && info.MemAvailable != nil && info.MemTotal != nil {
-		m.isLow.Store(*info.MemAvailable < *info.MemTotal/memoryReserveDivisor)
-	}
-}
-
-// relieveMemoryPressure kills half of the idle sandboxes if memory is low.
-func (h *Host) relieveMemoryPressure() {
-	counts := h.slots.GetCounts()
-	if counts.Busy()+counts.Idle == 0 && !h.memory.isLow.Load() {
-		return
-	}
-	if h.memory.refresh(); h.memory.isLow.Load() {
-		h.slots.EvictIdle((counts.Idle + 1) / 2)
-	}
-}
-
-func (h *Host) hasMemory() bool { return !h.memory.isLow.Load() }
 
 func (h *Host) canRestore() bool { return h.hasMemory() && !h.versions.IsCongested() }
 
@@ -70,6 +36,18 @@ func (h schedulerInterface) Prefetch(ctx context.Context, version *wire.Version)
 	return h.versions.Prefetch(ctx, version)
 }
 
+func (h schedulerInterface) Advise(version *wire.Version, advice session.Advice) {
+	if !h.canRun(version) {
+		return
+	}
+	if len(advice.Peers) > 0 {
+		h.versions.AskPeers(version, advice.Peers)
+	}
+	if advice.Fill {
+		h.versions.Fill(version)
+	}
+}
+
 func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {
 	for _, slot := range h.slots.Prewarm(version, sandboxCount, hold) {
 		if _, restoreErr := slot.WaitRestored(ctx); restoreErr != nil {
@@ -87,14 +65,17 @@ func (h schedulerInterface) GetLoad() session.Load {
 	return session.Load{
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
+		CoreCount: runtime.NumCPU(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
 	}
 }
 
 func (h schedulerInterface) GetVersionState(manifest chunk.Hash) session.VersionState {
 	counts, state := h.slots.GetVersionCounts(manifest), h.versions.GetState(manifest)
+	residency := h.versions.GetResidency(manifest)
 	return session.VersionState{
 		BusyCount: counts.Busy(), IdleCount: counts.Idle,
 		Cached: state == versions.StateCached, Loading: state == versions.StateLoading,
+		StoredPermille: residency.StoredPermille, InstalledPermille: residency.InstalledPermille,
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/host/builder"
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/fill"
@@ -129,10 +130,13 @@ func New(config Config) (*Host, error) {
 	})
 	stageSeconds := newStageHistogram(config.Metrics)
 	h.versions = versions.New(versions.Config{
-		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, PublishWorkingSet: h.publishWorkingSet,
+		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, FetchSample: h.fetchSample,
+		Directory: filepath.Join(config.DataDirectory, "residency"), CacheBytes: config.CacheBytes, DisableFill: config.DisableFill,
 		Processors: h.processors, OnChange: h.sessions.MarkChanged, OnCongestionChange: h.sessions.MarkLoadChanged,
 		StageSeconds: stageSeconds, Logger: config.Logger,
 	})
+	h.memory.headroom = cgroup.FindHeadroom()
+	h.updateMemoryBudget()
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
 		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
 		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
@@ -266,6 +270,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
 		h.versions.SampleCPU(now)
+		h.updateMemoryBudget()
 		h.relieveMemoryPressure()
 		if isExhausted := !h.canRestore(); isExhausted != wasExhausted {
 			wasExhausted = isExhausted

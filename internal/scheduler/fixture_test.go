@@ -91,6 +91,8 @@ func (h *fakeHost) Prefetch(context.Context, *wire.Version) error {
 	return nil
 }
 
+func (*fakeHost) Advise(*wire.Version, session.Advice) {}
+
 func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) (int, error) {
 	h.update(func() { h.state.IdleCount = sandboxCount })
 	return sandboxCount, nil

@@ -79,6 +79,103 @@ func (ReleaseStatus) EnumDescriptor() ([]byte, []int) {
 	return file_host_proto_rawDescGZIP(), []int{0}
 }
 
+type FaultSampleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultSampleRequest) Reset() {
+	*x = FaultSampleRequest{}
+	mi := &file_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultSampleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultSampleRequest) ProtoMessage() {}
+
+func (x *FaultSampleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultSampleRequest.ProtoReflect.Descriptor instead.
+func (*FaultSampleRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FaultSampleRequest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+type FaultSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel lists with one element per page.
+	Nodes         []uint32 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	PageIndexes   []uint32 `protobuf:"varint,2,rep,packed,name=page_indexes,json=pageIndexes,proto3" json:"page_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultSample) Reset() {
+	*x = FaultSample{}
+	mi := &file_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultSample) ProtoMessage() {}
+
+func (x *FaultSample) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultSample.ProtoReflect.Descriptor instead.
+func (*FaultSample) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FaultSample) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *FaultSample) GetPageIndexes() []uint32 {
+	if x != nil {
+		return x.PageIndexes
+	}
+	return nil
+}
+
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -97,7 +194,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +206,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +219,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{0}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReleaseRequest) GetRun() *RunID {
@@ -193,7 +290,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +302,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +315,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReleaseResponse) GetStatus() ReleaseStatus {
@@ -249,7 +346,7 @@ type BuildSpec struct {
 
 func (x *BuildSpec) Reset() {
 	*x = BuildSpec{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +358,7 @@ func (x *BuildSpec) String() string {
 func (*BuildSpec) ProtoMessage() {}
 
 func (x *BuildSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +371,7 @@ func (x *BuildSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSpec.ProtoReflect.Descriptor instead.
 func (*BuildSpec) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSpec) GetFunction() string {
@@ -325,7 +422,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +434,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +447,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildRequest) GetPart() isBuildRequest_Part {
@@ -407,7 +504,7 @@ type BuildResponse struct {
 
 func (x *BuildResponse) Reset() {
 	*x = BuildResponse{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +516,7 @@ func (x *BuildResponse) String() string {
 func (*BuildResponse) ProtoMessage() {}
 
 func (x *BuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +529,7 @@ func (x *BuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResponse.ProtoReflect.Descriptor instead.
 func (*BuildResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildResponse) GetVersion() *Version {
@@ -472,7 +569,7 @@ type BuildReport struct {
 
 func (x *BuildReport) Reset() {
 	*x = BuildReport{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +581,7 @@ func (x *BuildReport) String() string {
 func (*BuildReport) ProtoMessage() {}
 
 func (x *BuildReport) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +594,7 @@ func (x *BuildReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReport.ProtoReflect.Descriptor instead.
 func (*BuildReport) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildReport) GetOutput() []byte {
@@ -542,7 +639,7 @@ type WarmupFailure struct {
 
 func (x *WarmupFailure) Reset() {
 	*x = WarmupFailure{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +651,7 @@ func (x *WarmupFailure) String() string {
 func (*WarmupFailure) ProtoMessage() {}
 
 func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +664,7 @@ func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
 func (*WarmupFailure) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WarmupFailure) GetEventNumber() uint32 {
@@ -603,7 +700,12 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"\x91\x02\n" +
+	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"0\n" +
+	"\x12FaultSampleRequest\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
+	"\vFaultSample\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x91\x02\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -650,10 +752,11 @@ const file_host_proto_rawDesc = "" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +
 	"\x17RELEASE_STATUS_REJECTED\x10\x02\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_WRONG_EPOCH\x10\x03\x12\x1d\n" +
-	"\x19RELEASE_STATUS_STALE_TERM\x10\x042\x82\x01\n" +
+	"\x19RELEASE_STATUS_STALE_TERM\x10\x042\xc9\x01\n" +
 	"\x04Host\x12>\n" +
 	"\aRelease\x12\x18.burst.v1.ReleaseRequest\x1a\x19.burst.v1.ReleaseResponse\x12:\n" +
-	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01\x12E\n" +
+	"\x0eGetFaultSample\x12\x1c.burst.v1.FaultSampleRequest\x1a\x15.burst.v1.FaultSampleB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -668,37 +771,41 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_host_proto_goTypes = []any{
-	(ReleaseStatus)(0),      // 0: burst.v1.ReleaseStatus
-	(*ReleaseRequest)(nil),  // 1: burst.v1.ReleaseRequest
-	(*ReleaseResponse)(nil), // 2: burst.v1.ReleaseResponse
-	(*BuildSpec)(nil),       // 3: burst.v1.BuildSpec
-	(*BuildRequest)(nil),    // 4: burst.v1.BuildRequest
-	(*BuildResponse)(nil),   // 5: burst.v1.BuildResponse
-	(*BuildReport)(nil),     // 6: burst.v1.BuildReport
-	(*WarmupFailure)(nil),   // 7: burst.v1.WarmupFailure
-	nil,                     // 8: burst.v1.BuildSpec.EnvEntry
-	(*RunID)(nil),           // 9: burst.v1.RunID
-	(*Version)(nil),         // 10: burst.v1.Version
-	(*FunctionConfig)(nil),  // 11: burst.v1.FunctionConfig
+	(ReleaseStatus)(0),         // 0: burst.v1.ReleaseStatus
+	(*FaultSampleRequest)(nil), // 1: burst.v1.FaultSampleRequest
+	(*FaultSample)(nil),        // 2: burst.v1.FaultSample
+	(*ReleaseRequest)(nil),     // 3: burst.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),    // 4: burst.v1.ReleaseResponse
+	(*BuildSpec)(nil),          // 5: burst.v1.BuildSpec
+	(*BuildRequest)(nil),       // 6: burst.v1.BuildRequest
+	(*BuildResponse)(nil),      // 7: burst.v1.BuildResponse
+	(*BuildReport)(nil),        // 8: burst.v1.BuildReport
+	(*WarmupFailure)(nil),      // 9: burst.v1.WarmupFailure
+	nil,                        // 10: burst.v1.BuildSpec.EnvEntry
+	(*RunID)(nil),              // 11: burst.v1.RunID
+	(*Version)(nil),            // 12: burst.v1.Version
+	(*FunctionConfig)(nil),     // 13: burst.v1.FunctionConfig
 }
 var file_host_proto_depIdxs = []int32{
-	9,  // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	10, // 1: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
+	11, // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
+	12, // 1: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
 	0,  // 2: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	11, // 3: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	8,  // 4: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
-	3,  // 5: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	10, // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	6,  // 7: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	7,  // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	1,  // 9: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
-	4,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	2,  // 11: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
-	5,  // 12: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
+	13, // 3: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	10, // 4: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	5,  // 5: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
+	12, // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	8,  // 7: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	9,  // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	3,  // 9: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
+	6,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	1,  // 11: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	4,  // 12: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
+	7,  // 13: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	2,  // 14: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -710,7 +817,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_host_proto_msgTypes[3].OneofWrappers = []any{
+	file_host_proto_msgTypes[5].OneofWrappers = []any{
 		(*BuildRequest_Spec)(nil),
 		(*BuildRequest_Bundle)(nil),
 	}
@@ -720,7 +827,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

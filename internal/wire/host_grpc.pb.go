@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Host_Release_FullMethodName = "/burst.v1.Host/Release"
-	Host_Build_FullMethodName   = "/burst.v1.Host/Build"
+	Host_Release_FullMethodName        = "/burst.v1.Host/Release"
+	Host_Build_FullMethodName          = "/burst.v1.Host/Build"
+	Host_GetFaultSample_FullMethodName = "/burst.v1.Host/GetFaultSample"
 )
 
 // HostClient is the client API for Host service.
@@ -35,6 +36,8 @@ type HostClient interface {
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[BuildRequest, BuildResponse], error)
+	// GetFaultSample returns the pages of a version on which this host or its peers have faulted, earliest first.
+	GetFaultSample(ctx context.Context, in *FaultSampleRequest, opts ...grpc.CallOption) (*FaultSample, error)
 }
 
 type hostClient struct {
@@ -68,6 +71,16 @@ func (c *hostClient) Build(ctx context.Context, opts ...grpc.CallOption) (grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Host_BuildClient = grpc.ClientStreamingClient[BuildRequest, BuildResponse]
 
+func (c *hostClient) GetFaultSample(ctx context.Context, in *FaultSampleRequest, opts ...grpc.CallOption) (*FaultSample, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FaultSample)
+	err := c.cc.Invoke(ctx, Host_GetFaultSample_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // HostServer is the server API for Host service.
 // All implementations must embed UnimplementedHostServer
 // for forward compatibility.
@@ -80,6 +93,8 @@ type HostServer interface {
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
 	Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error
+	// GetFaultSample returns the pages of a version on which this host or its peers have faulted, earliest first.
+	GetFaultSample(context.Context, *FaultSampleRequest) (*FaultSample, error)
 	mustEmbedUnimplementedHostServer()
 }
 
@@ -95,6 +110,9 @@ func (UnimplementedHostServer) Release(context.Context, *ReleaseRequest) (*Relea
 }
 func (UnimplementedHostServer) Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error {
 	return status.Error(codes.Unimplemented, "method Build not implemented")
+}
+func (UnimplementedHostServer) GetFaultSample(context.Context, *FaultSampleRequest) (*FaultSample, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFaultSample not implemented")
 }
 func (UnimplementedHostServer) mustEmbedUnimplementedHostServer() {}
 func (UnimplementedHostServer) testEmbeddedByValue()              {}
@@ -142,6 +160,24 @@ func _Host_Build_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Host_BuildServer = grpc.ClientStreamingServer[BuildRequest, BuildResponse]
 
+func _Host_GetFaultSample_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FaultSampleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServer).GetFaultSample(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Host_GetFaultSample_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServer).GetFaultSample(ctx, req.(*FaultSampleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Host_ServiceDesc is the grpc.ServiceDesc for Host service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -152,6 +188,10 @@ var Host_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Host_Release_Handler,
+		},
+		{
+			MethodName: "GetFaultSample",
+			Handler:    _Host_GetFaultSample_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -177,32 +177,6 @@ func TestHostWithFullDiskRunsFunctionsAndDeclinesBuilds(t *testing.T) {
 	require.Contains(t, string(logs), "hashing [[0, 4194304]]")
 }
 
-func TestWorkingSetIsLearnedWithoutKeyedPages(t *testing.T) {
-	const commonBytes, keyedBytes = 2 << 20, 8 << 20
-	cluster := startCluster(t, localcluster.Options{Hosts: 1})
-	function := cluster.deployTable(t, 64<<20)
-	var learnedBytes uint64
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		// A pause between samples ends an attempt to learn. Dropping the caches starts another.
-		require.NoError(collect, cluster.DropCaches(t.Context()))
-		for key := range 5 {
-			start := (key + 1) * (keyedBytes + 2<<20)
-			event, expected := function.getCase([2]int{0, commonBytes}, [2]int{start, start + keyedBytes})
-			invocation, err := cluster.client.Invoke(t.Context(), client.Request{Function: "table", Event: []byte(event)})
-			require.NoError(collect, err)
-			assert.Equal(t, expected, string(invocation.Body))
-		}
-		require.EventuallyWithT(collect, func(collect *assert.CollectT) {
-			version, err := cluster.client.GetVersion(t.Context(), "table", function.Version.Version)
-			require.NoError(collect, err)
-			learnedBytes = version.WorkingSetBytes - function.WorkingSetBytes
-			require.Positive(collect, learnedBytes)
-		}, 10*time.Second, pollInterval)
-	}, waitTimeout, pollInterval)
-	require.Greater(t, learnedBytes, uint64(commonBytes))
-	require.Less(t, learnedBytes, uint64(keyedBytes))
-}
-
 func TestGoDeployRecordsWorkingSetWithoutRunningHandler(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 1})
 	var runCount atomic.Int64

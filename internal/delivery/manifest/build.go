@@ -37,6 +37,7 @@ type encodeTask struct {
 type dataChunk struct {
 	rangeIndex   uint32
 	hash, digest chunk.Hash
+	weight       uint8
 }
 
 // Builder turns directory trees into manifests. Concurrent use is safe.
@@ -49,6 +50,7 @@ type Builder struct {
 type build struct {
 	*Builder
 	chunkWriter
+	estimate      EstimateFunc
 	snapshotBytes atomic.Int64
 }
 
@@ -63,6 +65,11 @@ func NewBuilder(chunkSize int) (*Builder, error) {
 // Build writes the tree at directory to sink, using all cores. The tree must not change meanwhile.
 // Hard links become separate files.
 func (b *Builder) Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, error) {
+	return b.BuildWithPrior(ctx, directory, sink, func(string, int64, []byte) uint8 { return defaultWeight })
+}
+
+// BuildWithPrior is Build, and records the weight that estimate gives each data chunk.
+func (b *Builder) BuildWithPrior(ctx context.Context, directory string, sink chunk.Sink, estimate EstimateFunc) (Summary, error) {
 	defer b.encodings.restartExpiry()
 	tree, err := scanTree(directory)
 	if err != nil {
@@ -72,7 +79,7 @@ func (b *Builder) Build(ctx context.Context, directory string, sink chunk.Sink) 
 	if err != nil {
 		return Summary{}, fmt.Errorf("find holes: %w", err)
 	}
-	current := &build{Builder: b, chunkWriter: chunkWriter{sink: sink}}
+	current := &build{Builder: b, chunkWriter: chunkWriter{sink: sink}, estimate: estimate}
 	err = forEachParallel(ctx, len(tasks), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		return current.encodeRanges(ctx, &tasks[index])
 	})
@@ -133,13 +140,13 @@ func (b *build) encodeRanges(ctx context.Context, task *encodeTask) error {
 			return err
 		}
 		b.snapshotBytes.Add(int64(nonzeroBytes))
-		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, digest})
+		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, digest, b.estimate(task.path, offset, buffer[:length])})
 	}
 	return nil
 }
 
-// numberChunks records each file's extents and returns the hashes and digests of all data chunks.
-func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash) {
+// numberChunks records each file's extents and returns the hashes, digests and weights of all data chunks.
+func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash, weights []byte) {
 	var endRange uint32
 	for _, task := range tasks {
 		node := task.node
@@ -151,14 +158,14 @@ func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash) {
 			}
 			node.Extents[len(node.Extents)-1]++
 			endRange = encoded.rangeIndex + 1
-			hashes, digests = append(hashes, encoded.hash), append(digests, encoded.digest)
+			hashes, digests, weights = append(hashes, encoded.hash), append(digests, encoded.digest), append(weights, encoded.weight)
 		}
 	}
-	return hashes, digests
+	return hashes, digests, weights
 }
 
 func (b *build) writeManifest(ctx context.Context, tree *scannedTree, tasks []encodeTask) (hash chunk.Hash, err error) {
-	hashes, digests := numberChunks(tasks)
+	hashes, digests, weights := numberChunks(tasks)
 	if len(hashes) > maxDataChunkCount {
 		return hash, fmt.Errorf("snapshot has %d data chunks, limit is %d", len(hashes), maxDataChunkCount)
 	}
@@ -167,7 +174,8 @@ func (b *build) writeManifest(ctx context.Context, tree *scannedTree, tasks []en
 		FormatVersion: formatVersion, ChunkHeight: uint32(b.chunkHeight),
 		DataChunkCount: uint32(len(hashes)), PageRoot: pageRoot[:],
 	}
-	if root.TreeChunks, err = b.writeMessageBlob(ctx, &manifestpb.Tree{Nodes: tree.nodes}); err != nil {
+	prior := &manifestpb.UsePrior{FormatVersion: priorFormatVersion, Weights: weights}
+	if root.TreeChunks, err = b.writeMessageBlob(ctx, &manifestpb.Tree{Nodes: tree.nodes, UsePrior: prior}); err != nil {
 		return hash, err
 	}
 	if root.TableChunks, err = b.writeBlob(ctx, chunk.JoinHashes(hashes)); err != nil {

@@ -68,6 +68,8 @@ type Manifest struct {
 	source   chunk.Source
 	nodes    []Node
 	segments []tableSegment
+	// weights is nil for a version without a prior.
+	weights []byte
 }
 
 // tableSegment is one chunk of the chunk table. Its mutex lets concurrent readers share a fetch.
@@ -113,7 +115,7 @@ func (r *Root) LoadTree(ctx context.Context, source chunk.Source) (*Manifest, er
 		return nil, fmt.Errorf("decode tree of manifest %s: %w", r.Hash, err)
 	}
 	segments := make([]tableSegment, len(r.TableChunks))
-	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments}, nil
+	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments, weights: r.decodePrior(tree.UsePrior)}, nil
 }
 
 // PagesPerChunk returns the number of pages that a data chunk covers.
@@ -127,12 +129,12 @@ func (r *Root) DataChunkCount() int { return r.dataChunkCount }
 
 // ReadChunk appends data chunk chunkIndex to dst, padded with zeros to ChunkSize.
 func (m *Manifest) ReadChunk(ctx context.Context, dst []byte, chunkIndex int) ([]byte, error) {
-	segment, err := m.getSegment(ctx, chunkIndex/hashesPerSegment)
+	hash, err := m.GetChunkHash(ctx, chunkIndex)
 	if err != nil {
 		return nil, err
 	}
 	end := len(dst) + m.ChunkSize()
-	dst, err = readChunk(ctx, m.source, dst, segment[chunkIndex%hashesPerSegment])
+	dst, err = readChunk(ctx, m.source, dst, hash)
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +142,15 @@ func (m *Manifest) ReadChunk(ctx context.Context, dst []byte, chunkIndex int) ([
 		return nil, newInvalidError("data chunk %d exceeds %d bytes", chunkIndex, m.ChunkSize())
 	}
 	return append(dst, make([]byte, end-len(dst))...), nil
+}
+
+// GetChunkHash returns the hash of a data chunk. It fetches that segment of the chunk table if necessary.
+func (m *Manifest) GetChunkHash(ctx context.Context, chunkIndex int) (chunk.Hash, error) {
+	segment, err := m.getSegment(ctx, chunkIndex/hashesPerSegment)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	return segment[chunkIndex%hashesPerSegment], nil
 }
 
 // LoadTable reads the whole chunk table, so that ReadChunk needs only one fetch from then on.

@@ -195,7 +195,11 @@ func (b *build) chunkSnapshot(ctx context.Context) error {
 	if err := buildinput.SaveSpec(b.directory, b.spec); err != nil {
 		return err
 	}
-	summary, err := b.manifests.Build(ctx, b.directory, b.spool)
+	estimate, err := loadUsePrior(b.directory)
+	if err != nil {
+		return err
+	}
+	summary, err := b.manifests.BuildWithPrior(ctx, b.directory, b.spool, estimate)
 	b.version.Manifest = summary.Hash[:]
 	b.version.SnapshotBytes, b.version.StoredBytes = uint64(summary.SnapshotBytes), uint64(summary.StoredBytes)
 	return err

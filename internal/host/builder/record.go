@@ -34,7 +34,7 @@ func (b *build) recordWorkingSets(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	volume, err := b.FileSystem.OpenVolume(ctx, imagefs.VolumeConfig{
-		Manifest: chunk.Hash(b.version.Manifest), Source: b.spool, OnReadError: cancel, DisableReadahead: true,
+		Manifest: chunk.Hash(b.version.Manifest), Source: b.spool, OnReadError: cancel,
 	})
 	if err != nil {
 		return err

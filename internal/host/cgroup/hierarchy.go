@@ -15,6 +15,7 @@ type version struct {
 	memoryLimitFile, unlimitedMemory string
 	swapFile, attachFile             string
 	oomKills, limitHits              counter
+	usage, activeFile, inactiveFile  counter
 }
 
 // counter locates a number in a cgroup's file.
@@ -24,10 +25,12 @@ var (
 	version1 = version{
 		memoryLimitFile: "memory.limit_in_bytes", unlimitedMemory: "-1", swapFile: "memory.swappiness", attachFile: "tasks",
 		oomKills: counter{"memory.oom_control", "oom_kill "}, limitHits: counter{"memory.failcnt", ""},
+		usage: counter{"memory.usage_in_bytes", ""}, activeFile: counter{"memory.stat", "total_active_file "}, inactiveFile: counter{"memory.stat", "total_inactive_file "},
 	}
 	version2 = version{
 		memoryLimitFile: "memory.max", unlimitedMemory: "max", swapFile: "memory.swap.max", attachFile: "cgroup.procs",
 		oomKills: counter{"memory.events", "oom_kill "}, limitHits: counter{"memory.events", "oom "},
+		usage: counter{"memory.current", ""}, activeFile: counter{"memory.stat", "active_file "}, inactiveFile: counter{"memory.stat", "inactive_file "},
 	}
 )
 

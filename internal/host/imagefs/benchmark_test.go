@@ -51,9 +51,11 @@ func mountBenchmark(b *testing.B) (*imagefs.FileSystem, *manifesttest.Snapshot) 
 	return fileSystem, snapshot
 }
 
-func getCPUTime() time.Duration {
+func getCPUTime() time.Duration { return getCPUTimeOf(syscall.RUSAGE_SELF) }
+
+func getCPUTimeOf(who int) time.Duration {
 	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	_ = syscall.Getrusage(who, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -68,9 +70,11 @@ func BenchmarkColdPages(b *testing.B) {
 			var totalNs, sum int64
 			initialCPU := getCPUTime()
 			for b.Loop() {
-				volume, err := fileSystem.OpenVolume(b.Context(), imagefs.VolumeConfig{
-					Manifest: snapshot.Hash, Source: snapshot.Store, DisableReadahead: pattern.disableReadahead,
-				})
+				config := imagefs.VolumeConfig{Manifest: snapshot.Hash, Source: snapshot.Store}
+				if !pattern.disableReadahead {
+					config.Subscribe = subscribeTo(snapshot.Store)
+				}
+				volume, err := fileSystem.OpenVolume(b.Context(), config)
 				require.NoError(b, err)
 				toucher := exec.Command(os.Args[0], filepath.Join(volume.Directory(), "memory"), fmt.Sprint(pattern.stride), fmt.Sprint(pattern.pageCount))
 				toucher.Env = []string{toucherVariable + "=1"}
@@ -108,4 +112,18 @@ func BenchmarkOpenWorkingSet(b *testing.B) {
 	}
 	b.ReportMetric(float64(getCPUTime()-initialCPU)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(storedBytes), "stored-bytes")
+}
+
+// BenchmarkFill installs 300 MiB from memory, and reports the CPU time of the host and of its installer.
+func BenchmarkFill(b *testing.B) {
+	fileSystem, snapshot := mountBenchmark(b)
+	initialCPU, initialChildCPU := getCPUTime(), getCPUTimeOf(syscall.RUSAGE_CHILDREN)
+	for b.Loop() {
+		volume, err := fileSystem.OpenVolume(b.Context(), imagefs.VolumeConfig{Manifest: snapshot.Hash, Source: snapshot.Store, Subscribe: subscribeTo(snapshot.Store)})
+		require.NoError(b, err)
+		require.NoError(b, volume.Fill(b.Context(), snapshot.Rank(nil).Weighted))
+		volume.Close()
+	}
+	b.ReportMetric(float64(getCPUTime()-initialCPU)/float64(b.N), "host-cpu-ns/op")
+	b.ReportMetric(float64(getCPUTimeOf(syscall.RUSAGE_CHILDREN)-initialChildCPU)/float64(b.N), "installer-cpu-ns/op")
 }

@@ -7,7 +7,10 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+// The spare capacity of a buffer lets the decompressor use its fastest copy loop.
+var bufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, chunk.Size+64)) }}
+
+func acquireBuffer() *[]byte { return bufferPool.Get().(*[]byte) }
 
 // blockKey names a pack of set or, if set is nil, a data chunk.
 type blockKey struct {
@@ -52,11 +55,7 @@ func (v *Volume) acquireBlock(key blockKey) (*block, error) {
 
 func (v *Volume) loadBlock(b *block) {
 	defer close(b.loaded)
-	b.data = bufferPool.Get().(*[]byte)
-	if *b.data == nil {
-		// The spare capacity lets the decompressor use its fastest copy loop.
-		*b.data = make([]byte, 0, chunk.Size+64)
-	}
+	b.data = acquireBuffer()
 	if b.key.set != nil {
 		*b.data, b.err = b.key.set.ReadPack(v.ctx, *b.data, b.key.index)
 	} else {

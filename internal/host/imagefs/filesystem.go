@@ -30,8 +30,8 @@ import (
 const (
 	devicePath          = "/dev/fuse"
 	defaultFetchTimeout = 15 * time.Second
-	// maxRangeInstalls bounds the chunks that are being fetched or installed ahead of a fault.
-	maxRangeInstalls = 64
+	// maxReadaheadWindows bounds the windows that are being fetched or installed.
+	maxReadaheadWindows = 32
 )
 
 // Config configures a FileSystem.
@@ -46,13 +46,15 @@ type Config struct {
 
 // FileSystem is one mount. Concurrent use is safe.
 type FileSystem struct {
-	directory    string
-	fetchTimeout time.Duration
-	logger       *slog.Logger
-	metrics      *metrics
-	notifier     *notifier
-	installSlots *semaphore.Weighted
-	connection   *connection
+	directory                      string
+	fetchTimeout                   time.Duration
+	logger                         *slog.Logger
+	metrics                        *metrics
+	notifier                       *notifier
+	readaheadSlots, installerSlots *semaphore.Weighted
+	// device is the descriptor that connection owns.
+	device     int
+	connection *connection
 
 	mutex         sync.RWMutex
 	lastVolumeID  uint32
@@ -67,18 +69,20 @@ func Mount(config Config) (*FileSystem, error) {
 		return nil, err
 	}
 	f := &FileSystem{
-		directory:     directory,
-		fetchTimeout:  cmp.Or(config.FetchTimeout, defaultFetchTimeout),
-		logger:        cmp.Or(config.Logger, slog.Default()),
-		metrics:       newMetrics(config.Metrics),
-		installSlots:  semaphore.NewWeighted(maxRangeInstalls),
-		volumesByID:   map[uint32]*Volume{},
-		volumesByName: map[string]*Volume{},
+		directory:      directory,
+		fetchTimeout:   cmp.Or(config.FetchTimeout, defaultFetchTimeout),
+		logger:         cmp.Or(config.Logger, slog.Default()),
+		metrics:        newMetrics(config.Metrics),
+		readaheadSlots: semaphore.NewWeighted(maxReadaheadWindows),
+		installerSlots: semaphore.NewWeighted(maxInstallerCount),
+		volumesByID:    map[uint32]*Volume{},
+		volumesByName:  map[string]*Volume{},
 	}
 	device, err := mountDevice(directory)
 	if err != nil {
 		return nil, err
 	}
+	f.device = device
 	f.connection = startConnection(device, newServer(f), f.logger)
 	if f.notifier, err = startNotifier(device); err != nil {
 		return nil, errors.Join(err, unmount(directory), f.connection.close())

@@ -64,6 +64,20 @@ func (f *fixture) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 	return f.Store.Get(ctx, hash)
 }
 
+// subscribeTo returns a bulk path that reads source.
+func subscribeTo(source chunk.Source) imagefs.SubscribeFunc {
+	return func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+		for index, hash := range hashes {
+			stored, err := source.Get(ctx, hash)
+			if err != nil {
+				return err
+			}
+			deliver(index, stored)
+		}
+		return nil
+	}
+}
+
 func (f *fixture) openVolume(config imagefs.VolumeConfig) *imagefs.Volume {
 	config.Manifest = f.Hash
 	if config.Source == nil {
@@ -124,7 +138,7 @@ func runShell(t *testing.T, directory, script string) string {
 
 func TestVolumeMatchesDirectory(t *testing.T) {
 	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{})
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	const describe = `(find . -printf '%p %y %m %U %T@ %l\n'; find . -type f | xargs sha256sum; root/link) | sort`
 	require.Equal(t, runShell(t, f.directory, describe), runShell(t, volume.Directory(), describe))
 	require.Error(t, newShell(volume.Directory(), "echo x >memory").Run())
@@ -138,7 +152,7 @@ func TestVolumeMatchesDirectory(t *testing.T) {
 
 func TestWarmAccessSendsNoRequest(t *testing.T) {
 	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{})
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	const script = "cksum memory root/link && root/link && ls root/lib && test ! -e root/absent"
 	runShell(t, volume.Directory(), script)
 	expected := f.getCount("burst_image_requests_total")
@@ -207,18 +221,9 @@ func TestBadWorkingSetsAreSkipped(t *testing.T) {
 	require.Equal(t, 2, f.getCount("burst_image_skipped_working_sets_total"))
 }
 
-func TestLaterWorkingSetIsInstalled(t *testing.T) {
-	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{})
-	volume.AddWorkingSets(f.buildWorkingSet(f.ListPages(t, "memory", 5, 150, 900)))
-	require.Eventually(t, func() bool { return f.getCount("burst_image_installed_pages_total") == 3 }, waitTimeout, time.Millisecond)
-	f.readPages(volume, 5, 150, 900)
-	require.Zero(t, f.getFaultCount())
-}
-
 func TestOnlyRepeatedFaultsInstallMorePages(t *testing.T) {
 	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{})
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	f.readPages(volume, 3, 500, 1000)
 	require.Zero(t, f.getCount("burst_image_installed_pages_total"))
 	f.readPages(volume, 1001)
@@ -227,18 +232,13 @@ func TestOnlyRepeatedFaultsInstallMorePages(t *testing.T) {
 	require.Equal(t, 4, f.getFaultCount())
 }
 
-func TestTraceIsExactAndSeesEvictedPagesAgain(t *testing.T) {
+func TestTraceIsExact(t *testing.T) {
 	f := newFixture(t, 0)
-	volume := f.openVolume(imagefs.VolumeConfig{DisableReadahead: true, WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 9))})
+	volume := f.openVolume(imagefs.VolumeConfig{WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 9))})
 	require.NoError(t, volume.WaitStartable(t.Context()))
 	volume.StartTrace()
 	f.readPages(volume, 700, 9, 3, 150, 4, 700)
 	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), volume.StopTrace())
-
-	volume.EvictPages(f.ListPages(t, "memory", 3, 4, 9))
-	volume.StartTrace()
-	f.readPages(volume, 700, 9, 4)
-	require.Equal(t, f.ListPages(t, "memory", 4), volume.StopTrace())
 }
 
 func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {

@@ -41,13 +41,14 @@ func runBlockedServer(t *testing.T) {
 			}
 			return f.Store.Get(ctx, hash)
 		}),
+		Subscribe: subscribeTo(f.Store),
 	})
 	// Like a sandbox, the reader dies with the server.
 	reader := newShell(volume.Directory(), "exec cat memory")
 	reader.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, reader.Start())
 	<-faulted
-	volume.AddWorkingSets(f.buildWorkingSet(f.ListPages(t, "memory", 0)))
+	go volume.InstallRanges(f.ListPages(t, "memory", 0))
 	fmt.Println(listener.Addr())
 	time.Sleep(time.Hour)
 }

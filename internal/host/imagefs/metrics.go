@@ -9,6 +9,7 @@ type metrics struct {
 	volumes                         prometheus.Gauge
 	requests, readErrors            prometheus.Counter
 	workingSetPages, readaheadPages prometheus.Counter
+	samplePages, fillPages          prometheus.Counter
 	skippedWorkingSets              prometheus.Counter
 	faultSeconds                    prometheus.Histogram
 }
@@ -28,6 +29,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		skippedWorkingSets: newCounter("burst_image_skipped_working_sets_total", "Working sets that were missing or invalid."),
 		workingSetPages:    installedPages.WithLabelValues("working_set"),
 		readaheadPages:     installedPages.WithLabelValues("readahead"),
+		samplePages:        installedPages.WithLabelValues("sample"),
+		fillPages:          installedPages.WithLabelValues("fill"),
 		faultSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "burst_image_fault_seconds", Help: "Time to serve a page fault.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 2, 18),

@@ -17,6 +17,7 @@ import (
 const (
 	// notifierThreadCount is two so that one locked page does not delay every notification.
 	notifierThreadCount = 2
+	maxQueuedJobs       = 64
 	// ioctlCloneDevice is FUSE_DEV_IOC_CLONE.
 	ioctlCloneDevice = 0x8004e500
 )
@@ -39,7 +40,7 @@ type notifier struct {
 type notifyDevice int
 
 func startNotifier(serverDevice int) (*notifier, error) {
-	n := &notifier{jobs: make(chan func(notifyDevice)), stopped: make(chan struct{})}
+	n := &notifier{jobs: make(chan func(notifyDevice), maxQueuedJobs), stopped: make(chan struct{})}
 	for range notifierThreadCount {
 		started := make(chan error)
 		n.threads.Go(func() {
@@ -78,12 +79,9 @@ func isolateThread(serverDevice int) (notifyDevice, error) {
 	if err := errors.Join(reader.Close(), writer.Close(), unix.Unshare(unix.CLONE_FILES)); err != nil {
 		return 0, fmt.Errorf("unshare descriptor table: %w", err)
 	}
-	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	device, err := cloneDevice(serverDevice)
 	if err != nil {
-		return 0, fmt.Errorf("open %s: %w", devicePath, err)
-	}
-	if err := unix.IoctlSetPointerInt(device, ioctlCloneDevice, serverDevice); err != nil {
-		return 0, fmt.Errorf("clone FUSE device: %w", err)
+		return 0, err
 	}
 	entries, err := os.ReadDir("/proc/thread-self/fd")
 	if err != nil {
@@ -100,14 +98,41 @@ func isolateThread(serverDevice int) (notifyDevice, error) {
 	return notifyDevice(device), nil
 }
 
+// cloneDevice returns another descriptor of serverDevice's connection, with its own list of requests in progress.
+func cloneDevice(serverDevice int) (int, error) {
+	device, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", devicePath, err)
+	}
+	if err := unix.IoctlSetPointerInt(device, ioctlCloneDevice, serverDevice); err != nil {
+		unix.Close(device)
+		return 0, fmt.Errorf("clone FUSE device: %w", err)
+	}
+	return device, nil
+}
+
+// tryStart is run without the wait. It returns false, and drops job, if the queue is full.
+func (n *notifier) tryStart(job func(notifyDevice)) bool {
+	select {
+	case n.jobs <- job:
+		return true
+	default:
+		return false
+	}
+}
+
 // run calls job on a notifier thread and waits for it. It does nothing after stop.
 // job must not use any descriptor but the given one, so it must not log.
 func (n *notifier) run(job func(notifyDevice)) {
 	done := make(chan struct{})
 	select {
 	case n.jobs <- func(device notifyDevice) { job(device); close(done) }:
-		<-done
 	case <-n.stopped:
+	}
+	select {
+	case <-done:
+	case <-n.stopped:
+		n.threads.Wait()
 	}
 }
 
@@ -119,10 +144,6 @@ func (n *notifier) stop() {
 // storePages puts data in the page cache. It returns ENOENT if the kernel does not have the inode.
 func (d notifyDevice) storePages(inode uint64, offset int64, data []byte) error {
 	return d.writeNotification(fuse.NOTIFY_STORE_CACHE, data, inode, uint64(offset), uint64(len(data)))
-}
-
-func (d notifyDevice) invalidatePages(inode uint64, offset int64, length int) error {
-	return d.writeNotification(fuse.NOTIFY_INVAL_INODE, nil, inode, uint64(offset), uint64(length))
 }
 
 func (d notifyDevice) invalidateEntry(parentInode uint64, name string) error {

@@ -45,16 +45,22 @@ func (v *Volume) readPage(page manifest.Page, buffer []byte, pageOffset int, isF
 			return nil
 		}
 	}
-	v.recordPages(page)
-	if isFault && !v.config.DisableReadahead {
-		v.startReadahead(page)
+	v.recordPage(page)
+	installsRange := isFault && v.config.Subscribe != nil && v.countFault(page)
+	start, data := v.manifest.GetRangeStart(page), zeroChunk[:]
+	release := func() {}
+	if chunkIndex, found := v.manifest.FindChunk(page); found {
+		b, err := v.acquireBlock(blockKey{index: chunkIndex})
+		if err != nil {
+			return err
+		}
+		data, release = *b.data, func() { v.blocks.release(b) }
 	}
-	chunkIndex, found := v.manifest.FindChunk(page)
-	if !found {
-		clear(buffer)
-		return nil
+	copy(buffer, data[int(page.Offset()-start.Offset())+pageOffset:])
+	if !installsRange || !v.fileSystem.notifier.tryStart(func(device notifyDevice) { v.storeNeighbours(device, page, data); release() }) {
+		release()
 	}
-	return v.copyFromBlock(blockKey{index: chunkIndex}, buffer, int(page.Offset()%int64(v.manifest.ChunkSize()))+pageOffset)
+	return nil
 }
 
 func (v *Volume) copyFromBlock(key blockKey, buffer []byte, offset int) error {

@@ -5,15 +5,20 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-// A lone fault installs one page, because most key-dependent accesses have no neighbours. Repeated
-// faults in one chunk-sized range install the range, and so does a fault at the start of a file. A fault
-// at the start of a range that follows an installed one is sequential access, and installs a window of
-// ranges that doubles each time.
+// A lone fault installs one page, because most key-dependent accesses have no neighbours. A second fault
+// in a chunk-sized range installs the range, and so does a fault at the start of a file. A fault at the
+// start of a range that follows an installed one is sequential access, and requests a window of ranges in
+// bulk. A fault in the last half of the requested ranges requests the next, larger window.
 const (
 	faultsPerInstall = 2
-	// tracedFaultsPerInstall is higher, so that a trace holds few pages that nothing touched.
-	tracedFaultsPerInstall = 8
-	maxWindowBytes         = 2 << 20
+	windowGrowth     = 4
+	maxWindowBytes   = 8 << 20
+
+	// Each invocation accounts for faults on up to rangesPerInvocation ranges. More than minScanRanges
+	// beyond that, and more than one in chunksPerScanRange of the version's chunks, are a scan.
+	rangesPerInvocation = 256
+	minScanRanges       = 512
+	chunksPerScanRange  = 48
 )
 
 var zeroChunk [chunk.Size]byte
@@ -22,79 +27,90 @@ type rangeState struct {
 	faultCount uint8
 	// windowLength is the length of the window that last included the range, or zero if none has.
 	windowLength uint16
-	isInstalling bool
+	// isRequested is set until that window is installed.
+	isRequested bool
+	isSampled   bool
 }
 
-func (v *Volume) getRangeStart(page manifest.Page) manifest.Page {
-	page.Index -= page.Index % uint32(v.manifest.PagesPerChunk())
-	return page
-}
-
-// startReadahead counts a fault on page and starts installing the ranges that it predicts.
-func (v *Volume) startReadahead(page manifest.Page) {
+// CountInvocation must be called for each invocation, so that the faults of many are not taken for a scan.
+func (v *Volume) CountInvocation() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	start := v.getRangeStart(page)
-	windowLength := v.countFaultLocked(page, start)
-	for index := range windowLength {
-		if !v.manifest.HasPage(start) {
-			return
+	// The floor keeps the credit of a few concurrent invocations.
+	v.excessFaultCount = max(v.excessFaultCount-rangesPerInvocation, -4*rangesPerInvocation)
+}
+
+// countFault starts the readahead that a fault on page predicts, and reports whether the fault should
+// install the rest of its range.
+func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	start := v.manifest.GetRangeStart(page)
+	state := v.ranges[start]
+	if state.isRequested {
+		if v.ranges[v.advanceRange(start, int(state.windowLength)/2)].windowLength == 0 {
+			v.requestWindowLocked(start, state.windowLength)
+		}
+		return false
+	}
+	v.sampleRangeLocked(start)
+	if state = v.ranges[start]; state.faultCount == 0 {
+		v.detectScanLocked()
+	}
+	state.faultCount++
+	var previous rangeState
+	if page == start && page.Index > 0 {
+		previous = v.ranges[v.advanceRange(start, -1)]
+	}
+	if installsRange = previous.windowLength > 0 || page.Index == 0 || int(state.faultCount) >= min(faultsPerInstall, v.manifest.PagesPerChunk()); installsRange {
+		state.faultCount, state.windowLength = 0, max(1, previous.windowLength)
+	}
+	v.ranges[start] = state
+	if previous.windowLength > 0 {
+		v.requestWindowLocked(start, previous.windowLength)
+	}
+	return installsRange && v.manifest.PagesPerChunk() > 1 && v.manifest.Node(page.Node).Size > manifest.PageSize
+}
+
+func (v *Volume) detectScanLocked() {
+	if v.excessFaultCount++; v.excessFaultCount > max(minScanRanges, v.manifest.DataChunkCount()/chunksPerScanRange) && v.config.OnScan != nil {
+		v.excessFaultCount = 0
+		v.config.OnScan()
+	}
+}
+
+func (v *Volume) advanceRange(start manifest.Page, rangeCount int) manifest.Page {
+	start.Index += uint32(rangeCount * v.manifest.PagesPerChunk())
+	return start
+}
+
+// requestWindowLocked starts installing the window after start, except the ranges that earlier windows included.
+func (v *Volume) requestWindowLocked(start manifest.Page, previousLength uint16) {
+	if !v.fileSystem.readaheadSlots.TryAcquire(1) {
+		return
+	}
+	length := min(windowGrowth*previousLength, uint16(maxWindowBytes/v.manifest.ChunkSize()))
+	var window []manifest.Range
+	for range length {
+		if start = v.advanceRange(start, 1); !v.manifest.HasPage(start) {
+			break
 		}
 		state := v.ranges[start]
-		if !state.isInstalling && (index == 0 || state.windowLength == 0) {
-			if !v.fileSystem.installSlots.TryAcquire(1) {
-				return
-			}
-			state.isInstalling = true
-			go v.installRange(start)
+		if state.windowLength == 0 {
+			window, state.isRequested = append(window, v.manifest.FindRange(start)), true
 		}
-		state.windowLength = windowLength
+		state.windowLength = length
 		v.ranges[start] = state
-		start.Index += uint32(v.manifest.PagesPerChunk())
 	}
-}
-
-// countFaultLocked returns the number of ranges to install.
-func (v *Volume) countFaultLocked(page, start manifest.Page) uint16 {
-	state := v.ranges[start]
-	state.faultCount++
-	v.ranges[start] = state
-	if page == start && page.Index > 0 {
-		previous := v.ranges[v.getRangeStart(manifest.Page{Node: page.Node, Index: page.Index - 1})]
-		if previous.windowLength > 0 {
-			return min(2*previous.windowLength, uint16(maxWindowBytes/v.manifest.ChunkSize()))
+	go func() {
+		defer v.fileSystem.readaheadSlots.Release(1)
+		v.installRanges(window, v.fileSystem.metrics.readaheadPages)
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		for _, installed := range window {
+			state := v.ranges[installed.Start]
+			state.isRequested = false
+			v.ranges[installed.Start] = state
 		}
-	}
-	isFileStart := page.Index == 0 && v.manifest.Node(page.Node).Size > manifest.PageSize
-	if isFileStart || int(state.faultCount) >= min(tracedFaultsPerInstall, v.manifest.PagesPerChunk()) || state.faultCount >= faultsPerInstall && v.trace == nil {
-		return 1
-	}
-	return 0
-}
-
-func (v *Volume) installRange(start manifest.Page) {
-	defer v.finishInstall(start)
-	data := zeroChunk[:]
-	if chunkIndex, found := v.manifest.FindChunk(start); found {
-		b, err := v.acquireBlock(blockKey{index: chunkIndex})
-		if err != nil {
-			return
-		}
-		defer v.blocks.release(b)
-		data = *b.data
-	}
-	pages := make([]manifest.Page, 0, v.manifest.PagesPerChunk())
-	for page := start; len(pages) < cap(pages) && v.manifest.HasPage(page); page.Index++ {
-		pages = append(pages, page)
-	}
-	v.recordPages(pages...)
-	v.storePages(pages, data)
-	v.fileSystem.metrics.readaheadPages.Add(float64(len(pages)))
-}
-
-func (v *Volume) finishInstall(start manifest.Page) {
-	v.fileSystem.installSlots.Release(1)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.ranges[start] = rangeState{windowLength: v.ranges[start].windowLength}
+	}()
 }

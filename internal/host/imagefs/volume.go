@@ -14,7 +14,7 @@ import (
 )
 
 // SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives: once, in any
-// order, and one call at a time.
+// order, and one call at a time. If deliver is nil, it only brings the chunks to the host's disk.
 type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 
 // VolumeConfig names a version and says where its chunks come from.
@@ -24,13 +24,15 @@ type VolumeConfig struct {
 	WorkingSets []chunk.Hash
 	// Source serves faults.
 	Source chunk.Source
-	// Subscribe, if set, serves the hot part of the manifest and the working sets.
+	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
+	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
 	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
 	// not wait for the reader, which cannot exit until then.
 	OnReadError func(error)
-	// DisableReadahead makes every fault install one page only, so that a trace is exact.
-	DisableReadahead bool
+	// OnScan, if set, is called when one invocation faults on so much of the version that a fill costs less
+	// than its further faults. It must not block.
+	OnScan func()
 }
 
 // Volume is one version's directory tree, with page cache of its own. Concurrent use is safe.
@@ -59,11 +61,13 @@ type Volume struct {
 	pendingPages map[manifest.Page]blockKey
 	// startPacks holds the first packs until WaitStartable, for reads through Open.
 	startPacks []*block
-	// workingSetPages holds the pages of each working set that has been requested.
-	workingSetPages map[chunk.Hash][]manifest.Page
 	// ranges is keyed by the first page of a chunk-sized range.
 	ranges map[manifest.Page]rangeState
 	trace  *pageTrace
+	// sample lists chunk-sized ranges in the order of their first fault; see AddSample.
+	sample []manifest.Page
+	// excessFaultCount is the number of faulted ranges that the invocations so far do not account for.
+	excessFaultCount int
 }
 
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.
@@ -73,17 +77,16 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 		fileSystem: f, config: config, name: rand.Text(),
 		source:  newPrefetchSource(config.Source, config.Subscribe, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
-		workingSetPages: map[chunk.Hash][]manifest.Page{},
-		ranges:          map[manifest.Page]rangeState{},
+		ranges: map[manifest.Page]rangeState{},
 	}
 	v.prefetchTable = sync.OnceFunc(v.startTablePrefetch)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, v.cancel)()
 
-	setsLoaded := make(chan []workingSetRoot, 1)
-	go func() { setsLoaded <- v.loadWorkingSetRoots(v.claimWorkingSets(config.WorkingSets)) }()
+	setsLoaded := make(chan []*manifest.WorkingSetRoot, 1)
+	go func() { setsLoaded <- v.loadWorkingSetRoots(config.WorkingSets) }()
 	root, err := manifest.LoadRoot(v.ctx, v.source, config.Manifest)
-	var sets []workingSetRoot
+	var sets []*manifest.WorkingSetRoot
 	if err == nil {
 		sets = <-setsLoaded
 		v.source.startPrefetch(v.ctx, slices.Concat(root.TreeChunks, listSetChunks(sets)))

@@ -25,51 +25,21 @@ const (
 	tableDelay = 500 * time.Millisecond
 )
 
-type workingSetRoot struct {
-	hash chunk.Hash
-	*manifest.WorkingSetRoot
-}
-
-// AddWorkingSets installs, in the background, those working sets that the volume does not know yet.
-func (v *Volume) AddWorkingSets(hashes []chunk.Hash) {
-	if hashes = v.claimWorkingSets(hashes); len(hashes) == 0 {
-		return
-	}
-	go func() {
-		roots := v.loadWorkingSetRoots(hashes)
-		v.source.startPrefetch(v.ctx, listSetChunks(roots))
-		v.installPacks(v.indexWorkingSets(roots), false, make(chan struct{}, packConcurrency))
-	}()
-}
-
-// claimWorkingSets returns the hashes that no earlier call has returned.
-func (v *Volume) claimWorkingSets(hashes []chunk.Hash) (claimed []chunk.Hash) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, hash := range hashes {
-		if _, isKnown := v.workingSetPages[hash]; !isKnown {
-			v.workingSetPages[hash] = nil
-			claimed = append(claimed, hash)
-		}
-	}
-	return claimed
-}
-
-func (v *Volume) loadWorkingSetRoots(hashes []chunk.Hash) []workingSetRoot {
-	roots := make([]workingSetRoot, len(hashes))
+func (v *Volume) loadWorkingSetRoots(hashes []chunk.Hash) []*manifest.WorkingSetRoot {
+	roots := make([]*manifest.WorkingSetRoot, len(hashes))
 	var group sync.WaitGroup
 	for index, hash := range hashes {
 		group.Go(func() {
 			root, err := manifest.LoadWorkingSetRoot(v.ctx, v.source, hash)
-			roots[index] = workingSetRoot{hash, root}
+			roots[index] = root
 			v.reportSkippedHint(err)
 		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(roots, func(root workingSetRoot) bool { return root.WorkingSetRoot == nil })
+	return slices.DeleteFunc(roots, func(root *manifest.WorkingSetRoot) bool { return root == nil })
 }
 
-func listSetChunks(sets []workingSetRoot) []chunk.Hash {
+func listSetChunks(sets []*manifest.WorkingSetRoot) []chunk.Hash {
 	var indexes, packs []chunk.Hash
 	for _, set := range sets {
 		indexes, packs = append(indexes, set.IndexChunks...), append(packs, set.PackChunks...)
@@ -77,7 +47,7 @@ func listSetChunks(sets []workingSetRoot) []chunk.Hash {
 	return append(indexes, packs...)
 }
 
-func (v *Volume) installInitialSets(roots []workingSetRoot) {
+func (v *Volume) installInitialSets(roots []*manifest.WorkingSetRoot) {
 	packs := v.indexWorkingSets(roots)
 	close(v.indexed)
 	startCount := min(len(packs), startPackCount)
@@ -106,18 +76,17 @@ func (v *Volume) startTablePrefetch() {
 }
 
 // indexWorkingSets verifies working sets, marks their pages as pending and returns their packs.
-func (v *Volume) indexWorkingSets(roots []workingSetRoot) (packs []blockKey) {
+func (v *Volume) indexWorkingSets(roots []*manifest.WorkingSetRoot) (packs []blockKey) {
 	for _, root := range roots {
-		set, err := v.manifest.LoadWorkingSet(v.ctx, root.WorkingSetRoot)
+		set, err := v.manifest.LoadWorkingSet(v.ctx, root)
 		if err != nil {
 			v.reportSkippedHint(err)
-			for _, hash := range listSetChunks([]workingSetRoot{root}) {
+			for _, hash := range listSetChunks([]*manifest.WorkingSetRoot{root}) {
 				v.source.takeDelivery(hash)
 			}
 			continue
 		}
 		v.mutex.Lock()
-		v.workingSetPages[root.hash] = set.Pages
 		if v.pendingPages == nil {
 			v.pendingPages = make(map[manifest.Page]blockKey, len(set.Pages))
 		}

@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,10 +32,6 @@ const (
 	// maxUnusedCount bounds the open versions that have no sandbox.
 	maxUnusedCount = 32
 	unusedTimeout  = 2 * time.Minute
-	// maxStoredCount bounds the closed versions that are still reported as cached, and
-	// storedChecksPerCall of them are checked against the disk cache in each EvictUnused.
-	maxStoredCount      = 8192
-	storedChecksPerCall = 8
 	// Each start, up to maxCreditedStarts, postpones a version's eviction by startCredit, so that
 	// one-off versions displace each other first.
 	startCredit       = 10 * time.Second
@@ -56,9 +54,15 @@ type Config struct {
 	Delivery   Delivery
 	// Processors, if set, is boosted while a version opens.
 	Processors *parallelism.Controller
-	// PublishWorkingSet adds pages, learned from traffic, to version's working sets.
-	PublishWorkingSet func(ctx context.Context, version *wire.Version, tree *manifest.Manifest, pages []manifest.Page) error
-	// OnChange is called, with no lock held, when a version's State changes.
+	// Directory holds a small file for each filled version.
+	Directory string
+	// CacheBytes is the capacity of the disk cache.
+	CacheBytes int64
+	// DisableFill makes the cache fetch no version whole.
+	DisableFill bool
+	// FetchSample calls GetSample on the host at address.
+	FetchSample func(ctx context.Context, address string, version chunk.Hash) ([]manifest.Page, error)
+	// OnChange is called, with no lock held, when a version's State or Residency changes.
 	OnChange func(manifest chunk.Hash)
 	// OnCongestionChange is called, with no lock held, when a start or SampleCPU changes the result of GetStartCapacity.
 	OnCongestionChange func()
@@ -79,20 +83,23 @@ const (
 
 // Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
 type Cache struct {
-	config     Config
-	goroutines sync.WaitGroup
-	starts     *startQueue
-	cpu        cpuMonitor
+	config       Config
+	goroutines   sync.WaitGroup
+	starts       *startQueue
+	cpu          cpuMonitor
+	memoryBudget atomic.Int64
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
-	// stored holds closed versions whose working sets were in the disk cache when last checked.
-	stored map[chunk.Hash]struct{}
+	// stored holds the closed or filled versions that were in the disk cache when last checked.
+	stored map[chunk.Hash]*storedVersion
 }
 
-// New returns an empty cache.
+// New returns a cache with no open version.
 func New(config Config) *Cache {
-	return &Cache{config: config, starts: newStartQueue(config.OnCongestionChange), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]struct{}{}}
+	c := &Cache{config: config, starts: newStartQueue(config.OnCongestionChange), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{}}
+	c.loadProbes()
+	return c
 }
 
 // Restore starts a sandbox of version, which it opens if necessary.
@@ -156,6 +163,19 @@ func (c *Cache) GetState(manifest chunk.Hash) State {
 	return StateLoading
 }
 
+// GetResidency returns zero for a version that has not been filled.
+func (c *Cache) GetResidency(manifest chunk.Hash) Residency {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if e := c.entries[manifest]; e != nil && e.residency != (Residency{}) {
+		return e.residency
+	}
+	if record := c.stored[manifest]; record != nil {
+		return Residency{StoredPermille: record.storedPermille}
+	}
+	return Residency{}
+}
+
 // ListVersions returns the versions that are not absent.
 func (c *Cache) ListVersions() []chunk.Hash {
 	c.mutex.Lock()
@@ -166,52 +186,48 @@ func (c *Cache) ListVersions() []chunk.Hash {
 // EvictUnused closes the versions without a sandbox that have expired or exceed their limit.
 func (c *Cache) EvictUnused(now time.Time) {
 	c.mutex.Lock()
-	var unused []*entry
-	for _, e := range c.entries {
-		if e.referenceCount == 0 {
-			unused = append(unused, e)
-		}
-	}
-	slices.SortFunc(unused, func(a, b *entry) int { return a.getCreditedTime().Compare(b.getCreditedTime()) })
+	unused := c.listUnusedLocked(now)
 	evictedCount := max(0, len(unused)-maxUnusedCount)
 	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getCreditedTime()) > unusedTimeout {
 		evictedCount++
 	}
-	for _, e := range unused[:evictedCount] {
-		if isClosed(e.installed) && len(c.stored) < maxStoredCount {
-			c.stored[e.manifest] = struct{}{}
-		}
-	}
 	c.mutex.Unlock()
-	for _, e := range unused[:evictedCount] {
-		c.retireEntry(e)
-	}
-	c.forgetStored(storedChecksPerCall, c.config.Delivery.HasChunk)
+	c.evictEntries(unused[:evictedCount])
+	c.checkStored(storedChecksPerCall, c.measureRecord)
 }
 
-// forgetStored checks up to count stored versions, chosen at random, and forgets those that fail isKept.
-// The manifest's root stands for a version's chunks, because it entered the disk cache first.
-func (c *Cache) forgetStored(count int, isKept func(manifest chunk.Hash) bool) {
-	var forgotten []chunk.Hash
-	c.mutex.Lock()
-	for manifest := range c.stored {
-		if count--; count < 0 {
-			break
-		}
-		if !isKept(manifest) {
-			delete(c.stored, manifest)
-			forgotten = append(forgotten, manifest)
+// listUnusedLocked returns the versions that may be closed, the least valuable first.
+func (c *Cache) listUnusedLocked(now time.Time) (unused []*entry) {
+	for _, e := range c.entries {
+		if e.referenceCount == 0 && (e.claimedBytes == 0 || now.Sub(e.lastUsedAt) > fillHoldTime) {
+			unused = append(unused, e)
 		}
 	}
-	c.mutex.Unlock()
-	for _, manifest := range forgotten {
-		c.config.OnChange(manifest)
+	slices.SortFunc(unused, func(a, b *entry) int { return a.getCreditedTime().Compare(b.getCreditedTime()) })
+	return unused
+}
+
+// evictEntries closes entries, whose versions count as cached from then on.
+func (c *Cache) evictEntries(entries []*entry) {
+	for _, e := range entries {
+		if isClosed(e.installed) {
+			sample := getHotSample(e.volume)
+			c.mutex.Lock()
+			record, _ := c.rememberLocked(e.manifest)
+			record.sample, record.storedPermille = sample, max(record.storedPermille, e.residency.StoredPermille)
+			c.mutex.Unlock()
+		}
+		c.retireEntry(e)
 	}
 }
 
 // Drop forgets every version. One that has sandboxes is closed when the last exits.
 func (c *Cache) Drop() {
-	c.forgetStored(maxStoredCount, func(chunk.Hash) bool { return false })
+	c.retireAll()
+	c.checkStored(math.MaxInt, func(chunk.Hash, *storedVersion) bool { return false })
+}
+
+func (c *Cache) retireAll() {
 	c.mutex.Lock()
 	entries := slices.Collect(maps.Values(c.entries))
 	c.mutex.Unlock()
@@ -222,7 +238,7 @@ func (c *Cache) Drop() {
 
 // Close closes every version. All sandboxes must have exited, and no other call may be in progress.
 func (c *Cache) Close() {
-	c.Drop()
+	c.retireAll()
 	c.goroutines.Wait()
 }
 
@@ -239,7 +255,6 @@ func (c *Cache) acquireEntry(version *wire.Version, isStart bool) *entry {
 	if isStart {
 		e.startCount++
 	}
-	e.updateLocked(version)
 	c.mutex.Unlock()
 	if !found {
 		c.config.OnChange(manifest)

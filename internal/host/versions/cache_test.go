@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -21,11 +22,12 @@ func (d *fakeDisk) HasChunk(hash chunk.Hash) bool {
 	return !isEvicted
 }
 
-// addInstalledEntry adds an open version that has no volume.
+// addInstalledEntry adds an open version that has an empty volume.
 func addInstalledEntry(cache *Cache, id byte, startCount int, lastUsedAt time.Time) *entry {
 	manifest := chunk.Hash{id}
 	e := newEntry(cache, &wire.Version{Manifest: manifest[:]})
 	e.startCount, e.lastUsedAt = startCount, lastUsedAt
+	e.volume = &imagefs.Volume{}
 	close(e.installed)
 	cache.entries[manifest] = e
 	return e
@@ -33,7 +35,7 @@ func addInstalledEntry(cache *Cache, id byte, startCount int, lastUsedAt time.Ti
 
 func TestOneOffVersionsAreClosedFirstAndStayCachedOnDisk(t *testing.T) {
 	disk, now := &fakeDisk{}, time.Now()
-	cache := New(Config{Delivery: disk, OnChange: func(chunk.Hash) {}})
+	cache := New(Config{Delivery: disk, Directory: t.TempDir(), OnChange: func(chunk.Hash) {}})
 	running := addInstalledEntry(cache, 0, 1, now.Add(-time.Hour))
 	running.referenceCount++
 	hot, oldest := addInstalledEntry(cache, 1, 1000, now.Add(-time.Minute)), addInstalledEntry(cache, 2, 1, now.Add(-time.Second))

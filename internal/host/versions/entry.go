@@ -17,46 +17,36 @@ type entry struct {
 	cache    *Cache
 	manifest chunk.Hash
 	// ctx ends when opening has failed, or when the entry is retired and has no reference.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// version is the description with the most working sets so far.
-	version atomic.Pointer[wire.Version]
-	// updated is signalled when version changes.
-	updated chan struct{}
-	// startable is closed when volume, image and learner are set, and installed when all working sets are.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	version *wire.Version
+	// startable is closed when volume and image are set, and installed when all working sets are.
 	startable, installed chan struct{}
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
-	learner              *learner
+	fillRequested        chan struct{}
+	hasAskedPeers        atomic.Bool
 
 	// The fields below are guarded by Cache.mutex.
 	referenceCount, startCount int
 	lastUsedAt                 time.Time
+	// residency is zero until a fill begins.
+	residency Residency
+	// claimedBytes is the entry's part of the memory budget.
+	claimedBytes int64
 }
 
 func newEntry(cache *Cache, version *wire.Version) *entry {
 	e := &entry{
-		cache: cache, manifest: chunk.Hash(version.Manifest), updated: make(chan struct{}, 1),
+		cache: cache, manifest: chunk.Hash(version.Manifest), version: version, fillRequested: make(chan struct{}, 1),
 		startable: make(chan struct{}), installed: make(chan struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.version.Store(version)
 	return e
 }
 
 func (e *entry) getCreditedTime() time.Time {
 	return e.lastUsedAt.Add(time.Duration(min(e.startCount, maxCreditedStarts)) * startCredit)
-}
-
-// updateLocked adopts a description that has more working sets.
-func (e *entry) updateLocked(version *wire.Version) {
-	if len(version.WorkingSets) > len(e.version.Load().WorkingSets) {
-		e.version.Store(version)
-		select {
-		case e.updated <- struct{}{}:
-		default:
-		}
-	}
 }
 
 // waitFor waits until stage is closed. The caller holds a reference.
@@ -79,27 +69,22 @@ func (e *entry) run() {
 		e.cancel(err)
 		return
 	}
-	for {
-		select {
-		case <-e.updated:
-			e.volume.AddWorkingSets(listWorkingSets(e.version.Load()))
-		case <-e.ctx.Done():
-			return
-		}
-	}
+	e.maintainResidency()
 }
 
 func (e *entry) open() (err error) {
-	config, version, startedAt := &e.cache.config, e.version.Load(), time.Now()
+	config, startedAt := &e.cache.config, time.Now()
+	previousSample := e.cache.GetSample(e.manifest)
 	defer config.Processors.Boost()()
 	e.volume, err = config.FileSystem.OpenVolume(e.ctx, imagefs.VolumeConfig{
 		Manifest:    e.manifest,
-		WorkingSets: listWorkingSets(version),
+		WorkingSets: listWorkingSets(e.version),
 		Source:      config.Delivery.Source(e.manifest),
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
 			return config.Delivery.Subscribe(ctx, e.manifest, hashes, deliver)
 		},
 		OnReadError: e.fail,
+		OnScan:      e.requestFill,
 	})
 	if err != nil {
 		return err
@@ -114,8 +99,8 @@ func (e *entry) open() (err error) {
 		return err
 	}
 	e.cache.observeStage("working_set", startedAt)
-	e.learner = e.startLearner(version)
 	close(e.startable)
+	e.cache.goroutines.Go(func() { e.addSample(previousSample) })
 	if err := e.volume.WaitInstalled(e.ctx); err != nil {
 		return err
 	}
@@ -153,18 +138,4 @@ func listWorkingSets(version *wire.Version) (hashes []chunk.Hash) {
 		}
 	}
 	return hashes
-}
-
-func (e *entry) startLearner(version *wire.Version) *learner {
-	l := newLearner(e.volume, len(version.WorkingSets))
-	e.cache.goroutines.Go(func() {
-		pages := l.learnPages(e.ctx, func() bool { return e.version.Load() != version })
-		if len(pages) == 0 {
-			return
-		}
-		if err := e.cache.config.PublishWorkingSet(e.ctx, version, e.volume.Manifest(), pages); err != nil && e.ctx.Err() == nil {
-			e.cache.config.Logger.Warn("learned working set not published", "version", e.manifest, "error", err)
-		}
-	})
-	return l
 }

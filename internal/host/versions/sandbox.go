@@ -19,7 +19,7 @@ type Sandbox struct {
 
 // Invoke runs one invocation. Calls must not overlap.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
-	defer s.entry.learner.observeInvocation(!s.isUsed)()
+	s.entry.volume.CountInvocation()
 	if !s.isUsed {
 		defer s.enterStartQueue(&invocation)()
 	}

@@ -30,6 +30,9 @@ type Load struct {
 	StartCapacity int
 	// PeerBytes is the total of chunk bytes received from other hosts. A change needs no report.
 	PeerBytes uint64
+	CoreCount int
+	// ResidencyBytes is the memory that the host offers for the pages of filled versions.
+	ResidencyBytes uint64
 }
 
 // VersionState is what a host holds of one version. The zero value means nothing.
@@ -42,6 +45,15 @@ type VersionState struct {
 	Cached bool
 	// Loading is set while the working set is arriving.
 	Loading bool
+	// StoredPermille and InstalledPermille are the thousandths of a filled version, weighted by expected use,
+	// that are on disk and in the page cache.
+	StoredPermille, InstalledPermille int
+}
+
+// Advice is work on a version's chunks that no command waits for; see wire.Prefetch.
+type Advice struct {
+	Fill, Retain bool
+	Peers        []string
 }
 
 // Host is the part of a host that schedulers control. Only Prefetch and Prewarm may block.
@@ -54,6 +66,8 @@ type Host interface {
 	CancelReservation(reservationID uint64)
 	// Prefetch returns when version's working set is cached.
 	Prefetch(ctx context.Context, version *wire.Version) error
+	// Advise starts the work of advice that is not done or in progress.
+	Advise(version *wire.Version, advice Advice)
 	// Prewarm restores unused idle sandboxes of version, up to sandboxCount, and keeps them for hold.
 	// readyCount is valid with an error too.
 	Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error)

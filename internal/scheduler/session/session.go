@@ -128,6 +128,8 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 			RestoringCount: uint32(load.RestoringCount),
 			StartCapacity:  uint32(load.StartCapacity),
 			PeerBytes:      load.PeerBytes,
+			CoreCount:      uint32(load.CoreCount),
+			ResidencyBytes: load.ResidencyBytes,
 			Exhausted:      load.Exhausted || !s.client.getLease().Valid,
 		},
 		Acks:            pending.acks,
@@ -136,11 +138,13 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 	for manifest := range pending.changed {
 		state := host.GetVersionState(manifest)
 		report.Versions = append(report.Versions, &wire.VersionReport{
-			Key:       policy.KeyOf(manifest[:]),
-			BusyCount: uint32(state.BusyCount),
-			IdleCount: uint32(state.IdleCount),
-			Cached:    state.Cached,
-			Loading:   state.Loading,
+			Key:               policy.KeyOf(manifest[:]),
+			BusyCount:         uint32(state.BusyCount),
+			IdleCount:         uint32(state.IdleCount),
+			Cached:            state.Cached,
+			Loading:           state.Loading,
+			StoredPermille:    uint32(state.StoredPermille),
+			InstalledPermille: uint32(state.InstalledPermille),
 		})
 	}
 	return report
@@ -172,6 +176,9 @@ func (s *session) reserve(reservation *wire.Reservation) {
 		ReservationId: reservation.Id,
 		Granted:       err == nil && s.client.config.Host.Reserve(reservation.Id, reservation.Version),
 	}
+	if ack.Granted && len(reservation.Peers) > 0 {
+		s.client.config.Host.Advise(reservation.Version, Advice{Peers: reservation.Peers})
+	}
 	s.outbox.Add(func(pending *pendingReport) {
 		pending.acks = append(pending.acks, ack)
 		pending.addVersion(manifest)
@@ -183,6 +190,7 @@ func (s *session) prefetch(ctx context.Context, prefetch *wire.Prefetch) {
 	host := s.client.config.Host
 	manifest, err := chunk.HashFromBytes(prefetch.Version.GetManifest())
 	if err == nil {
+		host.Advise(prefetch.Version, Advice{Fill: prefetch.Fill, Retain: prefetch.Retain, Peers: prefetch.Peers})
 		err = host.Prefetch(ctx, prefetch.Version)
 	}
 	var readyCount int

@@ -123,6 +123,7 @@ func (x *Root) GetDigestChunks() []byte {
 type Tree struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	UsePrior      *UsePrior              `protobuf:"bytes,2,opt,name=use_prior,json=usePrior,proto3" json:"use_prior,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +165,68 @@ func (x *Tree) GetNodes() []*Node {
 	return nil
 }
 
+func (x *Tree) GetUsePrior() *UsePrior {
+	if x != nil {
+		return x.UsePrior
+	}
+	return nil
+}
+
+// UsePrior estimates how often copies need each data chunk. It is a hint: a reader ignores one that it
+// does not understand.
+type UsePrior struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// One byte for each data chunk, proportional to its expected faults. Zero means that none is expected.
+	Weights       []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsePrior) Reset() {
+	*x = UsePrior{}
+	mi := &file_manifest_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsePrior) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsePrior) ProtoMessage() {}
+
+func (x *UsePrior) ProtoReflect() protoreflect.Message {
+	mi := &file_manifest_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsePrior.ProtoReflect.Descriptor instead.
+func (*UsePrior) Descriptor() ([]byte, []int) {
+	return file_manifest_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsePrior) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *UsePrior) GetWeights() []byte {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -183,7 +246,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_manifest_proto_msgTypes[2]
+	mi := &file_manifest_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +258,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_manifest_proto_msgTypes[2]
+	mi := &file_manifest_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +271,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_manifest_proto_rawDescGZIP(), []int{2}
+	return file_manifest_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetName() []byte {
@@ -289,7 +352,7 @@ type WorkingSetRoot struct {
 
 func (x *WorkingSetRoot) Reset() {
 	*x = WorkingSetRoot{}
-	mi := &file_manifest_proto_msgTypes[3]
+	mi := &file_manifest_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +364,7 @@ func (x *WorkingSetRoot) String() string {
 func (*WorkingSetRoot) ProtoMessage() {}
 
 func (x *WorkingSetRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_manifest_proto_msgTypes[3]
+	mi := &file_manifest_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +377,7 @@ func (x *WorkingSetRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkingSetRoot.ProtoReflect.Descriptor instead.
 func (*WorkingSetRoot) Descriptor() ([]byte, []int) {
-	return file_manifest_proto_rawDescGZIP(), []int{3}
+	return file_manifest_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkingSetRoot) GetFormatVersion() uint32 {
@@ -360,7 +423,7 @@ type WorkingSetIndex struct {
 
 func (x *WorkingSetIndex) Reset() {
 	*x = WorkingSetIndex{}
-	mi := &file_manifest_proto_msgTypes[4]
+	mi := &file_manifest_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +435,7 @@ func (x *WorkingSetIndex) String() string {
 func (*WorkingSetIndex) ProtoMessage() {}
 
 func (x *WorkingSetIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_manifest_proto_msgTypes[4]
+	mi := &file_manifest_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +448,7 @@ func (x *WorkingSetIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkingSetIndex.ProtoReflect.Descriptor instead.
 func (*WorkingSetIndex) Descriptor() ([]byte, []int) {
-	return file_manifest_proto_rawDescGZIP(), []int{4}
+	return file_manifest_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkingSetIndex) GetNodes() []uint32 {
@@ -429,9 +492,13 @@ const file_manifest_proto_rawDesc = "" +
 	"\vtree_chunks\x18\x05 \x01(\fR\n" +
 	"treeChunks\x12!\n" +
 	"\ftable_chunks\x18\x06 \x01(\fR\vtableChunks\x12#\n" +
-	"\rdigest_chunks\x18\a \x01(\fR\fdigestChunks\"5\n" +
+	"\rdigest_chunks\x18\a \x01(\fR\fdigestChunks\"o\n" +
 	"\x04Tree\x12-\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x17.burst.manifest.v1.NodeR\x05nodes\"\xec\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x17.burst.manifest.v1.NodeR\x05nodes\x128\n" +
+	"\tuse_prior\x18\x02 \x01(\v2\x1b.burst.manifest.v1.UsePriorR\busePrior\"K\n" +
+	"\bUsePrior\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
+	"\aweights\x18\x02 \x01(\fR\aweights\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -469,21 +536,23 @@ func file_manifest_proto_rawDescGZIP() []byte {
 	return file_manifest_proto_rawDescData
 }
 
-var file_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_manifest_proto_goTypes = []any{
 	(*Root)(nil),            // 0: burst.manifest.v1.Root
 	(*Tree)(nil),            // 1: burst.manifest.v1.Tree
-	(*Node)(nil),            // 2: burst.manifest.v1.Node
-	(*WorkingSetRoot)(nil),  // 3: burst.manifest.v1.WorkingSetRoot
-	(*WorkingSetIndex)(nil), // 4: burst.manifest.v1.WorkingSetIndex
+	(*UsePrior)(nil),        // 2: burst.manifest.v1.UsePrior
+	(*Node)(nil),            // 3: burst.manifest.v1.Node
+	(*WorkingSetRoot)(nil),  // 4: burst.manifest.v1.WorkingSetRoot
+	(*WorkingSetIndex)(nil), // 5: burst.manifest.v1.WorkingSetIndex
 }
 var file_manifest_proto_depIdxs = []int32{
-	2, // 0: burst.manifest.v1.Tree.nodes:type_name -> burst.manifest.v1.Node
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: burst.manifest.v1.Tree.nodes:type_name -> burst.manifest.v1.Node
+	2, // 1: burst.manifest.v1.Tree.use_prior:type_name -> burst.manifest.v1.UsePrior
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_manifest_proto_init() }
@@ -497,7 +566,7 @@ func file_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manifest_proto_rawDesc), len(file_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,131 @@
+package manifest
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
+)
+
+const (
+	priorFormatVersion = 1
+	// defaultWeight applies to every chunk of a version without a prior. That ranks its chunks in the order
+	// of its nodes, in which a snapshot's memory comes first.
+	defaultWeight = 1
+	// sampledWeight is the weight of a range on which some host has faulted.
+	sampledWeight = math.MaxUint8
+	// A ranking has at most one hole for every chunksPerHole chunks, because a sparse file can have any size.
+	chunksPerHole = 4
+	// NoChunk is the chunk index of a hole.
+	NoChunk = -1
+)
+
+// EstimateFunc returns the weight of the data chunk at offset of the file at path; see manifestpb.UsePrior.
+// It is called concurrently.
+type EstimateFunc func(path string, offset int64, data []byte) uint8
+
+// Range is a chunk-sized, aligned part of a file.
+type Range struct {
+	Start      Page
+	ChunkIndex int32
+	Weight     uint8
+}
+
+// Ranking lists a version's ranges, most useful first.
+type Ranking struct {
+	// Weighted holds the ranges that are expected to cause faults, by descending weight.
+	Weighted []Range
+	// Holes holds the holes between weighted ranges of a file.
+	Holes []Range
+	// Unused holds the remaining data chunks.
+	Unused []Range
+}
+
+func (r *Root) decodePrior(prior *manifestpb.UsePrior) []byte {
+	if prior.GetFormatVersion() != priorFormatVersion || len(prior.Weights) != r.dataChunkCount {
+		return nil
+	}
+	return prior.Weights
+}
+
+// GetRangeStart returns the first page of the range that holds page.
+func (r *Root) GetRangeStart(page Page) Page {
+	page.Index -= page.Index % uint32(r.PagesPerChunk())
+	return page
+}
+
+// FindRange returns the range that holds page, without its weight.
+func (m *Manifest) FindRange(page Page) Range {
+	chunkIndex, found := m.FindChunk(page)
+	if !found {
+		chunkIndex = NoChunk
+	}
+	return Range{Start: m.GetRangeStart(page), ChunkIndex: int32(chunkIndex)}
+}
+
+// Rank orders the version's ranges by its prior, after those that start at the distinct pages of sample.
+func (m *Manifest) Rank(sample []Page) Ranking {
+	var ranking Ranking
+	var byWeight [math.MaxUint8 + 1][]Range
+	isSampled := make(map[Page]bool, len(sample))
+	for _, page := range sample {
+		sampled := m.FindRange(page)
+		sampled.Weight, isSampled[page] = sampledWeight, true
+		byWeight[sampledWeight] = append(byWeight[sampledWeight], sampled)
+	}
+	var previous Range
+	for current := range m.listDataRanges() {
+		if !isSampled[current.Start] {
+			byWeight[current.Weight] = append(byWeight[current.Weight], current)
+		}
+		if current.Start.Node == previous.Start.Node && current.Weight > 0 && previous.Weight > 0 {
+			hole := Range{Start: previous.Start, ChunkIndex: NoChunk}
+			for len(ranking.Holes) < m.dataChunkCount/chunksPerHole {
+				if hole.Start.Index += uint32(m.PagesPerChunk()); hole.Start == current.Start {
+					break
+				}
+				ranking.Holes = append(ranking.Holes, hole)
+			}
+		}
+		previous = current
+	}
+	slices.Reverse(byWeight[1:])
+	ranking.Weighted, ranking.Unused = slices.Concat(byWeight[1:]...), byWeight[0]
+	return ranking
+}
+
+// listDataRanges yields the range of each data chunk, with its prior, in the order of the chunks.
+func (m *Manifest) listDataRanges() iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		for id := range m.nodes {
+			for _, run := range m.nodes[id].extents {
+				for index := range run.endRange - run.firstRange {
+					current := Range{Page{NodeID(id), (run.firstRange + index) << m.chunkHeight}, int32(run.firstChunk + index), defaultWeight}
+					if m.weights != nil {
+						current.Weight = m.weights[current.ChunkIndex]
+					}
+					if !yield(current) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// ChooseProbes returns count ranges, in rank order, each of which ends an equal share of the total weight.
+// The share of them that a cache holds estimates the share of faults that it would serve. A range may
+// repeat. It returns nil if no range has a weight.
+func (r Ranking) ChooseProbes(count int) (probes []Range) {
+	totalWeight, weight := 0, 0
+	for _, current := range r.Weighted {
+		totalWeight += int(current.Weight)
+	}
+	for _, current := range r.Weighted {
+		for weight += int(current.Weight); (len(probes)+1)*totalWeight <= weight*count; {
+			probes = append(probes, current)
+		}
+	}
+	return probes
+}

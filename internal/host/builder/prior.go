@@ -1,0 +1,105 @@
+package builder
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/sandbox"
+)
+
+// The weights of a version's chunks; journal/residency.md compares them with traces.
+const (
+	// weightUnused is for the interpreter's files that initialization did not use, and for files that
+	// are outside the sandbox.
+	weightUnused = 0
+	// weightFunctionFile is for the function's other files, which a handler may open.
+	weightFunctionFile = 1
+	weightMappedFile   = 2
+	weightOpenFile     = 4
+	// weightMemory doubles up to maxPointerShift times with the share of words that point into the process,
+	// because a lookup reads many nodes of an index for each value.
+	weightMemory    = 4
+	maxPointerShift = 3
+	wordSize        = 8
+)
+
+var functionDirectories = []string{bundle.TaskRoot + "/", "/opt/", "/tmp/"}
+
+// usePrior estimates from a checkpoint which chunks its copies need.
+type usePrior struct {
+	directory string
+	// mappings are in ascending order.
+	mappings []checkpoint.Mapping
+	// fileWeights is keyed by the paths inside the sandbox that the process has mapped or open.
+	fileWeights map[string]uint8
+}
+
+func loadUsePrior(directory string) (manifest.EstimateFunc, error) {
+	process, err := checkpoint.Load(os.DirFS(directory))
+	if err != nil {
+		return nil, err
+	}
+	return newUsePrior(directory, process).estimateWeight, nil
+}
+
+func newUsePrior(directory string, process *checkpoint.Process) *usePrior {
+	p := &usePrior{directory: filepath.Clean(directory), mappings: process.Mappings, fileWeights: map[string]uint8{}}
+	for _, mapping := range process.Mappings {
+		p.fileWeights[mapping.Path] = weightMappedFile
+	}
+	for _, file := range process.Files {
+		p.fileWeights[file.Path] = weightOpenFile
+	}
+	return p
+}
+
+func (p *usePrior) estimateWeight(filePath string, _ int64, data []byte) uint8 {
+	relativePath := strings.TrimPrefix(filePath, p.directory+"/")
+	sandboxPath, isInRoot := strings.CutPrefix(relativePath, sandbox.RootDirectory+"/")
+	sandboxPath = path.Join("/", sandboxPath)
+	switch weight, isUsed := p.fileWeights[sandboxPath]; {
+	case !isInRoot && strings.HasSuffix(relativePath, checkpoint.DataFileSuffix):
+		// The steps are at shares of 1/16, 1/8 and 1/4.
+		sixteenths := 16 * p.countPointers(data) / max(1, len(data)/wordSize)
+		return weightMemory << min(bits.Len(uint(sixteenths)), maxPointerShift)
+	case strings.HasPrefix(relativePath, checkpoint.LargeFileDirectory+"/"):
+		return weightOpenFile
+	case !isInRoot:
+		return weightUnused
+	case isUsed:
+		return weight
+	case slices.ContainsFunc(functionDirectories, func(directory string) bool { return strings.HasPrefix(sandboxPath, directory) }):
+		return weightFunctionFile
+	}
+	return weightUnused
+}
+
+// countPointers counts the aligned words of data that are addresses of the process's memory.
+func (p *usePrior) countPointers(data []byte) (count int) {
+	if len(p.mappings) == 0 {
+		return 0
+	}
+	lowest, highest, last := p.mappings[0].Start, p.mappings[len(p.mappings)-1].End, p.mappings[0].Range
+	for ; len(data) >= wordSize; data = data[wordSize:] {
+		address := binary.LittleEndian.Uint64(data)
+		if address < lowest || address >= highest {
+			continue
+		}
+		if address < last.Start || address >= last.End {
+			last = p.mappings[sort.Search(len(p.mappings), func(index int) bool { return p.mappings[index].End > address })].Range
+		}
+		if address >= last.Start {
+			count++
+		}
+	}
+	return count
+}

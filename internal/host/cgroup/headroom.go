@@ -1,0 +1,39 @@
+package cgroup
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+)
+
+// Headroom reads the memory limits that apply to this process and its sandboxes.
+type Headroom struct {
+	version version
+	// groups holds the process's cgroup and its ancestors.
+	groups []*Group
+}
+
+// FindHeadroom finds no limits on a machine without a memory cgroup.
+func FindHeadroom() Headroom {
+	version, directory, err := findMemoryCgroup()
+	headroom := Headroom{version: version}
+	for ; err == nil; directory = filepath.Dir(directory) {
+		headroom.groups = append(headroom.groups, &Group{directory: directory})
+		_, err = os.Stat(filepath.Join(filepath.Dir(directory), "cgroup.procs"))
+	}
+	return headroom
+}
+
+// GetAvailableBytes returns the least memory that any of the limits leaves. Like MemAvailable, it counts the
+// page cache as available.
+func (h Headroom) GetAvailableBytes() int64 {
+	availableBytes := math.MaxInt64
+	for _, group := range h.groups {
+		// A missing limit reads as zero in version 2, and as nearly the largest integer in version 1.
+		if limit := group.readCounter(counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
+			usedBytes := group.readCounter(h.version.usage) - group.readCounter(h.version.activeFile) - group.readCounter(h.version.inactiveFile)
+			availableBytes = min(availableBytes, limit-usedBytes)
+		}
+	}
+	return int64(max(0, availableBytes))
+}

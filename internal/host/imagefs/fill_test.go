@@ -1,0 +1,128 @@
+package imagefs_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
+	"github.com/burst-runtime/burst/internal/host/imagefs"
+)
+
+func (f *fixture) fillVolume(volume *imagefs.Volume) {
+	ranking := f.Rank(nil)
+	require.NoError(f, volume.Fill(f.Context(), slices.Concat(ranking.Weighted, ranking.Holes)))
+}
+
+func TestFilledVolumeCausesNoFault(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	pages := f.ListPages(t, "memory")
+	f.readPages(volume, 5, 1001)
+	require.Equal(t, 2, volume.CountCachedPages(pages))
+
+	f.fillVolume(volume)
+	require.Equal(t, len(pages), volume.CountCachedPages(pages))
+	const describe = "find . -type f | sort | xargs sha256sum"
+	require.Equal(t, runShell(t, f.directory, describe), runShell(t, volume.Directory(), describe))
+	require.Equal(t, 2, f.getFaultCount())
+}
+
+func TestEvictedPagesAreCountedAndFilledAgain(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	pages := f.ListPages(t, "memory")
+	f.fillVolume(volume)
+	runShell(t, volume.Directory(), "dd if=memory iflag=nocache count=0 status=none")
+	require.Less(t, volume.CountCachedPages(pages), len(pages)/2)
+	f.fillVolume(volume)
+	f.requireMemoryIntact(volume)
+	require.Zero(t, f.getFaultCount())
+}
+
+func TestReadersRaceWithFill(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() { f.requireMemoryIntact(volume) })
+	}
+	f.fillVolume(volume)
+	readers.Wait()
+}
+
+func TestFailedFillLeavesVolumeReadable(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Subscribe: func(context.Context, []chunk.Hash, func(int, []byte)) error { return errors.New("owner died") },
+	})
+	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted), "owner died")
+	f.requireMemoryIntact(volume)
+}
+
+func TestSampleOfAnotherVolumeReplacesItsFaults(t *testing.T) {
+	f := newFixture(t, 0)
+	indexes := []int{900, 5, 150, 1500}
+	first := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	f.readPages(first, indexes...)
+	require.Equal(t, f.ListPages(t, "memory", 896, 0, 144, 1488), first.GetSample())
+
+	second := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
+	second.AddSample(append(first.GetSample(), manifest.Page{Node: 1 << 30}, manifest.Page{}, f.ListPages(t, "memory", 1<<20)[0]))
+	f.readPages(second, indexes...)
+	require.Equal(t, len(indexes), f.getFaultCount())
+	require.Equal(t, first.GetSample(), second.GetSample())
+	require.Equal(t, len(indexes)*f.PagesPerChunk(), second.CountCachedPages(f.ListPages(t, "memory")))
+}
+
+func TestMergedSampleBeginsWithCommonPages(t *testing.T) {
+	newSample := func(indexes ...uint32) (pages []manifest.Page) {
+		for _, index := range indexes {
+			pages = append(pages, manifest.Page{Index: index})
+		}
+		return pages
+	}
+	require.Equal(t, newSample(2, 3, 1, 7, 8), imagefs.MergeSamples([][]manifest.Page{newSample(1, 2, 3), nil, newSample(7, 2, 8, 3)}))
+}
+
+func TestSequentialReadFetchesInBulk(t *testing.T) {
+	f := newFixture(t, 0)
+	var bulkCount, subscriptionCount atomic.Int64
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			bulkCount.Add(int64(len(hashes)))
+			subscriptionCount.Add(1)
+			return subscribeTo(f.Store)(ctx, hashes, deliver)
+		},
+	})
+	f.requireMemoryIntact(volume)
+	require.Eventually(t, func() bool { return bulkCount.Load() > int64(len(f.memory)/f.ChunkSize()*8/10) }, waitTimeout, waitTimeout/1000)
+	require.Less(t, subscriptionCount.Load(), int64(12))
+}
+
+func TestScanIsFaultsThatInvocationsDoNotAccountFor(t *testing.T) {
+	f := newFixture(t, 0)
+	f.Snapshot = manifesttest.BuildWithChunkSize(t, f.directory, manifest.PageSize)
+	var scanCount atomic.Int64
+	config := imagefs.VolumeConfig{Subscribe: subscribeTo(f), OnScan: func() { scanCount.Add(1) }}
+	// The arguments are the first page and the count. A descending read causes no readahead.
+	const readBackwards = `python3 -c "import os, sys; f = os.open('memory', 0); [os.pread(f, 1, 4096 * (int(sys.argv[1]) - i)) for i in range(int(sys.argv[2]))]" `
+	busy := f.openVolume(config)
+	for _, arguments := range []string{"1900 200", "1700 200", "1500 200", "1300 200", "1100 200"} {
+		busy.CountInvocation()
+		runShell(t, busy.Directory(), readBackwards+arguments)
+	}
+	require.Zero(t, scanCount.Load())
+
+	scanned := f.openVolume(config)
+	scanned.CountInvocation()
+	runShell(t, scanned.Directory(), readBackwards+"1900 1000")
+	require.EqualValues(t, 1, scanCount.Load())
+}

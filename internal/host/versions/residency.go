@@ -1,0 +1,173 @@
+package versions
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// fillHoldTime is how long after the last command or sandbox no other version displaces a filled one.
+	fillHoldTime = time.Minute
+	// refillDelay keeps a host whose caches evict a filled version from fetching it again and again.
+	refillDelay    = 30 * time.Second
+	fillRetryDelay = time.Second
+	// Residency is measured every fillMeasureInterval during a fill, and every measureInterval otherwise.
+	fillMeasureInterval = 100 * time.Millisecond
+	measureInterval     = 2 * time.Second
+	// cacheShareDivisor makes a fill take at most half of the disk cache.
+	cacheShareDivisor = 2
+)
+
+// Residency is the share of a version, in thousandths and weighted by expected use, that a fault would find.
+type Residency struct {
+	StoredPermille, InstalledPermille int
+}
+
+var fullResidency = Residency{StoredPermille: 1000, InstalledPermille: 1000}
+
+// Fill opens version and starts making all of it resident, as far as the disk cache and the memory budget allow.
+func (c *Cache) Fill(version *wire.Version) {
+	e := c.acquireEntry(version, false)
+	defer c.releaseEntry(e)
+	e.requestFill()
+}
+
+// SetMemoryBudget limits the pages that fills install, for all versions together.
+func (c *Cache) SetMemoryBudget(byteCount int64) { c.memoryBudget.Store(byteCount) }
+
+// claimMemory returns how much of requestedBytes e may install. It closes filled versions that are out of use to make room.
+func (c *Cache) claimMemory(e *entry, requestedBytes int64) int64 {
+	c.mutex.Lock()
+	availableBytes := c.memoryBudget.Load() + e.claimedBytes
+	for _, other := range c.entries {
+		availableBytes -= other.claimedBytes
+	}
+	var displaced []*entry
+	for _, other := range c.listUnusedLocked(time.Now()) {
+		if availableBytes < requestedBytes && other != e && other.claimedBytes > 0 {
+			availableBytes, displaced = availableBytes+other.claimedBytes, append(displaced, other)
+		}
+	}
+	grantedBytes := max(0, min(requestedBytes, availableBytes))
+	e.claimedBytes = max(e.claimedBytes, grantedBytes)
+	c.mutex.Unlock()
+	c.evictEntries(displaced)
+	return grantedBytes
+}
+
+func (e *entry) requestFill() {
+	select {
+	case e.fillRequested <- struct{}{}:
+	default:
+	}
+}
+
+// maintainResidency fills the version on request, and measures its residency, until the entry is closed.
+func (e *entry) maintainResidency() {
+	var probes *probeSet
+	var nextFillAt time.Time
+	for {
+		select {
+		case <-e.fillRequested:
+			if e.cache.config.DisableFill || time.Now().Before(nextFillAt) || probes != nil && e.getResidency() == fullResidency {
+				continue
+			}
+			var err error
+			if probes, err = e.fill(); err == nil {
+				nextFillAt = time.Now().Add(refillDelay)
+			} else if e.ctx.Err() == nil {
+				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
+				nextFillAt = time.Now().Add(fillRetryDelay)
+			}
+		case <-getProbeTimer(probes):
+			e.measureResidency(probes)
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+func getProbeTimer(probes *probeSet) <-chan time.Time {
+	if probes == nil {
+		return nil
+	}
+	return time.After(measureInterval)
+}
+
+// fill brings the version's chunks to the disk cache, while the page cache follows at a lower priority.
+func (e *entry) fill() (*probeSet, error) {
+	startedAt, ranking := time.Now(), e.volume.Manifest().Rank(e.volume.GetSample())
+	probes, err := newProbeSet(e.ctx, e.volume, ranking)
+	if err != nil {
+		return nil, err
+	}
+	e.cache.saveProbes(e, probes.hashes)
+	e.measureResidency(probes)
+
+	group, ctx := errgroup.WithContext(e.ctx)
+	group.Go(func() error {
+		err := e.storeRanges(ctx, slices.Concat(ranking.Weighted, ranking.Unused))
+		if err == nil {
+			e.cache.observeStage("fill_disk", startedAt)
+		}
+		return err
+	})
+	group.Go(func() error {
+		ranges, chunkSize := slices.Concat(ranking.Weighted, ranking.Holes), int64(e.volume.Manifest().ChunkSize())
+		err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize])
+		if err == nil {
+			e.cache.observeStage("fill_memory", startedAt)
+		}
+		return err
+	})
+	result := make(chan error, 1)
+	go func() { result <- group.Wait() }()
+	for {
+		select {
+		case <-time.After(fillMeasureInterval):
+			e.measureResidency(probes)
+		case err := <-result:
+			e.measureResidency(probes)
+			return probes, err
+		}
+	}
+}
+
+// storeRanges fetches as many of ranges as fit the version's share of the disk cache.
+func (e *entry) storeRanges(ctx context.Context, ranges []manifest.Range) error {
+	config := &e.cache.config
+	if shareBytes, storedBytes := config.CacheBytes/cacheShareDivisor, int64(e.version.StoredBytes); storedBytes > shareBytes {
+		ranges = ranges[:int(float64(len(ranges))*float64(shareBytes)/float64(storedBytes))]
+	}
+	hashes, _, err := e.volume.ListChunkHashes(ctx, ranges)
+	if err != nil {
+		return err
+	}
+	return config.Delivery.Subscribe(ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), func(int, []byte) {})
+}
+
+func (e *entry) getResidency() Residency {
+	e.cache.mutex.Lock()
+	defer e.cache.mutex.Unlock()
+	return e.residency
+}
+
+func (e *entry) measureResidency(probes *probeSet) {
+	current := Residency{
+		StoredPermille:    e.cache.measureStored(probes.hashes),
+		InstalledPermille: getPermille(e.volume.CountCachedPages(probes.pages), len(probes.pages)),
+	}
+	e.cache.mutex.Lock()
+	previous := e.residency
+	e.residency = current
+	e.cache.mutex.Unlock()
+	if current != previous {
+		e.cache.config.OnChange(e.manifest)
+	}
+}
