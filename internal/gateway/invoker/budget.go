@@ -125,7 +125,9 @@ func (l *lease) resumeTransfer() {
 	l.isTransferEnded = false
 	if l.hasGrown {
 		l.stepTime.Store(new(time.Now()))
-		l.grow(l.byteCount)
+		l.budget.mu.Lock()
+		defer l.budget.mu.Unlock()
+		l.resizeLocked(l.byteCount)
 	}
 }
 

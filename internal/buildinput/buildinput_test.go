@@ -1,0 +1,53 @@
+package buildinput_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/buildinput"
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestInputSurvivesASnapshot(t *testing.T) {
+	files := map[string][]byte{
+		"empty": {}, "a/b/small": []byte("x"), "a/large": manifesttest.GenerateBytes(1, 50*chunk.Size+1),
+		"sparse": slices.Concat(make([]byte, 2*chunk.Size), []byte("data"), make([]byte, 2*chunk.Size)),
+	}
+	directory := manifesttest.WriteFiles(t, map[string][]byte{"memory": []byte("not in the bundle")})
+	root := filepath.Join(directory, "root")
+	require.NoError(t, os.Rename(manifesttest.WriteFiles(t, files), root))
+	require.NoError(t, os.Chmod(filepath.Join(root, "a/large"), 0o755))
+	require.NoError(t, os.Symlink("a/b", filepath.Join(root, "link")))
+	snapshot := manifesttest.Build(t, directory)
+	_, err := buildinput.Load(t.Context(), snapshot.Store, snapshot.Hash)
+	require.ErrorIs(t, err, buildinput.ErrNoSpec)
+
+	require.NoError(t, buildinput.SaveSpec(directory, &wire.BuildSpec{Env: map[string]string{"A": "1"}}))
+	snapshot = manifesttest.Build(t, directory)
+	input, err := buildinput.Load(t.Context(), snapshot.Store, snapshot.Hash)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"A": "1"}, input.Spec.Env)
+	var stream bytes.Buffer
+	require.NoError(t, input.WriteBundle(t.Context(), &stream))
+	extracted := t.TempDir()
+	require.NoError(t, bundle.Extract(t.Context(), &stream, extracted))
+
+	files["link/small"] = files["a/b/small"]
+	for name, expected := range files {
+		actual, err := os.ReadFile(filepath.Join(extracted, name))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), name)
+	}
+	info, err := os.Stat(filepath.Join(extracted, "a/large"))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o755), info.Mode())
+	require.NoFileExists(t, filepath.Join(extracted, "memory"))
+}

@@ -1,0 +1,45 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestListExpiresFromItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		secret := api.GenerateTokenSecret()
+		digest := ComputeDigest(secret)
+		tokens := Tokens{Admin: []string{"admin"}, Scoped: new(ScopedTokens)}
+		var callCount atomic.Int32
+		go tokens.Scoped.Run(t.Context(), func(context.Context, *wire.ListTokensRequest) (*wire.TokenList, error) {
+			if callCount.Add(1) > 1 {
+				return nil, errors.New("the catalog is unreachable")
+			}
+			time.Sleep(listLifetime / 2)
+			return &wire.TokenList{Revision: 1, Tokens: []*wire.Token{{Digest: digest[:], Functions: []string{"f"}, Scopes: []string{api.ScopeInvoke}}}}, nil
+		})
+		_, err := tokens.GetGrant(secret)
+		require.ErrorIs(t, err, errListStale)
+
+		time.Sleep(listLifetime - time.Millisecond)
+		grant, err := tokens.GetGrant(secret)
+		require.NoError(t, err)
+		require.NoError(t, grant.Check(Invoke, "f"))
+
+		time.Sleep(time.Millisecond)
+		grant, err = tokens.GetGrant(secret)
+		require.ErrorIs(t, err, errListStale)
+		require.False(t, grant.IsValid())
+		grant, err = tokens.GetGrant("admin")
+		require.NoError(t, errors.Join(err, grant.Check(Administer, "")))
+	})
+}
