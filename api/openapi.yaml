@@ -68,6 +68,26 @@ paths:
   /v1/functions/{function}:
     parameters:
       - $ref: "#/components/parameters/Function"
+    patch:
+      operationId: update
+      summary: Build a new version from the current one, with the named settings changed
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                config: {type: object, description: Fields of FunctionConfig. Null selects a field's default.}
+                env: {type: object, additionalProperties: {type: string}}
+                unset_env: {type: array, items: {type: string}}
+                warmup_events: {type: [array, "null"], items: {type: string, contentEncoding: base64}}
+      responses:
+        "201": {$ref: "#/components/responses/Version"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteFunction
       summary: Delete a function
@@ -116,6 +136,29 @@ paths:
       summary: Read a version with its origin reads
       responses:
         "200": {$ref: "#/components/responses/Version"}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/versions/{version}/diff:
+    get:
+      operationId: compareSettings
+      summary: List the settings that change from another version to this one
+      parameters:
+        - $ref: "#/components/parameters/Function"
+        - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/VersionID"}}
+        - {name: from, in: query, description: The default is the current version., schema: {$ref: "#/components/schemas/VersionID"}}
+      responses:
+        "200":
+          description: The changes. Only fields of FunctionConfig have from and to.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  partial: {type: boolean, description: "An earlier release built one version, so only the FunctionConfig is compared."}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: {type: string}, change: {enum: [added, removed, changed]}, from: {}, to: {}}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/rollback:
     parameters:
@@ -166,6 +209,41 @@ paths:
                   scheduled: {type: boolean}
                   sandboxes: {type: integer}
                   hosts: {type: integer}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the scoped tokens, without their secrets
+      responses:
+        "200":
+          description: The tokens.
+          content:
+            application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      summary: Create a token that is limited to functions and scopes
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Token"}}
+      responses:
+        "201":
+          description: Every gateway accepts the token.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Token"}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a scoped token
+      parameters:
+        - $ref: "#/components/parameters/ChangeID"
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: No gateway accepts the token.}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/changes:
     post:
@@ -240,7 +318,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: An invoke token may only submit and read invocations.
+      description: docs/security.md lists what each kind of token may do.
   parameters:
     Function: {name: function, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/InvocationID"}}
@@ -329,6 +407,18 @@ components:
         allow_egress: {type: array, items: {type: string}}
         no_reuse: {type: boolean}
         no_preseed: {type: boolean}
+        url: {enum: [public, token, "off"], description: Access to /fn/NAME/; see docs/function-urls.md.}
+        cors_origins: {type: array, maxItems: 32, items: {type: string}}
+        cors_credentials: {type: boolean}
+    Token:
+      type: object
+      required: [functions, scopes]
+      properties:
+        id: {type: string, readOnly: true}
+        functions: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
+        scopes: {type: array, minItems: 1, items: {enum: [invoke, logs, deploy]}}
+        token: {type: string, pattern: "^burst_[0-9a-f]{64}$", description: The secret. The gateway generates one if the request has none.}
+        created_at: {type: string, format: date-time, readOnly: true}
     DeploySpec:
       allOf:
         - $ref: "#/components/schemas/FunctionConfig"

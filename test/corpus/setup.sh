@@ -12,5 +12,6 @@ apt-get install -y -qq --no-install-recommends \
 dotnet="${XDG_CACHE_HOME:-$HOME/.cache}/burst-ci/dotnet"
 [ -d "$dotnet" ] || micromamba create -q -y -p "$dotnet" -c conda-forge dotnet-sdk=10
 "$(dirname "$0")/setup-clients.sh"
-cd "$(dirname "$0")/testdata/nodejs_libraries"
-npm install --no-package-lock --ignore-scripts --no-audit --no-fund
+for package in testdata/nodejs_libraries ../e2e/testdata/express; do
+  (cd "$(dirname "$0")/$package" && npm install --no-package-lock --ignore-scripts --no-audit --no-fund)
+done

@@ -31,7 +31,7 @@ func TestFunctionURLInBrowser(t *testing.T) {
 	gateway := cluster.ClientConfig().Endpoints[0]
 
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(waitTimeout),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true))
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"), chromedp.Flag("no-proxy-server", true))
 	ctx, stopBrowser := chromedp.NewExecAllocator(newContext(t), options...)
 	defer stopBrowser()
 	ctx, closeTab := chromedp.NewContext(ctx)

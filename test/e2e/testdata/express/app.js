@@ -9,6 +9,8 @@ app.post("/orders/:id", express.urlencoded(), (request, response) => {
 });
 app.put("/image", express.raw({ type: "*/*" }), (request, response) => response.type("image/png").send(request.body));
 app.get("/old", (request, response) => response.redirect(303, "new"));
+// The default 404 handler of Express 5 throws under @codegenie/serverless-express 4, outside a sandbox too.
+app.use((request, response) => response.sendStatus(404));
 
 exports.http = serverlessHttp(app, { binary: ["image/*"] });
 exports.codegenie = serverlessExpress({ app });
