@@ -44,7 +44,7 @@ func mountBenchmark(b *testing.B) (*imagefs.FileSystem, *manifesttest.Snapshot) 
 	for index := range benchmarkPageCount {
 		clear(memory[index*manifest.PageSize+1600 : (index+1)*manifest.PageSize])
 	}
-	snapshot := manifesttest.Build(b, manifesttest.WriteFiles(b, map[string][]byte{"memory": memory}))
+	snapshot := manifesttest.BuildWithChunkSize(b, manifesttest.WriteFiles(b, map[string][]byte{"memory": memory}), 16<<10)
 	fileSystem, err := imagefs.Mount(imagefs.Config{Directory: b.TempDir()})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, fileSystem.Close()) })

@@ -65,7 +65,7 @@ func (v *Volume) installRanges(ranges []manifest.Range, installedPages prometheu
 	for first := range arrivals {
 		v.fileSystem.notifier.run(func(device notifyDevice) {
 			for current, count := first, 1; ; current, count = <-arrivals, count+1 {
-				if data, err := decodeRange(*buffer, current.stored, v.manifest.ChunkSize()); err == nil {
+				if data, err := decodeRange(*buffer, current.stored, v.manifest.ChunkSize()); err == nil && !v.isOvertaken(current.start) {
 					installedPages.Add(float64(v.storeRun(device, current.start, data)))
 				}
 				if count == rangesPerJob || len(arrivals) == 0 {

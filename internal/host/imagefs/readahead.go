@@ -48,6 +48,8 @@ func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 	start := v.manifest.GetRangeStart(page)
 	state := v.ranges[start]
 	if state.isRequested {
+		state.faultCount = 1
+		v.ranges[start] = state
 		if v.ranges[v.advanceRange(start, int(state.windowLength)/2)].windowLength == 0 {
 			v.requestWindowLocked(start, state.windowLength)
 		}
@@ -70,6 +72,15 @@ func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 		v.requestWindowLocked(start, previous.windowLength)
 	}
 	return installsRange && v.manifest.PagesPerChunk() > 1 && v.manifest.Node(page.Node).Size > manifest.PageSize
+}
+
+// isOvertaken reports whether a reader has faulted on a range that a window includes. A store there would
+// follow the reader from one locked page to the next, and never get ahead of it.
+func (v *Volume) isOvertaken(start manifest.Page) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	state := v.ranges[start]
+	return state.isRequested && state.faultCount > 0
 }
 
 func (v *Volume) detectScanLocked() {
@@ -97,7 +108,7 @@ func (v *Volume) requestWindowLocked(start manifest.Page, previousLength uint16)
 		}
 		state := v.ranges[start]
 		if state.windowLength == 0 {
-			window, state.isRequested = append(window, v.manifest.FindRange(start)), true
+			window, state.isRequested, state.faultCount = append(window, v.manifest.FindRange(start)), true, 0
 		}
 		state.windowLength = length
 		v.ranges[start] = state
