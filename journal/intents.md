@@ -26,6 +26,8 @@ An intent expires after an hour by the leader's clock, so each user checks at it
 still open. A wrong clock can then fail a backup or an upload, but not damage it. A backup renews its intent, and does not
 count as an upload, or a long one would stop every sweep of a bucket.
 
+Hosts have since stopped publishing working sets (`residency.md`), which leaves the backup as the only other user.
+
 ## S3 settings
 
 minio-go's credential chain hides each provider's error and ends in unsigned requests, and its one provider for

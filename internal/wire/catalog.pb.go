@@ -319,15 +319,14 @@ func (x *VersionList) GetVersions() []*Version {
 	return nil
 }
 
+// AddWorkingSetRequest appears in logs of cluster version 1, whose hosts learned working sets from traffic.
 type AddWorkingSetRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Key         *VersionKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	WorkingSet  []byte                 `protobuf:"bytes,2,opt,name=working_set,json=workingSet,proto3" json:"working_set,omitempty"`
 	StoredBytes uint64                 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Number of working sets that the learner knew. The request is ignored if there are more by now.
-	KnownCount uint32 `protobuf:"varint,4,opt,name=known_count,json=knownCount,proto3" json:"known_count,omitempty"`
-	// The intent that was opened before the upload. The request fails if it has ended.
-	IntentId      uint64 `protobuf:"varint,5,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	KnownCount    uint32 `protobuf:"varint,4,opt,name=known_count,json=knownCount,proto3" json:"known_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,13 +385,6 @@ func (x *AddWorkingSetRequest) GetStoredBytes() uint64 {
 func (x *AddWorkingSetRequest) GetKnownCount() uint32 {
 	if x != nil {
 		return x.KnownCount
-	}
-	return 0
-}
-
-func (x *AddWorkingSetRequest) GetIntentId() uint64 {
-	if x != nil {
-		return x.IntentId
 	}
 	return 0
 }
@@ -656,15 +648,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"<\n" +
 	"\vVersionList\x12-\n" +
-	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\"\xc0\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\"\xa3\x01\n" +
 	"\x14AddWorkingSetRequest\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.burst.v1.VersionKeyR\x03key\x12\x1f\n" +
 	"\vworking_set\x18\x02 \x01(\fR\n" +
 	"workingSet\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\x1f\n" +
 	"\vknown_count\x18\x04 \x01(\rR\n" +
-	"knownCount\x12\x1b\n" +
-	"\tintent_id\x18\x05 \x01(\x04R\bintentId\"g\n" +
+	"knownCount\"g\n" +
 	"\x05Roots\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12/\n" +
 	"\x14oldest_intent_age_ms\x18\x02 \x01(\x03R\x11oldestIntentAgeMs\"D\n" +
@@ -681,7 +672,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\x84\x06\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xc2\x05\n" +
 	"\aCatalog\x121\n" +
 	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x12C\n" +
 	"\vBeginDeploy\x12\x1c.burst.v1.BeginDeployRequest\x1a\x16.burst.v1.DeployIntent\x12@\n" +
@@ -692,8 +683,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0eDeleteFunction\x12\x14.burst.v1.VersionKey\x1a\x0f.burst.v1.Empty\x125\n" +
 	"\n" +
 	"GetVersion\x12\x14.burst.v1.VersionKey\x1a\x11.burst.v1.Version\x12;\n" +
-	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x12@\n" +
-	"\rAddWorkingSet\x12\x1e.burst.v1.AddWorkingSetRequest\x1a\x0f.burst.v1.Empty\x12-\n" +
+	"\fListVersions\x12\x14.burst.v1.VersionKey\x1a\x15.burst.v1.VersionList\x12-\n" +
 	"\tListRoots\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Roots\x12<\n" +
 	"\vSetDraining\x12\x1c.burst.v1.SetDrainingRequest\x1a\x0f.burst.v1.Empty\x12>\n" +
 	"\aPrewarm\x12\x18.burst.v1.PrewarmRequest\x1a\x19.burst.v1.PrewarmResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
@@ -741,25 +731,23 @@ var file_catalog_proto_depIdxs = []int32{
 	4,  // 11: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
 	4,  // 12: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
 	4,  // 13: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	6,  // 14: burst.v1.Catalog.AddWorkingSet:input_type -> burst.v1.AddWorkingSetRequest
-	12, // 15: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	8,  // 16: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	9,  // 17: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 18: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	2,  // 19: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	11, // 20: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	12, // 21: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	12, // 22: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	11, // 23: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	12, // 24: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	11, // 25: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	5,  // 26: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	12, // 27: burst.v1.Catalog.AddWorkingSet:output_type -> burst.v1.Empty
-	7,  // 28: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	12, // 29: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	10, // 30: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
+	12, // 14: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	8,  // 15: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	9,  // 16: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 17: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	2,  // 18: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	11, // 19: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	12, // 20: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	12, // 21: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	11, // 22: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	12, // 23: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	11, // 24: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	5,  // 25: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	7,  // 26: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	12, // 27: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	10, // 28: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

@@ -28,7 +28,6 @@ const (
 	Catalog_DeleteFunction_FullMethodName = "/burst.v1.Catalog/DeleteFunction"
 	Catalog_GetVersion_FullMethodName     = "/burst.v1.Catalog/GetVersion"
 	Catalog_ListVersions_FullMethodName   = "/burst.v1.Catalog/ListVersions"
-	Catalog_AddWorkingSet_FullMethodName  = "/burst.v1.Catalog/AddWorkingSet"
 	Catalog_ListRoots_FullMethodName      = "/burst.v1.Catalog/ListRoots"
 	Catalog_SetDraining_FullMethodName    = "/burst.v1.Catalog/SetDraining"
 	Catalog_Prewarm_FullMethodName        = "/burst.v1.Catalog/Prewarm"
@@ -65,8 +64,6 @@ type CatalogClient interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*VersionList, error)
-	// AddWorkingSet appends a working set that a host learned from traffic.
-	AddWorkingSet(ctx context.Context, in *AddWorkingSetRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error)
 	// SetDraining applies to every role of a node, and outlasts its restarts.
@@ -173,16 +170,6 @@ func (c *catalogClient) ListVersions(ctx context.Context, in *VersionKey, opts .
 	return out, nil
 }
 
-func (c *catalogClient) AddWorkingSet(ctx context.Context, in *AddWorkingSetRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Catalog_AddWorkingSet_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *catalogClient) ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Roots)
@@ -244,8 +231,6 @@ type CatalogServer interface {
 	// ListVersions returns a function's retained versions, newest first, or with no function the
 	// current version of every function.
 	ListVersions(context.Context, *VersionKey) (*VersionList, error)
-	// AddWorkingSet appends a working set that a host learned from traffic.
-	AddWorkingSet(context.Context, *AddWorkingSetRequest) (*Empty, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(context.Context, *Empty) (*Roots, error)
 	// SetDraining applies to every role of a node, and outlasts its restarts.
@@ -288,9 +273,6 @@ func (UnimplementedCatalogServer) GetVersion(context.Context, *VersionKey) (*Ver
 }
 func (UnimplementedCatalogServer) ListVersions(context.Context, *VersionKey) (*VersionList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListVersions not implemented")
-}
-func (UnimplementedCatalogServer) AddWorkingSet(context.Context, *AddWorkingSetRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method AddWorkingSet not implemented")
 }
 func (UnimplementedCatalogServer) ListRoots(context.Context, *Empty) (*Roots, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRoots not implemented")
@@ -484,24 +466,6 @@ func _Catalog_ListVersions_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Catalog_AddWorkingSet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AddWorkingSetRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CatalogServer).AddWorkingSet(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Catalog_AddWorkingSet_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CatalogServer).AddWorkingSet(ctx, req.(*AddWorkingSetRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Catalog_ListRoots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -598,10 +562,6 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListVersions",
 			Handler:    _Catalog_ListVersions_Handler,
-		},
-		{
-			MethodName: "AddWorkingSet",
-			Handler:    _Catalog_AddWorkingSet_Handler,
 		},
 		{
 			MethodName: "ListRoots",

@@ -28,8 +28,6 @@ type CatalogCommand struct {
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The administrative change that the operation belongs to. Cluster version 2.
 	ChangeId uint64 `protobuf:"varint,15,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
-	// The operation fails unless this intent is open. Cluster version 2.
-	RequiredIntentId uint64 `protobuf:"varint,19,opt,name=required_intent_id,json=requiredIntentId,proto3" json:"required_intent_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*CatalogCommand_Register_
@@ -95,13 +93,6 @@ func (x *CatalogCommand) GetUnixMs() int64 {
 func (x *CatalogCommand) GetChangeId() uint64 {
 	if x != nil {
 		return x.ChangeId
-	}
-	return 0
-}
-
-func (x *CatalogCommand) GetRequiredIntentId() uint64 {
-	if x != nil {
-		return x.RequiredIntentId
 	}
 	return 0
 }
@@ -973,11 +964,10 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xab\f\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xfd\v\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12,\n" +
-	"\x12required_intent_id\x18\x13 \x01(\x04R\x10requiredIntentId\x12?\n" +
+	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
 	"\bregister\x18\x02 \x01(\v2!.burst.v1.CatalogCommand.RegisterH\x00R\bregister\x12C\n" +
 	"\n" +
 	"end_epochs\x18\x03 \x01(\v2\".burst.v1.CatalogCommand.EndEpochsH\x00R\tendEpochs\x12A\n" +

@@ -17,8 +17,7 @@ import (
 
 // S3 cannot restart an object's grace period and delete it conditionally, so a sweep excludes deploys
 // instead. The sweep writes a lock object and then checks that no deploy intent is open. A deploy commits
-// its intent and then checks that no lock exists. At least one of them sees the other. The upload of a learned
-// working set counts as a deploy.
+// its intent and then checks that no lock exists. At least one of them sees the other.
 const (
 	// A lock expires after sweepLockLifetime, in case its store has died. The deletions under one lock
 	// must end within sweepBatchTimeout, which leaves the rest for clock skew and requests in flight.

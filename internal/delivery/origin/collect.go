@@ -23,7 +23,7 @@ func ListRoots(ctx context.Context, groups membership.GroupCaller) (roots *wire.
 
 // marker is the mark phase of one collection.
 //
-// A deploy, like a learned working set, commits an intent before it uploads or retains a chunk. When the
+// A deploy commits an intent before it uploads or retains a chunk. When the
 // roots are listed, such a chunk therefore belongs to a listed version, or was retained after the oldest open
 // intent began.
 type marker struct {

@@ -91,22 +91,6 @@ func (s catalogServer) ListVersions(ctx context.Context, key *wire.VersionKey) (
 	return list, nil
 }
 
-func (s catalogServer) AddWorkingSet(ctx context.Context, request *wire.AddWorkingSetRequest) (*wire.Empty, error) {
-	if _, err := chunk.HashFromBytes(request.WorkingSet); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "add working set: %v", err)
-	}
-	l, err := s.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_AddWorkingSet{AddWorkingSet: request}}
-	if l.isVersion2() {
-		command.RequiredIntentId = request.IntentId
-	}
-	_, err = l.propose(ctx, command)
-	return &wire.Empty{}, err
-}
-
 func (s catalogServer) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
 	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
 	return &wire.Empty{}, err

@@ -151,6 +151,7 @@ func (s *state) deleteFunction(store kv.ReadWriter, name string) outcome {
 	return outcome{sequence: function.Sequence}
 }
 
+// addWorkingSet applies a command that only a store of cluster version 1 proposes.
 func (s *state) addWorkingSet(store kv.ReadWriter, request *wire.AddWorkingSetRequest) outcome {
 	function, index, err := s.findVersionLocked(request.Key)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -121,17 +122,29 @@ func TestRootsCoverRetainedVersionsInvocationsAndIntents(t *testing.T) {
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 }
 
-func TestWorkingSetReachesTheShardsOnce(t *testing.T) {
-	f := startFixture(t, longLease)
-	deployed := f.deploy(1)
-	key := &wire.VersionKey{Function: functionName, Manifest: deployed.Manifest}
+func TestWorkingSetOfAnOldLogAppliesOnce(t *testing.T) {
+	m := newMachine()
+	deployed := m.commitIntent(m.openIntent(0).intentID, 1).version
+	initialSequence := m.getFunction(functionName).Sequence
 	for number := range byte(2) {
-		mustCall(f, wire.CatalogClient.AddWorkingSet, &wire.AddWorkingSetRequest{Key: key, WorkingSet: newManifest(number), StoredBytes: 100})
+		request := &wire.AddWorkingSetRequest{Key: &wire.VersionKey{Function: functionName, Manifest: deployed.Manifest}, WorkingSet: newManifest(number), StoredBytes: 100}
+		require.NoError(t, m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_AddWorkingSet{AddWorkingSet: request}}).err)
 	}
-	f.waitUntil(func() bool { return f.ledger.getLatest(2).Version.WorkingSetBytes == 100 })
-	actual := mustCall(f, wire.CatalogClient.GetVersion, key)
-	require.Equal(t, [][]byte{newManifest(0)}, actual.WorkingSets)
-	require.Equal(t, deployed.Generation, actual.Generation)
+	function := m.getFunction(functionName)
+	require.Greater(t, function.Sequence, initialSequence, "the shards must receive the change")
+	require.Equal(t, [][]byte{newManifest(0)}, function.Versions[0].WorkingSets)
+	require.EqualValues(t, 100, function.Versions[0].WorkingSetBytes)
+	require.Equal(t, deployed.Generation, function.Versions[0].Generation)
+}
+
+func TestOldHostCannotAddAWorkingSet(t *testing.T) {
+	f := startFixture(t, longLease)
+	request := &wire.AddWorkingSetRequest{Key: &wire.VersionKey{Function: functionName, Manifest: f.deploy(1).Manifest}, WorkingSet: newManifest(2)}
+	err := f.router.Call(t.Context(), router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		return conn.Invoke(ctx, "/burst.v1.Catalog/AddWorkingSet", request, &wire.Empty{})
+	})
+	require.Equal(t, codes.Unimplemented, status.Code(err))
+	require.Empty(t, mustCall(f, wire.CatalogClient.GetVersion, request.Key).WorkingSets)
 }
 
 func TestDeployThatNoHostCanRunNamesTheMissingFeature(t *testing.T) {
@@ -154,16 +167,6 @@ func TestPrewarmIsStoredOnlyForALaterTime(t *testing.T) {
 	f.deploy(1)
 	require.True(t, mustCall(f, wire.CatalogClient.Prewarm, later).Scheduled)
 	require.False(t, mustCall(f, wire.CatalogClient.Prewarm, &wire.PrewarmRequest{Function: functionName, Concurrency: 10}).Scheduled)
-}
-
-func TestWorkingSetIsRefusedAfterItsIntentHasEnded(t *testing.T) {
-	f := startFixture(t, longLease)
-	f.waitUntil(func() bool { return mustCall(f, wire.CatalogClient.BeginChange, &wire.Change{}).Id != 0 })
-	key := &wire.VersionKey{Function: functionName, Manifest: f.deploy(1).Manifest}
-	intent := mustCall(f, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: "(working set)"})
-	mustCall(f, wire.CatalogClient.AbortDeploy, intent)
-	_, err := call(f, wire.CatalogClient.AddWorkingSet, &wire.AddWorkingSetRequest{Key: key, WorkingSet: newManifest(2), IntentId: intent.Id})
-	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 }
 
 func TestBackupIntentKeepsDeletedVersions(t *testing.T) {

@@ -113,9 +113,6 @@ func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 }
 
 func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
-	if id := command.RequiredIntentId; id != 0 && s.intents.rows[id] == nil {
-		return outcome{err: newEndedIntentError(id)}
-	}
 	id := command.ChangeId
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
