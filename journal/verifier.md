@@ -68,3 +68,46 @@ kill, rollback and corruption the slowest took 51, 53 and 110 ms, with outages o
 
 The schedule changed once, before the last run. A fault came 1 s after recovery, but leaders return to a
 store after 2 s, so a second fault on the same store hit no leader. Every second store fault now waits 3 s.
+
+## Damaged files, late requests and upgrades
+
+An independent check lost results with one flipped bit of a MANIFEST, and made an abandoned deploy replace a
+later one. The verifier had passed both: `corrupt` touched only chunks, and no fault touched an administrative request.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where a late request is held | Pause a gateway at the right moment, or a proxy | A proxy, as the client's `RoundTripper`. A pause must hit a window of milliseconds. |
+| How a late change is judged | A register model of the load's functions, or one trial with a function of its own | A trial. Deleting a function of the load would have needed exceptions to the rules about 404. |
+| How a cancelled prewarm is seen | Idle counts, or origin reads | Origin reads of a version that nothing has run. Idle counts include the other functions. |
+| A failed deploy that takes effect | At any time, as before, or until a later one is acknowledged | The stricter one, now that changes are fenced. |
+| The release in the upgrade tests | Committed fixtures, or a build from git | A build. The snapshots are 13 to 53 MB each, and only a binary can serve in a mixed cluster. |
+| A store that rebuilds itself in an upgrade test | Accept it, since no result is lost, or fail | Fail. One rebuild after another would hide that no store can read the old format. |
+
+Flipping the MANIFEST's last record is easy. Making that record matter took four tries, each against `5f5ce0b`:
+
+| Before the flip | Detected | Why |
+| --- | --- | --- |
+| 200 results, a restart, 400 to 1,600 events of 15 kB | 0 of 17 faults | The last record was a compaction, whose missing input Pebble notices, or a flush, whose logs Pebble still held for recycling and replayed. |
+| Two restarts, 900 events | 1 of 3 | Only the flush at a start deletes its logs at once, and a compaction often follows it. |
+| Two restarts, 600 events | 1 of 7 | Wrong guess: that the first table is always compacted. Sometimes the second start compacts both. |
+| Up to three rounds of results and a restart, until no table is newer than the MANIFEST | 7 of 19 | Kept. All three rounds can still end in a compaction. |
+
+All runs below used 3 hosts and `--ignore-timing` on one 32-core AMD EPYC, at load averages of 16 to 136 from other work.
+
+| Nodes | Seed | Faults | Invocations | Broken rules |
+| --- | --- | --- | --- | --- |
+| `5f5ce0b`, combined roles | 1 | 16 `admin` | 7,298 | All 16 late requests took effect. A repeated deploy made two versions, and a repeated deletion failed. |
+| `5f5ce0b`, combined roles, 6 shards | 4 to 9 | up to 3 `store:flip-manifest-tail` each | 15,870 | In 5 of 6 runs the store exited by itself. Seed 4 also left 85 accepted invocations without a result, and reran 7 without a host's fault. No run showed a 404 for a saved result. |
+| `6f259b4` | 1, 2, 3 | 11 with each `flip`, 10 with each `truncate` (one skipped), 8 `delete` | 35,778 | 2 with a decision over 50 ms |
+| Built with `-race`, combined roles | 4 | 23 | 15,806 | 97 with a decision over 50 ms; no data race |
+| `62948c8`, combined roles | 5 | each of the 64 kinds | 73,591 | 2 with a decision over 50 ms. Stores rebuilt their database 12 times. |
+
+The skipped fault found no index file, because a segment gets one only when it is full or at a start. Faults on
+the origin's files now restart the store first.
+
+## The race detector
+
+It has reported no race in `client` and `internal`. With it, `store/replication` is slow: with 32 tests at once on a busy
+machine, two tests that move 18 and 80 MB failed after 97 and 86 s. Their output was not kept; their timeouts are 60 s. They took 63
+and 61 s in a second run, and 38 s each with 6 tests at once, so CI limits that number. It leaves the seeded simulations and
+`TestAnyDamageIsFoundOrChangesNoData` (176 s) to the run without the detector.
