@@ -22,12 +22,10 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
-	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/host/builder"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
-	"github.com/burst-runtime/burst/internal/host/fill"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
@@ -90,7 +88,6 @@ type Config struct {
 type Host struct {
 	config     Config
 	swarm      *swarm.Node
-	filler     *fill.Filler
 	fileSystem *imagefs.FileSystem
 	sandboxes  *sandbox.Manager
 	builder    *builder.Builder
@@ -156,10 +153,9 @@ func (h *Host) openMachineResources() (err error) {
 	if err := sandbox.CheckPrerequisites(); err != nil {
 		return err
 	}
-	h.filler = fill.New(fill.Config{GetRootCount: h.getRootCount, CacheBytes: config.CacheBytes, Logger: config.Logger})
 	h.swarm, err = swarm.New(swarm.Config{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
-		CacheBytes: config.CacheBytes, OnRootMiss: h.filler.CountMiss, Logger: config.Logger, Metrics: config.Metrics,
+		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return err
@@ -199,9 +195,6 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { return h.swarm.Run(ctx) })
 	group.Go(func() error { return h.lease.Run(ctx) })
 	group.Go(func() error { return h.sessions.Run(ctx) })
-	if !h.config.DisableFill {
-		group.Go(func() error { h.filler.Run(ctx, h.swarm); return nil })
-	}
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
 	group.Go(func() error { h.runs.Run(ctx); return nil })
@@ -224,25 +217,12 @@ func (h *Host) CheckReady() error {
 func (h *Host) DropCaches(context.Context) error {
 	h.slots.EvictIdle(h.config.Slots)
 	h.versions.Drop()
-	h.filler.Reset()
 	return h.swarm.DropCache()
 }
 
 func (h *Host) getLease() (epoch uint64, isValid bool) {
 	state := h.lease.State()
 	return state.Epoch, state.Valid
-}
-
-// getRootCount returns the number of hosts in this host's cell that are the root of a stripe.
-func (h *Host) getRootCount() int {
-	view := h.config.Members.View()
-	cellName := view.Member(h.config.Endpoint.Name()).GetCell()
-	for _, cell := range view.Cells() {
-		if cell.Name == cellName {
-			return min(len(cell.Hosts), tree.DefaultShape.StripeCount)
-		}
-	}
-	return 1
 }
 
 func (h *Host) handleLease(state membership.State) {

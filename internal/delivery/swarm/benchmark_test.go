@@ -124,7 +124,7 @@ func BenchmarkBroadcastSize(b *testing.B) {
 
 func BenchmarkBroadcastShape(b *testing.B) {
 	b.Run("origin-only", func(b *testing.B) { runBroadcast(b, tree.DefaultShape, 24, typicalChunkBytes, useOriginOnly) })
-	for _, pair := range [][2]int{{1, 2}, {4, 4}, {8, 4}, {16, 2}, {16, 4}, {16, 8}, {32, 4}} {
+	for _, pair := range [][2]int{{16, 4}, {256, 4}, {1024, 4}} {
 		b.Run(fmt.Sprintf("stripes=%d,fanout=%d", pair[0], pair[1]), func(b *testing.B) {
 			runBroadcast(b, tree.Shape{StripeCount: pair[0], Fanout: pair[1]}, 24, typicalChunkBytes, useTrees)
 		})
@@ -184,9 +184,7 @@ func BenchmarkLoneSubscriber(b *testing.B) {
 func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 	const readerCount, faultCount, faultInterval = 16, 50, 40 * time.Millisecond
 	f, deployed := startBenchmarkFleet(b, tree.DefaultShape, 2300*chunkBytes, chunkBytes)
-	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, deployed version) error {
-		return host.FillRoots(ctx, deployed.id, deployed.Hashes)
-	})
+	f.runReads(f.hosts, deployed, retainAll)
 	time.Sleep(4 * time.Second) // lets the congestion estimates decay
 	failedHost := f.findTopRoot(deployed.id)
 	failedPlan := failedHost.fetcher.getTopology().plan

@@ -40,7 +40,7 @@ func BenchmarkLoneColdStart(b *testing.B) {
 	}
 	f := startFleet(b, fleetConfig{hostCount: *benchmarkHostCount, cellSize: *benchmarkCellSize})
 	readers := slices.DeleteFunc(slices.Clone(f.hosts), func(host *testHost) bool {
-		return host.fetcher.getTopology().plan.ReadsOrigin() || slices.ContainsFunc(chunktest.GenerateSet(0, 256, 1).Hashes, host.isCellRoot)
+		return host.fetcher.getTopology().plan.ReadsOrigin() || slices.ContainsFunc(chunktest.GenerateSet(0, 256, 1).Hashes, host.isOwner)
 	})
 	versions := make([][]version, len(scenarios))
 	for scenarioIndex, scenario := range scenarios {

@@ -34,12 +34,10 @@ type fetcher struct {
 	hosts, stores *exchange.Client
 	congestion    exchange.Congestion
 	metrics       *metrics
-	onRootMiss    func(version chunk.Hash)
 
 	mu       sync.Mutex
 	topology *topology
 	fetches  map[chunk.Hash]*fetch
-	dropTime time.Time // of the last DropCache
 	isClosed bool
 }
 
@@ -84,9 +82,6 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, route: stripe.TreeRoute, workingTime: time.Now()}
 	if first.isDirect {
 		started.route = stripe.DirectRoute
-	}
-	if !first.isBulk && stripe.Root == f.self && f.onRootMiss != nil {
-		f.onRootMiss(version)
 	}
 	started.timer = time.AfterFunc(reviewInterval, func() { f.reviewFetch(started) })
 	f.fetches[hash] = started
@@ -215,14 +210,6 @@ func (f *fetcher) setTopology(updated *topology) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.topology = updated
-}
-
-func (f *fetcher) dropCache() error {
-	err := f.cache.Clear()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.dropTime = time.Now()
-	return err
 }
 
 func (f *fetcher) close() {

@@ -216,6 +216,10 @@ func (f *fleet) findTopRoot(hash chunk.Hash) *testHost {
 	})]
 }
 
+func (h *testHost) isOwner(hash chunk.Hash) bool {
+	return h.fetcher.getTopology().plan.GetStripe(hash).Root == h.endpoint.Address()
+}
+
 func (f *fleet) listHostsExcept(excluded *testHost) []*testHost {
 	return slices.DeleteFunc(slices.Clone(f.hosts), func(host *testHost) bool { return host == excluded })
 }

@@ -44,12 +44,9 @@ type Config struct {
 	// CacheBytes limits the disk cache. The default is cache.DefaultCapacityBytes.
 	CacheBytes int64
 	// Shape defaults to tree.DefaultShape.
-	Shape tree.Shape
-	// OnRootMiss, if set, is called when a fault in the cell needs a chunk that this host is the root
-	// for and does not have. It must not block or call the Node.
-	OnRootMiss func(version chunk.Hash)
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	Shape   tree.Shape
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Node is one host's part in chunk delivery. It is safe for concurrent use.
@@ -79,7 +76,7 @@ func New(config Config) (*Node, error) {
 	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics)}
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
-		topology: &topology{}, fetches: map[chunk.Hash]*fetch{}, onRootMiss: config.OnRootMiss,
+		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
 	}
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
 	clientConfig.Open, clientConfig.MinProbeTimeout = openHostExchange, minHostProbeTimeout
@@ -91,6 +88,7 @@ func New(config Config) (*Node, error) {
 	service := &server{fetcher: n.fetcher}
 	service.exchange = exchange.Server{Endpoint: config.Endpoint, Handle: service.handleRequest}
 	wire.RegisterSwarmServer(config.Endpoint, service)
+	wire.RegisterRetentionServer(config.Endpoint, retentionServer{node: n})
 	return n, nil
 }
 
@@ -116,8 +114,7 @@ func (n *Node) HasChunk(hash chunk.Hash) bool {
 	return n.cache.Has(hash)
 }
 
-// DropCache discards every cached chunk. It is meant to be called on all hosts together: the origin
-// learns from this host's next requests that the holders it remembers from before are empty.
+// DropCache discards every cached chunk. To the origin that is an eviction like any other.
 func (n *Node) DropCache() error {
-	return n.fetcher.dropCache()
+	return n.cache.Clear()
 }

@@ -83,27 +83,31 @@ func TestDropCacheCostsOneMoreRead(t *testing.T) {
 	}
 }
 
-func TestFillRootsFetchesEachChunkOnItsRoot(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 8, cellSize: 4})
-	deployed := f.deploy(1, 128, 4<<10)
-	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, deployed version) error {
-		return host.FillRoots(ctx, deployed.id, deployed.Hashes)
-	})
-	for _, host := range f.hosts {
-		for _, hash := range deployed.Hashes {
-			if host.fetcher.getTopology().plan.GetStripe(hash).Root == host.endpoint.Address() {
-				require.True(t, host.HasChunk(hash))
-			}
-		}
-	}
+func retainAll(ctx context.Context, host *testHost, deployed version) error {
+	return host.Retain(ctx, deployed.id, deployed.Hashes)
 }
 
-func TestFillPausesOnlyUnderContention(t *testing.T) {
-	const fastest = 2 * time.Millisecond
-	require.Zero(t, computeFillPause(12*time.Millisecond, fastest, false))
-	require.Equal(t, yieldPause, computeFillPause(fastest, fastest, true))
-	require.Equal(t, 80*time.Millisecond, computeFillPause(27*time.Millisecond, fastest, false))
-	require.Equal(t, maxFillPause, computeFillPause(time.Minute, fastest, false))
+func TestRetainFetchesEachChunkOnlyOnItsOwner(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 8})
+	deployed := f.deploy(1, 256, 4<<10)
+	f.runReads(f.hosts[:1], deployed, retainAll)
+	for _, host := range f.hosts {
+		for _, hash := range deployed.Hashes {
+			require.True(t, host.HasChunk(hash) || !host.isOwner(hash))
+		}
+	}
+	require.Less(t, len(slices.DeleteFunc(slices.Clone(deployed.Hashes), func(hash chunk.Hash) bool { return !f.hosts[0].HasChunk(hash) })), 128)
+}
+
+func TestRetainUsesTheBackupsOfADeadOwner(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 8})
+	deployed := f.deploy(1, 256, 4<<10)
+	f.hosts[7].stop()
+	f.runReads(f.hosts[:1], deployed, retainAll)
+	for _, hash := range deployed.Hashes {
+		require.True(t, slices.ContainsFunc(f.hosts[:7], func(host *testHost) bool { return host.HasChunk(hash) }))
+	}
+	require.Error(t, f.hosts[0].Retain(t.Context(), deployed.id, chunktest.GenerateSet(2, 1, 16).Hashes))
 }
 
 func TestHostsWithConflictingViewsFinish(t *testing.T) {

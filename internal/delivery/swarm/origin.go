@@ -131,13 +131,10 @@ func (f *fetcher) askStoreLocked(current *fetch, stores []*wire.Store, now time.
 func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderReport {
 	phase := &current.origin
 	hasSearched, isHedge := now.Sub(phase.searchTime) < searchLifetime, current.isReadingOrigin()
-	if len(phase.holders) == 0 && !hasSearched && !isHedge && f.dropTime.IsZero() {
+	if len(phase.holders) == 0 && !hasSearched && !isHedge {
 		return nil
 	}
 	report := &wire.ReaderReport{Searched: hasSearched, Hedge: isHedge}
-	if !f.dropTime.IsZero() {
-		report.CacheAgeUs = uint64(now.Sub(f.dropTime).Microseconds()) + 1
-	}
 	shortestSilence := time.Duration(math.MaxUint32) * time.Millisecond
 	for _, address := range phase.holders {
 		if silence, isLost := f.inspectHolderLocked(current, address, now); isLost {

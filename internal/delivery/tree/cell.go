@@ -1,87 +1,89 @@
 package tree
 
 import (
-	"cmp"
-	"slices"
+	"fmt"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// cellLayout assigns the roles of one cell's hosts, which it identifies by index.
+const (
+	// A host owns at most its even share of the stripes plus 1/slackDivisor of that share. Without the slack,
+	// a host that joins moves several times as many stripes as it takes.
+	slackDivisor = 16
+	// maxCellSize bounds a host's connections, since it reads from every host of its cell.
+	maxCellSize = 96
+)
+
+// splitCells omits empty cells, and divides those above maxCellSize by the hash of each host's name.
+func splitCells(cells []Cell) (split []Cell) {
+	for _, cell := range cells {
+		if len(cell.Hosts) <= maxCellSize {
+			if len(cell.Hosts) > 0 {
+				split = append(split, cell)
+			}
+			continue
+		}
+		parts := make([]Cell, 1<<bits.Len(uint((len(cell.Hosts)-1)/maxCellSize)))
+		for _, host := range cell.Hosts {
+			part := &parts[xxhash.Sum64String(host.Name)%uint64(len(parts))]
+			part.Hosts = append(part.Hosts, host)
+		}
+		for index, part := range parts {
+			if len(part.Hosts) > 0 {
+				split = append(split, Cell{Name: fmt.Sprintf("%s/%d", cell.Name, index), Hosts: part.Hosts})
+			}
+		}
+	}
+	return split
+}
+
+// cellLayout assigns the stripes to one cell's hosts, which it identifies by index.
 type cellLayout struct {
 	hosts      []Host
 	nameHashes []uint64
-	roots      []int // by stripe
+	owners     []uint16 // by stripe
 }
 
-// newCellLayout gives each stripe to its best-ranked host among those that are root of the fewest
-// stripes. Plain rendezvous hashing would leave some hosts with several stripes and others with none.
+// newCellLayout gives each stripe to its best-ranked host that is below the load limit. Plain rendezvous
+// hashing would give the busiest of 64 hosts about 1.6 times its share of 1,024 stripes.
 func newCellLayout(hosts []Host, stripeCount int) *cellLayout {
 	layout := &cellLayout{
 		hosts:      hosts,
 		nameHashes: hashNames(hosts, func(host Host) string { return host.Name }),
-		roots:      make([]int, stripeCount),
+		owners:     make([]uint16, stripeCount),
 	}
-	rootCounts := make([]int, len(hosts))
-	for stripe := range layout.roots {
-		best, bestScore := -1, uint64(0)
-		for index, nameHash := range layout.nameHashes {
-			score := computeScore(nameHash, uint64(stripe))
-			if rootCounts[index] == stripe/len(hosts) && (best < 0 || score > bestScore) {
-				best, bestScore = index, score
-			}
-		}
-		layout.roots[stripe] = best
-		rootCounts[best]++
+	maxOwnedCount := (stripeCount + stripeCount/slackDivisor + len(hosts) - 1) / len(hosts)
+	ownedCounts := make([]int, len(hosts))
+	for stripe := range layout.owners {
+		owner := layout.findBestHost(stripe, func(index int) bool { return ownedCounts[index] < maxOwnedCount })
+		layout.owners[stripe] = uint16(owner)
+		ownedCounts[owner]++
 	}
 	return layout
 }
 
-// getRootAddresses returns a stripe's root, then its backup if the cell has one. The backup is the
-// root of the next stripe, to which every host of the cell is already connected.
-func (l *cellLayout) getRootAddresses(stripe int) []string {
-	root := l.roots[stripe]
-	for offset := 1; offset < len(l.roots); offset++ {
-		if backup := l.roots[(stripe+offset)%len(l.roots)]; backup != root {
-			return []string{l.hosts[root].Address, l.hosts[backup].Address}
+// findBestHost returns the eligible host that ranks first for a stripe, or -1.
+func (l *cellLayout) findBestHost(stripe int, isEligible func(index int) bool) int {
+	best, bestScore := -1, uint64(0)
+	for index, nameHash := range l.nameHashes {
+		if score := computeScore(nameHash, uint64(stripe)); score >= bestScore && isEligible(index) {
+			best, bestScore = index, score
 		}
 	}
-	return []string{l.hosts[root].Address}
+	return best
 }
 
-// buildTrees returns each stripe's tree as a list of host indexes in heap order. Interior positions go
-// to the hosts with the fewest children so far, so that every host sends about what it receives.
-// externalChildCounts gives, by stripe, the number of other cells that the root also feeds.
-func (l *cellLayout) buildTrees(fanout int, externalChildCounts []int) [][]int {
-	childCounts := make([]int, len(l.hosts))
-	for stripe, root := range l.roots {
-		childCounts[root] += externalChildCounts[stripe] + countChildren(0, len(l.hosts), fanout)
+func (l *cellLayout) getOwner(stripe int) string {
+	return l.hosts[l.owners[stripe]].Address
+}
+
+// listOwners returns a stripe's owner, then its backup if the cell has one. Each stripe ranks the hosts
+// anew, so the share of a failed owner is spread over many backups.
+func (l *cellLayout) listOwners(stripe int) []string {
+	backup := l.findBestHost(stripe, func(index int) bool { return index != int(l.owners[stripe]) })
+	if backup < 0 {
+		return []string{l.getOwner(stripe)}
 	}
-	trees := make([][]int, len(l.roots))
-	for stripe, root := range l.roots {
-		others := slices.DeleteFunc(rankByScore(l.nameHashes, uint64(stripe)), func(index int) bool { return index == root })
-		slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(childCounts[a], childCounts[b]) })
-		for offset, index := range others {
-			childCounts[index] += countChildren(offset+1, len(l.hosts), fanout)
-		}
-		trees[stripe] = append([]int{root}, others...)
-	}
-	return trees
-}
-
-// countChildren returns the number of children of a position in a heap of size positions.
-func countChildren(position, size, fanout int) int {
-	return max(0, min(fanout, size-1-position*fanout))
-}
-
-// getParent returns the parent of a position other than zero in a heap.
-func getParent(position, fanout int) int {
-	return (position - 1) / fanout
-}
-
-// getDepth returns the distance from a position in a heap to the root.
-func getDepth(position, fanout int) uint32 {
-	depth := uint32(0)
-	for ; position > 0; position = getParent(position, fanout) {
-		depth++
-	}
-	return depth
+	return []string{l.getOwner(stripe), l.hosts[backup].Address}
 }

@@ -1,9 +1,9 @@
-// Package tree plans the striped fan-out trees that carry chunks from the origin to hosts. It does no
-// I/O, and hosts with the same topology compute consistent plans.
+// Package tree plans the routes that carry chunks from the origin to hosts. It does no I/O, and hosts
+// with the same topology compute consistent plans.
 //
-// A chunk's hash selects a stripe. For each stripe the cells form a tree, each cell has one root host,
-// and the other hosts of the cell form a tree below that root. Only the root of the top cell reads the
-// origin.
+// A chunk's hash selects a stripe. In every cell one host owns the stripe, and the cell's other hosts read
+// its chunks from that owner. The owners of different cells form a tree, and only the owner in the top cell
+// reads the origin.
 //
 // A route lists the hosts to ask for a chunk, each with a level. A host that is asked at a level may
 // itself wait only for sources of a lower level, and level zero is the origin. Requests therefore
@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
@@ -26,9 +27,13 @@ const (
 	TopLevel = 1
 	// LocalLevel is the level of a host's own reads, which may use every source.
 	LocalLevel = math.MaxUint32
-	// interiorLevel plus the depth is the level of a host below its cell's root. It exceeds the depth
-	// of any tree of cells.
-	interiorLevel = 1 << 16
+	// MaxNeighborCount bounds the connections that a host opens ahead of demand.
+	MaxNeighborCount = 128
+
+	// cellTreeCount is the number of different trees of cells, among which the stripes are divided.
+	cellTreeCount = 16
+	// maxAlternateCount is the length of Stripe.Alternates.
+	maxAlternateCount = 2
 	// maxProxyCount bounds the requests for one chunk while no host can reach the origin.
 	maxProxyCount = 3
 )
@@ -45,14 +50,15 @@ type Cell struct {
 	Hosts []Host
 }
 
-// Shape sets the form of the trees. All hosts of a cluster should use the same one.
+// Shape sets the number of stripes, and the fanout of the trees of cells. All hosts of a cluster should
+// use the same one.
 type Shape struct {
 	StripeCount int
 	Fanout      int
 }
 
-// DefaultShape is compared with other shapes in journal/striped-trees.md.
-var DefaultShape = Shape{StripeCount: 16, Fanout: 2}
+// DefaultShape is compared with other shapes in journal/chunk-owners.md.
+var DefaultShape = Shape{StripeCount: 1024, Fanout: 4}
 
 // Source is a host to ask for a chunk.
 type Source struct {
@@ -63,193 +69,196 @@ type Source struct {
 // Stripe holds one host's routes for the chunks of one stripe. A route lists sources by preference
 // and descending level; the origin follows the last one.
 type Stripe struct {
-	// TreeRoute goes up the tree. DirectRoute skips to the cell's root, and from there to the top.
+	// Both routes begin with the owner in the host's cell. TreeRoute continues with the parent cell, and
+	// DirectRoute with the top cell.
 	TreeRoute, DirectRoute []Source
-	// Root is the root of the stripe in the host's cell.
+	// Root is the owner of the stripe in the host's cell.
 	Root string
-	// Alternates are the roots of other cells that are most likely to hold a chunk whose origin
+	// Alternates are the owners in other cells that are most likely to hold a chunk whose origin
 	// reader has failed.
 	Alternates []string
 }
 
-// Plan is one host's part of the trees. It is immutable.
+// Plan is one host's routes. It is safe for concurrent use.
 type Plan struct {
 	self    Host
 	shape   Shape
 	cells   []Cell
 	ownCell int
-	stripes []Stripe
+	// cellTrees lists the cells of each tree in heap order, and positions has ownCell's index in each.
+	cellTrees [cellTreeCount][]int
+	positions [cellTreeCount]int
+	// layouts (by cell) and stripes are computed on first use, because most plans of a fleet that is
+	// growing are replaced before any use.
+	layouts []atomic.Pointer[cellLayout]
+	stripes []atomic.Pointer[Stripe]
 }
 
 // NewPlan computes the plan of the host self. The order of cells and hosts does not matter. A host
 // that is in no cell takes its chunks from the top of the trees.
 func NewPlan(cells []Cell, self Host, shape Shape) *Plan {
-	plan := &Plan{self: self, shape: shape, stripes: make([]Stripe, shape.StripeCount)}
-	plan.cells = slices.DeleteFunc(slices.Clone(cells), func(cell Cell) bool { return len(cell.Hosts) == 0 })
-	plan.ownCell = slices.IndexFunc(plan.cells, func(cell Cell) bool { return slices.Contains(cell.Hosts, self) })
-	if len(plan.cells) > 0 {
-		newPlanner(plan).planStripes()
+	p := &Plan{self: self, shape: shape, cells: splitCells(cells), stripes: make([]atomic.Pointer[Stripe], shape.StripeCount)}
+	p.layouts = make([]atomic.Pointer[cellLayout], len(p.cells))
+	p.ownCell = slices.IndexFunc(p.cells, func(cell Cell) bool { return slices.Contains(cell.Hosts, self) })
+	// Cells of less than half the largest size come last, where they feed no other cell.
+	sufficientSize := 0
+	for _, cell := range p.cells {
+		sufficientSize = max(sufficientSize, (len(cell.Hosts)+1)/2)
 	}
-	return plan
+	nameHashes := hashNames(p.cells, func(cell Cell) string { return cell.Name })
+	for index := range p.cellTrees {
+		cellTree := rankByScore(nameHashes, uint64(index))
+		slices.SortStableFunc(cellTree, func(a, b int) int {
+			return cmp.Compare(min(len(p.cells[b].Hosts), sufficientSize), min(len(p.cells[a].Hosts), sufficientSize))
+		})
+		p.cellTrees[index], p.positions[index] = cellTree, slices.Index(cellTree, p.ownCell)
+	}
+	return p
+}
+
+// loadOrCompute may run compute more than once for concurrent callers, with equal results.
+func loadOrCompute[T any](slot *atomic.Pointer[T], compute func() *T) *T {
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, compute())
+	}
+	return slot.Load()
+}
+
+func (p *Plan) getLayout(cell int) *cellLayout {
+	return loadOrCompute(&p.layouts[cell], func() *cellLayout { return newCellLayout(p.cells[cell].Hosts, p.shape.StripeCount) })
 }
 
 // GetStripe returns the routes for a chunk.
 func (p *Plan) GetStripe(hash chunk.Hash) *Stripe {
-	return &p.stripes[p.getStripeIndex(hash)]
+	return p.getStripeAt(p.getStripeIndex(hash))
 }
 
 func (p *Plan) getStripeIndex(hash chunk.Hash) int {
 	return int(binary.LittleEndian.Uint64(hash[:]) % uint64(len(p.stripes)))
 }
 
-// ListNeighbors returns the hosts to connect to ahead of demand: the first choice of every route, and
-// the fallback of a root.
+func (p *Plan) getStripeAt(stripe int) *Stripe {
+	return loadOrCompute(&p.stripes[stripe], func() *Stripe { return p.planStripe(stripe) })
+}
+
+func (p *Plan) planStripe(stripe int) *Stripe {
+	planned := &Stripe{}
+	cellTree, position := p.cellTrees[stripe%cellTreeCount], p.positions[stripe%cellTreeCount]
+	if len(cellTree) == 0 {
+		return planned
+	}
+	var cellRoute, parentRoute, topRoute []Source
+	if position >= 0 {
+		planned.Root, cellRoute = p.getLayout(p.ownCell).getOwner(stripe), p.listSources(stripe, position)
+	}
+	if position > p.shape.Fanout {
+		parentRoute = p.listSources(stripe, getParent(position, p.shape.Fanout))
+	}
+	if position != 0 {
+		topRoute = p.listSources(stripe, 0)
+	}
+	planned.TreeRoute, planned.DirectRoute = slices.Concat(cellRoute, parentRoute, topRoute), slices.Concat(cellRoute, topRoute)
+	for _, cell := range cellTree[1:min(len(cellTree), 1+maxAlternateCount)] {
+		if cell != p.ownCell {
+			planned.Alternates = append(planned.Alternates, p.getLayout(cell).getOwner(stripe))
+		}
+	}
+	return planned
+}
+
+// listSources returns the owner and the backup in the cell at a position of the stripe's tree. It stops at
+// the planning host, which is then the best source that its cell has left.
+func (p *Plan) listSources(stripe, position int) (sources []Source) {
+	for _, address := range p.getLayout(p.cellTrees[stripe%cellTreeCount][position]).listOwners(stripe) {
+		if address == p.self.Address {
+			break
+		}
+		sources = append(sources, Source{Address: address, Level: TopLevel + getDepth(position, p.shape.Fanout)})
+	}
+	return sources
+}
+
+// ListOwners returns the owner of a chunk in this host's cell, then its backup.
+func (p *Plan) ListOwners(hash chunk.Hash) []string {
+	if p.ownCell < 0 {
+		return nil
+	}
+	return p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
+}
+
+// ListNeighbors returns the hosts to connect to ahead of demand: those of this cell, and the first choices
+// for the stripes that this host owns. Only a host of a small cell in a large fleet has more than
+// MaxNeighborCount, and connects to the rest on demand.
 func (p *Plan) ListNeighbors() []string {
-	var addresses []string
-	for _, stripe := range p.stripes {
-		for _, route := range [][]Source{stripe.TreeRoute, stripe.DirectRoute} {
-			for _, source := range route[:min(len(route), 2)] {
-				addresses = append(addresses, source.Address)
+	if p.ownCell < 0 {
+		return nil
+	}
+	addresses, layout := p.listCellPeers(), p.getLayout(p.ownCell)
+	for stripe := range p.stripes {
+		if layout.getOwner(stripe) != p.self.Address {
+			continue
+		}
+		planned := p.getStripeAt(stripe)
+		for _, route := range [][]Source{planned.DirectRoute, planned.TreeRoute} {
+			if len(route) > 0 && len(addresses) < MaxNeighborCount && !slices.Contains(addresses, route[0].Address) {
+				addresses = append(addresses, route[0].Address)
 			}
 		}
-		if stripe.Root == p.self.Address {
-			addresses = append(addresses, stripe.Alternates...)
+	}
+	return addresses
+}
+
+// listCellPeers returns the other hosts of this host's cell.
+func (p *Plan) listCellPeers() (addresses []string) {
+	if p.ownCell >= 0 {
+		for _, host := range p.cells[p.ownCell].Hosts {
+			if host != p.self {
+				addresses = append(addresses, host.Address)
+			}
 		}
 	}
-	return removeDuplicates(addresses)
+	return addresses
 }
 
-// ReadsOrigin reports whether the host is the top root of any stripe, or its backup.
+// ReadsOrigin reports whether the host's cell is at the top of any tree.
 func (p *Plan) ReadsOrigin() bool {
-	return slices.ContainsFunc(p.stripes, func(stripe Stripe) bool { return len(stripe.DirectRoute) <= 1 })
+	return len(p.cells) == 0 || slices.Contains(p.positions[:], 0)
 }
 
-// ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's root,
-// the roots of the following stripes, of which the first is its backup, and then the alternates.
+// ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's owner, its
+// backup, the alternates, and then the cell's other hosts.
 func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
-	stripe := p.getStripeIndex(hash)
-	var addresses []string
-	for offset := range p.stripes {
-		addresses = append(addresses, p.stripes[(stripe+offset)%len(p.stripes)].Root)
-	}
-	for _, address := range append(addresses, p.stripes[stripe].Alternates...) {
+	for _, address := range slices.Concat(p.ListOwners(hash), p.GetStripe(hash).Alternates, p.listCellPeers()) {
 		proxy := Source{Address: address, Level: TopLevel}
-		if len(proxies) < maxProxyCount && address != "" && address != p.self.Address && !slices.Contains(proxies, proxy) {
+		if len(proxies) < maxProxyCount && address != p.self.Address && !slices.Contains(proxies, proxy) {
 			proxies = append(proxies, proxy)
 		}
 	}
 	return proxies
 }
 
-// ListPossibleHolders returns the root of the chunk's stripe in every other cell, and then the other hosts
-// of this cell. A chunk that reached any host passed through one of them.
+// ListPossibleHolders returns the other hosts of this cell, to which connections are open, and then the
+// chunk's owner in every other cell. A chunk that reached any host passed through one of them.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
-	stripe := p.getStripeIndex(hash)
-	var roots, cellHosts []string
-	for index, cell := range p.cells {
-		if index != p.ownCell {
-			roots = append(roots, newCellLayout(cell.Hosts, stripe+1).getRootAddresses(stripe)[0])
-			continue
-		}
-		for _, host := range cell.Hosts {
-			if host != p.self {
-				cellHosts = append(cellHosts, host.Address)
-			}
-		}
-	}
-	return append(roots, cellHosts...)
-}
-
-func removeDuplicates(addresses []string) []string {
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
-}
-
-// planner holds the intermediate results of NewPlan.
-type planner struct {
-	*Plan
-	layouts map[int]*cellLayout // computed for the cells that the routes touch
-}
-
-func newPlanner(plan *Plan) *planner {
-	return &planner{Plan: plan, layouts: map[int]*cellLayout{}}
-}
-
-func (p *planner) getLayout(cell int) *cellLayout {
-	if p.layouts[cell] == nil {
-		p.layouts[cell] = newCellLayout(p.cells[cell].Hosts, p.shape.StripeCount)
-	}
-	return p.layouts[cell]
-}
-
-func (p *planner) planStripes() {
-	cellTrees := p.buildCellTrees()
-	if p.ownCell < 0 {
-		for stripe, cellTree := range cellTrees {
-			route := p.appendRoots(nil, stripe, cellTree, 0)
-			p.stripes[stripe] = Stripe{TreeRoute: route, DirectRoute: route}
-		}
-		return
-	}
-	externalChildCounts := make([]int, len(cellTrees))
-	for stripe, cellTree := range cellTrees {
-		externalChildCounts[stripe] = countChildren(slices.Index(cellTree, p.ownCell), len(cellTree), p.shape.Fanout)
-	}
-	for stripe, hostTree := range p.getLayout(p.ownCell).buildTrees(p.shape.Fanout, externalChildCounts) {
-		p.stripes[stripe] = p.planStripe(stripe, cellTrees[stripe], hostTree)
-	}
-}
-
-// buildCellTrees returns each stripe's tree of cells in heap order. Cells with too few hosts to spread
-// the stripes over come last, where they feed no other cell.
-func (p *planner) buildCellTrees() [][]int {
-	largest := slices.MaxFunc(p.cells, func(a, b Cell) int { return cmp.Compare(len(a.Hosts), len(b.Hosts)) })
-	sufficientSize := min(p.shape.StripeCount, (len(largest.Hosts)+1)/2)
-	nameHashes := hashNames(p.cells, func(cell Cell) string { return cell.Name })
-	trees := make([][]int, p.shape.StripeCount)
-	for stripe := range trees {
-		trees[stripe] = rankByScore(nameHashes, uint64(stripe))
-		slices.SortStableFunc(trees[stripe], func(a, b int) int {
-			return cmp.Compare(min(len(p.cells[b].Hosts), sufficientSize), min(len(p.cells[a].Hosts), sufficientSize))
-		})
-	}
-	return trees
-}
-
-func (p *planner) planStripe(stripe int, cellTree, hostTree []int) Stripe {
-	fanout, hosts := p.shape.Fanout, p.cells[p.ownCell].Hosts
-	var treeRoute []Source
-	if position := slices.Index(hostTree, slices.Index(hosts, p.self)); position > fanout {
-		parent := getParent(position, fanout)
-		treeRoute = []Source{{Address: hosts[hostTree[parent]].Address, Level: interiorLevel + getDepth(parent, fanout)}}
-	}
-	cellPosition := slices.Index(cellTree, p.ownCell)
-	treeRoute = p.appendRoots(treeRoute, stripe, cellTree, cellPosition)
-	directRoute := p.appendRoots(nil, stripe, cellTree, cellPosition)
-	if cellPosition > 0 {
-		directRoute = p.appendRoots(directRoute, stripe, cellTree, 0)
-	}
-	for position := cellPosition; position > 0; {
-		position = getParent(position, fanout)
-		treeRoute = p.appendRoots(treeRoute, stripe, cellTree, position)
-	}
-	planned := Stripe{TreeRoute: treeRoute, DirectRoute: directRoute, Root: hosts[hostTree[0]].Address}
-	for _, cell := range cellTree[1:min(len(cellTree), 3)] {
+	addresses := p.listCellPeers()
+	for cell := range p.cells {
 		if cell != p.ownCell {
-			planned.Alternates = append(planned.Alternates, p.getLayout(cell).getRootAddresses(stripe)[0])
+			addresses = append(addresses, p.getLayout(cell).getOwner(p.getStripeIndex(hash)))
 		}
 	}
-	return planned
+	return addresses
 }
 
-// appendRoots appends the root and the backup root of the cell at a position of cellTree. It stops at
-// the planning host, which is then the best source that its cell has left.
-func (p *planner) appendRoots(route []Source, stripe int, cellTree []int, position int) []Source {
-	for _, address := range p.getLayout(cellTree[position]).getRootAddresses(stripe) {
-		if address == p.self.Address {
-			break
-		}
-		route = append(route, Source{Address: address, Level: TopLevel + getDepth(position, p.shape.Fanout)})
+// getParent returns the parent of a position other than zero in a heap.
+func getParent(position, fanout int) int {
+	return (position - 1) / fanout
+}
+
+// getDepth returns the distance from a position in a heap to the root.
+func getDepth(position, fanout int) uint32 {
+	depth := uint32(0)
+	for ; position > 0; position = getParent(position, fanout) {
+		depth++
 	}
-	return route
+	return depth
 }
