@@ -35,9 +35,9 @@ type encodeTask struct {
 }
 
 type dataChunk struct {
-	rangeIndex   uint32
-	hash, digest chunk.Hash
-	weight       uint8
+	rangeIndex        uint32
+	hash, digest      chunk.Hash
+	weight, storedKiB uint8
 }
 
 // Builder turns directory trees into manifests. Concurrent use is safe.
@@ -65,7 +65,7 @@ func NewBuilder(chunkSize int) (*Builder, error) {
 // Build writes the tree at directory to sink, using all cores. The tree must not change meanwhile.
 // Hard links become separate files.
 func (b *Builder) Build(ctx context.Context, directory string, sink chunk.Sink) (Summary, error) {
-	return b.BuildWithPrior(ctx, directory, sink, func(string, int64, []byte) uint8 { return defaultWeight })
+	return b.BuildWithPrior(ctx, directory, sink, func(string, []byte) uint8 { return defaultWeight })
 }
 
 // BuildWithPrior is Build, and records the weight that estimate gives each data chunk.
@@ -140,13 +140,14 @@ func (b *build) encodeRanges(ctx context.Context, task *encodeTask) error {
 			return err
 		}
 		b.snapshotBytes.Add(int64(nonzeroBytes))
-		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, digest, b.estimate(task.path, offset, buffer[:length])})
+		task.chunks = append(task.chunks, dataChunk{rangeIndex, hash, digest, b.estimate(task.path, buffer[:length]), uint8(len(stored) >> 10)})
 	}
 	return nil
 }
 
-// numberChunks records each file's extents and returns the hashes, digests and weights of all data chunks.
-func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash, weights []byte) {
+// numberChunks records each file's extents and returns the hashes, digests and prior of all data chunks.
+func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash, prior *manifestpb.UsePrior) {
+	prior = &manifestpb.UsePrior{FormatVersion: priorFormatVersion}
 	var endRange uint32
 	for _, task := range tasks {
 		node := task.node
@@ -158,14 +159,15 @@ func numberChunks(tasks []encodeTask) (hashes, digests []chunk.Hash, weights []b
 			}
 			node.Extents[len(node.Extents)-1]++
 			endRange = encoded.rangeIndex + 1
-			hashes, digests, weights = append(hashes, encoded.hash), append(digests, encoded.digest), append(weights, encoded.weight)
+			hashes, digests = append(hashes, encoded.hash), append(digests, encoded.digest)
+			prior.Weights, prior.StoredSizes = append(prior.Weights, encoded.weight), append(prior.StoredSizes, encoded.storedKiB)
 		}
 	}
-	return hashes, digests, weights
+	return hashes, digests, prior
 }
 
 func (b *build) writeManifest(ctx context.Context, tree *scannedTree, tasks []encodeTask) (hash chunk.Hash, err error) {
-	hashes, digests, weights := numberChunks(tasks)
+	hashes, digests, prior := numberChunks(tasks)
 	if len(hashes) > maxDataChunkCount {
 		return hash, fmt.Errorf("snapshot has %d data chunks, limit is %d", len(hashes), maxDataChunkCount)
 	}
@@ -174,7 +176,6 @@ func (b *build) writeManifest(ctx context.Context, tree *scannedTree, tasks []en
 		FormatVersion: formatVersion, ChunkHeight: uint32(b.chunkHeight),
 		DataChunkCount: uint32(len(hashes)), PageRoot: pageRoot[:],
 	}
-	prior := &manifestpb.UsePrior{FormatVersion: priorFormatVersion, Weights: weights}
 	if root.TreeChunks, err = b.writeMessageBlob(ctx, &manifestpb.Tree{Nodes: tree.nodes, UsePrior: prior}); err != nil {
 		return hash, err
 	}

@@ -68,8 +68,8 @@ type Manifest struct {
 	source   chunk.Source
 	nodes    []Node
 	segments []tableSegment
-	// weights is nil for a version without a prior.
-	weights []byte
+	// prior is nil for a version without a valid one.
+	prior *manifestpb.UsePrior
 }
 
 // tableSegment is one chunk of the chunk table. Its mutex lets concurrent readers share a fetch.
@@ -115,7 +115,7 @@ func (r *Root) LoadTree(ctx context.Context, source chunk.Source) (*Manifest, er
 		return nil, fmt.Errorf("decode tree of manifest %s: %w", r.Hash, err)
 	}
 	segments := make([]tableSegment, len(r.TableChunks))
-	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments, weights: r.decodePrior(tree.UsePrior)}, nil
+	return &Manifest{Root: *r, source: source, nodes: nodes, segments: segments, prior: r.validatePrior(tree.UsePrior)}, nil
 }
 
 // PagesPerChunk returns the number of pages that a data chunk covers.

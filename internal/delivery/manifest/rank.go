@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -21,9 +22,9 @@ const (
 	NoChunk = -1
 )
 
-// EstimateFunc returns the weight of the data chunk at offset of the file at path; see manifestpb.UsePrior.
+// EstimateFunc returns the weight of a data chunk of the file at path; see manifestpb.UsePrior.
 // It is called concurrently.
-type EstimateFunc func(path string, offset int64, data []byte) uint8
+type EstimateFunc func(path string, data []byte) uint8
 
 // Range is a chunk-sized, aligned part of a file.
 type Range struct {
@@ -34,7 +35,7 @@ type Range struct {
 
 // Ranking lists a version's ranges, most useful first.
 type Ranking struct {
-	// Weighted holds the ranges that are expected to cause faults, by descending weight.
+	// Weighted holds the ranges that are expected to cause faults, by descending weight per stored byte.
 	Weighted []Range
 	// Holes holds the holes between weighted ranges of a file.
 	Holes []Range
@@ -42,11 +43,20 @@ type Ranking struct {
 	Unused []Range
 }
 
-func (r *Root) decodePrior(prior *manifestpb.UsePrior) []byte {
-	if prior.GetFormatVersion() != priorFormatVersion || len(prior.Weights) != r.dataChunkCount {
+func (r *Root) validatePrior(prior *manifestpb.UsePrior) *manifestpb.UsePrior {
+	if prior.GetFormatVersion() != priorFormatVersion || len(prior.Weights) != r.dataChunkCount || len(prior.StoredSizes) != r.dataChunkCount {
 		return nil
 	}
-	return prior.Weights
+	return prior
+}
+
+// getDensity returns a range's weight per stored KiB. The constant is the mean rounding error, and one
+// KiB for the fixed cost of a chunk.
+func (m *Manifest) getDensity(data Range) float32 {
+	if m.prior == nil {
+		return float32(data.Weight)
+	}
+	return float32(data.Weight) / (float32(m.prior.StoredSizes[data.ChunkIndex]) + 1.5)
 }
 
 // GetRangeStart returns the first page of the range that holds page.
@@ -67,17 +77,18 @@ func (m *Manifest) FindRange(page Page) Range {
 // Rank orders the version's ranges by its prior, after those that start at the distinct pages of sample.
 func (m *Manifest) Rank(sample []Page) Ranking {
 	var ranking Ranking
-	var byWeight [math.MaxUint8 + 1][]Range
+	byDensity := map[float32][]Range{}
 	isSampled := make(map[Page]bool, len(sample))
 	for _, page := range sample {
 		sampled := m.FindRange(page)
 		sampled.Weight, isSampled[page] = sampledWeight, true
-		byWeight[sampledWeight] = append(byWeight[sampledWeight], sampled)
+		ranking.Weighted = append(ranking.Weighted, sampled)
 	}
 	var previous Range
 	for current := range m.listDataRanges() {
 		if !isSampled[current.Start] {
-			byWeight[current.Weight] = append(byWeight[current.Weight], current)
+			density := m.getDensity(current)
+			byDensity[density] = append(byDensity[density], current)
 		}
 		if current.Start.Node == previous.Start.Node && current.Weight > 0 && previous.Weight > 0 {
 			hole := Range{Start: previous.Start, ChunkIndex: NoChunk}
@@ -90,8 +101,11 @@ func (m *Manifest) Rank(sample []Page) Ranking {
 		}
 		previous = current
 	}
-	slices.Reverse(byWeight[1:])
-	ranking.Weighted, ranking.Unused = slices.Concat(byWeight[1:]...), byWeight[0]
+	ranking.Unused = byDensity[0]
+	delete(byDensity, 0)
+	for _, density := range slices.Backward(slices.Sorted(maps.Keys(byDensity))) {
+		ranking.Weighted = append(ranking.Weighted, byDensity[density]...)
+	}
 	return ranking
 }
 
@@ -102,8 +116,8 @@ func (m *Manifest) listDataRanges() iter.Seq[Range] {
 			for _, run := range m.nodes[id].extents {
 				for index := range run.endRange - run.firstRange {
 					current := Range{Page{NodeID(id), (run.firstRange + index) << m.chunkHeight}, int32(run.firstChunk + index), defaultWeight}
-					if m.weights != nil {
-						current.Weight = m.weights[current.ChunkIndex]
+					if m.prior != nil {
+						current.Weight = m.prior.Weights[current.ChunkIndex]
 					}
 					if !yield(current) {
 						return

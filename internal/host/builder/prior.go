@@ -2,7 +2,6 @@ package builder
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"os"
 	"path"
 	"path/filepath"
@@ -24,12 +23,13 @@ const (
 	// weightFunctionFile is for the function's other files, which a handler may open.
 	weightFunctionFile = 1
 	weightMappedFile   = 2
-	weightOpenFile     = 4
-	// weightMemory doubles up to maxPointerShift times with the share of words that point into the process,
-	// because a lookup reads many nodes of an index for each value.
-	weightMemory    = 4
-	maxPointerShift = 3
-	wordSize        = 8
+	weightOpenFile     = 8
+	// Memory gains weightPerPointerStep for each of pointerStepCount steps in the share of its words that
+	// point into the process, because a lookup reads many nodes of an index for each value.
+	weightMemory         = 8
+	weightPerPointerStep = 6
+	pointerStepCount     = 8
+	wordSize             = 8
 )
 
 var functionDirectories = []string{bundle.TaskRoot + "/", "/opt/", "/tmp/"}
@@ -62,15 +62,13 @@ func newUsePrior(directory string, process *checkpoint.Process) *usePrior {
 	return p
 }
 
-func (p *usePrior) estimateWeight(filePath string, _ int64, data []byte) uint8 {
+func (p *usePrior) estimateWeight(filePath string, data []byte) uint8 {
 	relativePath := strings.TrimPrefix(filePath, p.directory+"/")
 	sandboxPath, isInRoot := strings.CutPrefix(relativePath, sandbox.RootDirectory+"/")
 	sandboxPath = path.Join("/", sandboxPath)
 	switch weight, isUsed := p.fileWeights[sandboxPath]; {
 	case !isInRoot && strings.HasSuffix(relativePath, checkpoint.DataFileSuffix):
-		// The steps are at shares of 1/16, 1/8 and 1/4.
-		sixteenths := 16 * p.countPointers(data) / max(1, len(data)/wordSize)
-		return weightMemory << min(bits.Len(uint(sixteenths)), maxPointerShift)
+		return uint8(weightMemory + weightPerPointerStep*(pointerStepCount*p.countPointers(data)/max(1, len(data)/wordSize)))
 	case strings.HasPrefix(relativePath, checkpoint.LargeFileDirectory+"/"):
 		return weightOpenFile
 	case !isInRoot:

@@ -89,7 +89,7 @@ func TestMergedSampleBeginsWithCommonPages(t *testing.T) {
 		}
 		return pages
 	}
-	require.Equal(t, newSample(2, 3, 1, 7, 8), imagefs.MergeSamples([][]manifest.Page{newSample(1, 2, 3), nil, newSample(7, 2, 8, 3)}))
+	require.Equal(t, newSample(2, 3, 1, 7), imagefs.MergeSamples([][]manifest.Page{newSample(1, 2, 3), nil, newSample(7, 2, 8, 3)}))
 }
 
 func TestSequentialReadFetchesInBulk(t *testing.T) {

@@ -36,6 +36,7 @@ type rangeState struct {
 func (v *Volume) CountInvocation() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.invocationCount++
 	// The floor keeps the credit of a few concurrent invocations.
 	v.excessFaultCount = max(v.excessFaultCount-rangesPerInvocation, -4*rangesPerInvocation)
 }
@@ -55,7 +56,7 @@ func (v *Volume) countFault(page manifest.Page) (installsRange bool) {
 		}
 		return false
 	}
-	v.sampleRangeLocked(start)
+	v.sampleFaultLocked(start)
 	if state = v.ranges[start]; state.faultCount == 0 {
 		v.detectScanLocked()
 	}

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// MaxSampleLength bounds the ranges of a sample.
-	MaxSampleLength = 2048
-	// HotSampleLength is the head of a sample that is worth fetching for one invocation. A host faults
-	// on a page once, so only the order of its faults tells which pages most invocations need.
-	HotSampleLength = 192
+	// A host faults on a page once, so only the order of its faults tells which pages most invocations need.
+	// A sample is the first minSampleLength faulted ranges and, if it did not come from another host, the rest
+	// of the first invocation's, up to maxSampleLength.
+	minSampleLength = 192
+	maxSampleLength = 768
 )
 
 // GetSample returns the first page of each range on which this or another host has faulted, earliest first.
@@ -21,26 +21,33 @@ func (v *Volume) GetSample() []manifest.Page {
 	return slices.Clone(v.sample)
 }
 
-// AddSample extends the volume's sample by that of another host, and installs the new ranges among its
-// first HotSampleLength. It ignores pages that the version does not have.
+// AddSample extends the volume's sample by that of another host, and installs the new ranges. It ignores
+// pages that the version does not have.
 func (v *Volume) AddSample(sample []manifest.Page) {
-	var hot []manifest.Range
+	var added []manifest.Range
 	v.mutex.Lock()
-	for index, page := range sample {
-		if v.manifest.HasPage(page) && v.sampleRangeLocked(v.manifest.GetRangeStart(page)) && index < HotSampleLength {
-			hot = append(hot, v.manifest.FindRange(page))
+	v.hasForeignSample = true
+	for _, page := range sample {
+		if v.manifest.HasPage(page) && v.addToSampleLocked(v.manifest.GetRangeStart(page)) {
+			added = append(added, v.manifest.FindRange(page))
 		}
 	}
 	v.mutex.Unlock()
-	if len(hot) > 0 {
-		v.installRanges(hot, v.fileSystem.metrics.samplePages)
+	if len(added) > 0 {
+		v.installRanges(added, v.fileSystem.metrics.samplePages)
 	}
 }
 
-// sampleRangeLocked reports whether it has added start to the sample.
-func (v *Volume) sampleRangeLocked(start manifest.Page) bool {
+func (v *Volume) sampleFaultLocked(start manifest.Page) {
+	if len(v.sample) < minSampleLength || v.invocationCount <= 1 && !v.hasForeignSample {
+		v.addToSampleLocked(start)
+	}
+}
+
+// addToSampleLocked reports whether start is new to the sample and fits.
+func (v *Volume) addToSampleLocked(start manifest.Page) bool {
 	state := v.ranges[start]
-	if state.isSampled || len(v.sample) >= MaxSampleLength {
+	if state.isSampled || len(v.sample) >= maxSampleLength {
 		return false
 	}
 	state.isSampled = true
@@ -48,18 +55,20 @@ func (v *Volume) sampleRangeLocked(start manifest.Page) bool {
 	return true
 }
 
-// MergeSamples returns the pages of all samples: first those that most samples have, and among those the earliest.
+// MergeSamples returns as many pages as the longest sample has: first those that most samples have, and among
+// those the earliest.
 func MergeSamples(samples [][]manifest.Page) (merged []manifest.Page) {
-	counts := map[manifest.Page]int{}
-	for position := range MaxSampleLength {
+	counts, longestLength := map[manifest.Page]int{}, 0
+	for position := range maxSampleLength {
 		for _, sample := range samples {
 			if position < len(sample) {
 				if counts[sample[position]]++; counts[sample[position]] == 1 {
 					merged = append(merged, sample[position])
 				}
+				longestLength = position + 1
 			}
 		}
 	}
 	slices.SortStableFunc(merged, func(a, b manifest.Page) int { return counts[b] - counts[a] })
-	return merged[:min(len(merged), MaxSampleLength)]
+	return merged[:min(len(merged), longestLength)]
 }

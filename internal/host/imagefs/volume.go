@@ -65,7 +65,9 @@ type Volume struct {
 	ranges map[manifest.Page]rangeState
 	trace  *pageTrace
 	// sample lists chunk-sized ranges in the order of their first fault; see AddSample.
-	sample []manifest.Page
+	sample           []manifest.Page
+	hasForeignSample bool
+	invocationCount  int
 	// excessFaultCount is the number of faulted ranges that the invocations so far do not account for.
 	excessFaultCount int
 }

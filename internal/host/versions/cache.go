@@ -211,7 +211,7 @@ func (c *Cache) listUnusedLocked(now time.Time) (unused []*entry) {
 func (c *Cache) evictEntries(entries []*entry) {
 	for _, e := range entries {
 		if isClosed(e.installed) {
-			sample := getHotSample(e.volume)
+			sample := e.volume.GetSample()
 			c.mutex.Lock()
 			record, _ := c.rememberLocked(e.manifest)
 			record.sample, record.storedPermille = sample, max(record.storedPermille, e.residency.StoredPermille)

@@ -2,7 +2,6 @@ package versions
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,9 +59,4 @@ func (e *entry) addSample(sample []manifest.Page) {
 	if len(sample) > 0 && e.waitFor(e.ctx, e.startable) == nil {
 		e.volume.AddSample(sample)
 	}
-}
-
-func getHotSample(volume *imagefs.Volume) []manifest.Page {
-	sample := volume.GetSample()
-	return slices.Clone(sample[:min(len(sample), imagefs.HotSampleLength)])
 }

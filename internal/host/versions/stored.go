@@ -20,7 +20,7 @@ const (
 
 // storedVersion is what the host knows of a version beyond one opening. Cache.mutex guards it.
 type storedVersion struct {
-	// sample is the head of the version's fault sample when it was closed.
+	// sample is the version's fault sample when it was closed.
 	sample []manifest.Page
 	// probes is nil unless the version has been filled, and storedPermille is their last measurement.
 	probes         []chunk.Hash

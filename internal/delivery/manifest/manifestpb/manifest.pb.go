@@ -178,7 +178,9 @@ type UsePrior struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// One byte for each data chunk, proportional to its expected faults. Zero means that none is expected.
-	Weights       []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	Weights []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	// One byte for each data chunk: its stored size in KiB, rounded down.
+	StoredSizes   []byte `protobuf:"bytes,3,opt,name=stored_sizes,json=storedSizes,proto3" json:"stored_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *UsePrior) GetFormatVersion() uint32 {
 func (x *UsePrior) GetWeights() []byte {
 	if x != nil {
 		return x.Weights
+	}
+	return nil
+}
+
+func (x *UsePrior) GetStoredSizes() []byte {
+	if x != nil {
+		return x.StoredSizes
 	}
 	return nil
 }
@@ -495,10 +504,11 @@ const file_manifest_proto_rawDesc = "" +
 	"\rdigest_chunks\x18\a \x01(\fR\fdigestChunks\"o\n" +
 	"\x04Tree\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.burst.manifest.v1.NodeR\x05nodes\x128\n" +
-	"\tuse_prior\x18\x02 \x01(\v2\x1b.burst.manifest.v1.UsePriorR\busePrior\"K\n" +
+	"\tuse_prior\x18\x02 \x01(\v2\x1b.burst.manifest.v1.UsePriorR\busePrior\"n\n" +
 	"\bUsePrior\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
-	"\aweights\x18\x02 \x01(\fR\aweights\"\xec\x01\n" +
+	"\aweights\x18\x02 \x01(\fR\aweights\x12!\n" +
+	"\fstored_sizes\x18\x03 \x01(\fR\vstoredSizes\"\xec\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
