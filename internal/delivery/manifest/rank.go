@@ -18,6 +18,10 @@ const (
 	sampledWeight = math.MaxUint8
 	// A ranking has at most one hole for every chunksPerHole chunks, because a sparse file can have any size.
 	chunksPerHole = 4
+	// chunkOverheadBytes cost as much to transfer as the request for a chunk and its bookkeeping.
+	chunkOverheadBytes = 1 << 10
+	// StateWeight is the least weight of the process's memory and of its open files.
+	StateWeight = 8
 	// NoChunk is the chunk index of a hole.
 	NoChunk = -1
 )
@@ -50,13 +54,40 @@ func (r *Root) validatePrior(prior *manifestpb.UsePrior) *manifestpb.UsePrior {
 	return prior
 }
 
-// getDensity returns a range's weight per stored KiB. The constant is the mean rounding error, and one
-// KiB for the fixed cost of a chunk.
+// estimateStoredBytes returns the size of a data chunk. The version must have a prior.
+func (m *Manifest) estimateStoredBytes(data Range) int {
+	return int(m.prior.StoredSizes[data.ChunkIndex])<<10 + 1<<9
+}
+
+// getDensity returns a range's weight per byte of transfer.
 func (m *Manifest) getDensity(data Range) float32 {
 	if m.prior == nil {
 		return float32(data.Weight)
 	}
-	return float32(data.Weight) / (float32(m.prior.StoredSizes[data.ChunkIndex]) + 1.5)
+	return float32(data.Weight) / float32(m.estimateStoredBytes(data)+chunkOverheadBytes)
+}
+
+// ListSmallState returns all ranges that have a weight, if their chunks fit maxStoredBytes. Otherwise it returns
+// those of at least StateWeight, if they fit, and otherwise nil.
+func (m *Manifest) ListSmallState(maxStoredBytes int) []Range {
+	if m.prior == nil {
+		return nil
+	}
+	for _, minWeight := range [...]uint8{1, StateWeight} {
+		var ranges []Range
+		storedBytes := 0
+		for current := range m.listDataRanges() {
+			if current.Weight >= minWeight {
+				if ranges, storedBytes = append(ranges, current), storedBytes+m.estimateStoredBytes(current); storedBytes > maxStoredBytes {
+					break
+				}
+			}
+		}
+		if storedBytes <= maxStoredBytes {
+			return ranges
+		}
+	}
+	return nil
 }
 
 // GetRangeStart returns the first page of the range that holds page.

@@ -23,10 +23,10 @@ const (
 	// weightFunctionFile is for the function's other files, which a handler may open.
 	weightFunctionFile = 1
 	weightMappedFile   = 2
-	weightOpenFile     = 8
+	weightOpenFile     = manifest.StateWeight
 	// Memory gains weightPerPointerStep for each of pointerStepCount steps in the share of its words that
 	// point into the process, because a lookup reads many nodes of an index for each value.
-	weightMemory         = 8
+	weightMemory         = manifest.StateWeight
 	weightPerPointerStep = 6
 	pointerStepCount     = 8
 	wordSize             = 8

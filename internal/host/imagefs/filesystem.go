@@ -52,6 +52,7 @@ type FileSystem struct {
 	metrics                        *metrics
 	notifier                       *notifier
 	readaheadSlots, installerSlots *semaphore.Weighted
+	installerClock                 installerClock
 	// device is the descriptor that connection owns.
 	device     int
 	connection *connection

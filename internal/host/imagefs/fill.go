@@ -45,6 +45,7 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range) error {
 		// On this locked thread, every wake-up would cost a thread switch.
 		sent := make(chan error, 1)
 		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, ranges), input.Close()) }()
+		defer v.fileSystem.installerClock.track(command.Process.Pid)()
 		if err := command.Wait(); err != nil {
 			return fmt.Errorf("page installer: %w: %s", err, messages.Bytes())
 		}

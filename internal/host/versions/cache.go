@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math"
@@ -47,10 +48,15 @@ type Delivery interface {
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 }
 
+// ImageOpener is implemented by *sandbox.Manager.
+type ImageOpener interface {
+	OpenImage(directory string, files fs.FS) (*sandbox.Image, error)
+}
+
 // Config configures a Cache.
 type Config struct {
 	FileSystem *imagefs.FileSystem
-	Sandboxes  *sandbox.Manager
+	Sandboxes  ImageOpener
 	Delivery   Delivery
 	// Processors, if set, is boosted while a version opens.
 	Processors *parallelism.Controller
@@ -142,6 +148,8 @@ func (c *Cache) SampleCPU(now time.Time) {
 	var times cpuTimes
 	if c.starts.isActive(now) {
 		times = readCPUTimes()
+		// An installer takes no time from a start.
+		times.idle += c.config.FileSystem.GetInstallerCPUTime().Seconds()
 	}
 	c.starts.setCPUSaturated(c.cpu.addSample(times, now), now)
 }
@@ -199,7 +207,7 @@ func (c *Cache) EvictUnused(now time.Time) {
 // listUnusedLocked returns the versions that may be closed, the least valuable first.
 func (c *Cache) listUnusedLocked(now time.Time) (unused []*entry) {
 	for _, e := range c.entries {
-		if e.referenceCount == 0 && (e.claimedBytes == 0 || now.Sub(e.lastUsedAt) > fillHoldTime) {
+		if e.referenceCount == 0 && (!e.isReplica.Load() || now.Sub(e.lastUsedAt) > fillHoldTime) {
 			unused = append(unused, e)
 		}
 	}

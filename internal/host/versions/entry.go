@@ -25,7 +25,8 @@ type entry struct {
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
 	fillRequested        chan struct{}
-	hasAskedPeers        atomic.Bool
+	// isReplica is set once a scheduler has asked for a fill.
+	isReplica, hasAskedPeers atomic.Bool
 
 	// The fields below are guarded by Cache.mutex.
 	referenceCount, startCount int
@@ -101,6 +102,7 @@ func (e *entry) open() (err error) {
 	e.cache.observeStage("working_set", startedAt)
 	close(e.startable)
 	e.cache.goroutines.Go(func() { e.addSample(previousSample) })
+	e.cache.goroutines.Go(e.storeSmallState)
 	if err := e.volume.WaitInstalled(e.ctx); err != nil {
 		return err
 	}

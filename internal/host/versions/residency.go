@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,14 +15,18 @@ import (
 const (
 	// fillHoldTime is how long after the last command or sandbox no other version displaces a filled one.
 	fillHoldTime = time.Minute
-	// refillDelay keeps a host whose caches evict a filled version from fetching it again and again.
-	refillDelay    = 30 * time.Second
+	// A filled version that is incomplete is filled again after minRefillDelay, and after twice as long each
+	// time, so that a host whose caches cannot hold it does not fetch it continuously.
+	minRefillDelay = 5 * time.Second
+	maxRefillDelay = 10 * time.Minute
 	fillRetryDelay = time.Second
 	// Residency is measured every fillMeasureInterval during a fill, and every measureInterval otherwise.
 	fillMeasureInterval = 100 * time.Millisecond
 	measureInterval     = 2 * time.Second
 	// cacheShareDivisor makes a fill take at most half of the disk cache.
 	cacheShareDivisor = 2
+	// maxSmallStateBytes costs about as much CPU time in bulk as the 100 faults of a first invocation.
+	maxSmallStateBytes = 8 << 20
 )
 
 // Residency is the share of a version, in thousandths and weighted by expected use, that a fault would find.
@@ -35,6 +40,7 @@ var fullResidency = Residency{StoredPermille: 1000, InstalledPermille: 1000}
 func (c *Cache) Fill(version *wire.Version) {
 	e := c.acquireEntry(version, false)
 	defer c.releaseEntry(e)
+	e.isReplica.Store(true)
 	e.requestFill()
 }
 
@@ -72,32 +78,30 @@ func (e *entry) requestFill() {
 func (e *entry) maintainResidency() {
 	var probes *probeSet
 	var nextFillAt time.Time
+	refillDelay, ticker := minRefillDelay, time.NewTicker(measureInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case <-e.fillRequested:
-			if e.cache.config.DisableFill || time.Now().Before(nextFillAt) || probes != nil && e.getResidency() == fullResidency {
+			if e.cache.config.DisableFill || time.Now().Before(nextFillAt) || e.getResidency() == fullResidency {
 				continue
 			}
-			var err error
-			if probes, err = e.fill(); err == nil {
-				nextFillAt = time.Now().Add(refillDelay)
+			newProbes, err := e.fill()
+			probes = cmp.Or(newProbes, probes)
+			if err == nil {
+				nextFillAt, refillDelay = time.Now().Add(refillDelay), min(2*refillDelay, maxRefillDelay)
 			} else if e.ctx.Err() == nil {
 				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
 				nextFillAt = time.Now().Add(fillRetryDelay)
 			}
-		case <-getProbeTimer(probes):
-			e.measureResidency(probes)
+		case <-ticker.C:
+			if probes != nil {
+				e.measureResidency(probes)
+			}
 		case <-e.ctx.Done():
 			return
 		}
 	}
-}
-
-func getProbeTimer(probes *probeSet) <-chan time.Time {
-	if probes == nil {
-		return nil
-	}
-	return time.After(measureInterval)
 }
 
 // fill brings the version's chunks to the disk cache, while the page cache follows at a lower priority.
@@ -111,8 +115,9 @@ func (e *entry) fill() (*probeSet, error) {
 	e.measureResidency(probes)
 
 	group, ctx := errgroup.WithContext(e.ctx)
+	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
 	group.Go(func() error {
-		err := e.storeRanges(ctx, slices.Concat(ranking.Weighted, ranking.Unused))
+		err := e.storeRanges(ctx, ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
 		if err == nil {
 			e.cache.observeStage("fill_disk", startedAt)
 		}
@@ -120,11 +125,12 @@ func (e *entry) fill() (*probeSet, error) {
 	})
 	group.Go(func() error {
 		ranges, chunkSize := slices.Concat(ranking.Weighted, ranking.Holes), int64(e.volume.Manifest().ChunkSize())
-		err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize])
-		if err == nil {
-			e.cache.observeStage("fill_memory", startedAt)
+		if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
+			return err
 		}
-		return err
+		e.cache.observeStage("fill_memory", startedAt)
+		// That the installer has finished shows that the host has CPU time to spare.
+		return e.storeRanges(ctx, ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
 	})
 	result := make(chan error, 1)
 	go func() { result <- group.Wait() }()
@@ -139,12 +145,24 @@ func (e *entry) fill() (*probeSet, error) {
 	}
 }
 
-// storeRanges fetches as many of ranges as fit the version's share of the disk cache.
+// limitToCacheShare returns how many of the version's chunkCount chunks fit its share of the disk cache.
+func (e *entry) limitToCacheShare(chunkCount int) int {
+	share := float64(e.cache.config.CacheBytes/cacheShareDivisor) / float64(max(1, e.version.StoredBytes))
+	return int(float64(chunkCount) * min(1, share))
+}
+
+// storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in
+// the fleet, for which no host has a sample, makes few remote faults. After an error, faults fetch the rest.
+func (e *entry) storeSmallState() {
+	config := &e.cache.config
+	if ranges := e.volume.Manifest().ListSmallState(int(min(maxSmallStateBytes, config.CacheBytes/cacheShareDivisor))); len(ranges) > 0 && !config.DisableFill {
+		_ = e.storeRanges(e.ctx, ranges)
+	}
+}
+
+// storeRanges brings the chunks of ranges to the disk cache.
 func (e *entry) storeRanges(ctx context.Context, ranges []manifest.Range) error {
 	config := &e.cache.config
-	if shareBytes, storedBytes := config.CacheBytes/cacheShareDivisor, int64(e.version.StoredBytes); storedBytes > shareBytes {
-		ranges = ranges[:int(float64(len(ranges))*float64(shareBytes)/float64(storedBytes))]
-	}
 	hashes, _, err := e.volume.ListChunkHashes(ctx, ranges)
 	if err != nil {
 		return err
