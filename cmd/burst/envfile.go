@@ -68,6 +68,9 @@ func parseEnvFile(file io.Reader) (map[string]string, error) {
 		}
 		text, lineNumber = text[len(consumed):], lineNumber+strings.Count(consumed, "\n")
 	}
+	if len(env) == 0 { // as a failed export leaves it
+		return nil, errors.New("the file sets no variable")
+	}
 	return env, nil
 }
 
@@ -80,6 +83,9 @@ func addAssignment(env map[string]string, match []string) error {
 		return fmt.Errorf("the value of %s has no closing quote, or text after it", name)
 	} else if strings.ContainsRune("“”‘’„", first) {
 		return fmt.Errorf("the value of %s starts with a typographic quote; use \" or '", name)
+	}
+	if unquoted != strings.TrimSpace(unquoted) {
+		return fmt.Errorf("the value of %s starts or ends with a no-break or other special space; remove it or quote the value", name)
 	}
 	value := escapeReplacer.Replace(match[2]) + match[3] + unquoted // at most one is not empty
 	if earlier, found := env[name]; found && earlier != value {

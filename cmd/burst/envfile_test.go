@@ -26,6 +26,7 @@ func TestEnvFileErrorsNameTheCauseAndNoValue(t *testing.T) {
 	for content, expected := range map[string]string{
 		"A='1\n2'\n\nhunter2": "line 4: expected NAME=VALUE", "A=\"hunter2\nB=\"1\"": "line 1: the value of A has no closing quote", `A='hunter2'x`: "text after it",
 		"A=1\nA=hunter2": "line 2: A has a different value", "A=“hunter2”": "typographic", "A=hunter2\xe9": "save it as UTF-8", "A\x00=\x00": "save it as UTF-8",
+		"# nothing\n": "sets no variable", "A=hunter2\u00a0": "no-break",
 		"\ufeffA=hunter2\xe9": "save it as UTF-8", strings.Repeat("#", maxEnvFileBytes+1): "exceeds the limit",
 	} {
 		_, err := parseEnvFile(strings.NewReader(content))
@@ -38,7 +39,7 @@ func TestEnvFileSurvivesEveryEncodingAndLineEnd(t *testing.T) {
 	encodings := []encoding.Encoding{unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), unicode.UTF16(unicode.BigEndian, unicode.UseBOM)}
 	quote := strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 	rapid.Check(t, func(t *rapid.T) {
-		expected := rapid.MapOf(rapid.StringMatching(`[A-Z_][A-Z0-9]{0,5}`), rapid.StringMatching(`[ -~é日😀\n\t]{0,12}`)).Draw(t, "env")
+		expected := rapid.MapOfN(rapid.StringMatching(`[A-Z_][A-Z0-9]{0,5}`), rapid.StringMatching(`[ -~é日😀\n\t]{0,12}`), 1, -1).Draw(t, "env")
 		content := "# comment\n"
 		for name, value := range expected {
 			content += name + `="` + quote.Replace(value) + "\"\n \n"
