@@ -46,6 +46,9 @@ func (h schedulerInterface) Advise(version *wire.Version, advice session.Advice)
 	if advice.Fill {
 		h.versions.Fill(version)
 	}
+	if advice.Retain {
+		h.versions.Retain(version)
+	}
 }
 
 func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {

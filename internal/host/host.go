@@ -74,9 +74,9 @@ type Config struct {
 	CPUFeatures cpufeature.Set
 	// UseCgroups enforces each function's memory limit with cgroups.
 	UseCgroups bool
-	// DisableFill leaves every chunk outside the working sets to its first fault. That saves the bytes
-	// that no invocation reads, but makes more faults wait for the origin. Set it only for functions
-	// that read a small part of a large snapshot; see journal/fault-path.md.
+	// DisableFill leaves every chunk outside the working sets and samples to its first fault. That saves the
+	// bytes and memory that no invocation reads, but an object heap then makes about 50 remote faults in each
+	// start. Set it only for functions that read a small part of a large snapshot; see journal/residency.md.
 	DisableFill bool
 	// OwnsProcess lets the host tune the Go runtime, because no other role shares the process.
 	OwnsProcess bool

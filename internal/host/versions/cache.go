@@ -46,6 +46,7 @@ type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	HasChunk(hash chunk.Hash) bool
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+	Retain(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
 }
 
 // ImageOpener is implemented by *sandbox.Manager.
@@ -89,21 +90,27 @@ const (
 
 // Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
 type Cache struct {
-	config       Config
-	goroutines   sync.WaitGroup
-	starts       *startQueue
-	cpu          cpuMonitor
-	memoryBudget atomic.Int64
+	config         Config
+	goroutines     sync.WaitGroup
+	starts         *startQueue
+	cpu            cpuMonitor
+	memoryBudget   atomic.Int64
+	retentionMutex sync.Mutex
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
 	// stored holds the closed or filled versions that were in the disk cache when last checked.
 	stored map[chunk.Hash]*storedVersion
+	// retentions holds the Retain calls that are in progress, or wait for retentionMutex.
+	retentions map[chunk.Hash]context.CancelFunc
 }
 
 // New returns a cache with no open version.
 func New(config Config) *Cache {
-	c := &Cache{config: config, starts: newStartQueue(config.OnCongestionChange), entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{}}
+	c := &Cache{
+		config: config, starts: newStartQueue(config.OnCongestionChange),
+		entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{}, retentions: map[chunk.Hash]context.CancelFunc{},
+	}
 	c.loadProbes()
 	return c
 }
@@ -238,6 +245,9 @@ func (c *Cache) Drop() {
 func (c *Cache) retireAll() {
 	c.mutex.Lock()
 	entries := slices.Collect(maps.Values(c.entries))
+	for _, cancel := range c.retentions {
+		cancel()
+	}
 	c.mutex.Unlock()
 	for _, e := range entries {
 		c.retireEntry(e)

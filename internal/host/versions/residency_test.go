@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -43,8 +44,8 @@ func TestMain(m *testing.M) {
 
 // fakeDelivery is an origin, and a disk cache that keeps every chunk until a test deletes it.
 type fakeDelivery struct {
-	origin chunktest.Store
-	disk   sync.Map
+	origin         chunktest.Store
+	disk, retained sync.Map
 }
 
 func (d *fakeDelivery) Source(chunk.Hash) chunk.Source { return d }
@@ -69,6 +70,11 @@ func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chu
 			deliver(index, stored)
 		}
 	}
+	return nil
+}
+
+func (d *fakeDelivery) Retain(_ context.Context, version chunk.Hash, hashes []chunk.Hash) error {
+	d.retained.Store(version, hashes)
 	return nil
 }
 
@@ -257,4 +263,14 @@ func TestSampleComesFromAnyPeerThatAnswersAndOutlivesTheOpening(t *testing.T) {
 	require.Nil(t, f.getEntry(version))
 	require.Equal(t, expected, f.GetSample(version.hash))
 	f.waitUntil(isInstalled)
+}
+
+func TestRetainNamesEveryChunkAndFetchesNoData(t *testing.T) {
+	f := newFixture(t)
+	version := f.buildVersion(1, 1<<20)
+	f.Retain(version.Version)
+	f.goroutines.Wait()
+	retained, _ := f.delivery.retained.Load(version.hash)
+	require.Subset(t, retained, slices.Concat(version.stateChunks, version.unusedChunks, []chunk.Hash{version.hash}))
+	require.Zero(t, f.measureStored(version.stateChunks))
 }
