@@ -70,6 +70,32 @@ groups:
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the starts take 300 ms or less.
 
+  - name: burst-functions
+    rules:
+      # A series starts at its first count, which increase() alone would miss.
+      - record: function_outcome:burst_invocations:increase5m
+        expr: |
+          sum by (function, outcome) (
+            (burst_invocations_total unless burst_invocations_total offset 5m) or increase(burst_invocations_total[5m])
+          )
+      - record: function:burst_invocation_failures:increase5m
+        expr: sum by (function) (function_outcome:burst_invocations:increase5m{outcome!="success"})
+      - record: function:burst_invocation_failures:ratio5m
+        expr: |
+          function:burst_invocation_failures:increase5m
+            / sum by (function) (function_outcome:burst_invocations:increase5m)
+      - alert: BurstFunctionFailing
+        expr: function:burst_invocation_failures:ratio5m > 0.5 and function:burst_invocation_failures:increase5m >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the invocations of {{ $labels.function }} fail."
+      - alert: BurstFunctionErrorRateHigh
+        expr: function:burst_invocation_failures:ratio5m > 0.02 and function:burst_invocation_failures:increase5m >= 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the invocations of {{ $labels.function }} fail."
+
   - name: burst-operations
     rules:
       - alert: BurstRefusingInvocations

@@ -43,3 +43,25 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 9m
         exp_samples: [{labels: "{}", value: 12}]
+
+  - name: error rates are by function, across stores, and include a series' first count
+    interval: 15s
+    input_series:
+      - {series: 'burst_invocations_total{instance="store-0", function="busy", outcome="success"}', values: 0+100000x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="busy", outcome="function_error"}', values: 0+100x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="flaky", outcome="success"}', values: 0+90x40}
+      - {series: 'burst_invocations_total{instance="store-1", function="flaky", outcome="function_error"}', values: 0+10x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="rare", outcome="function_error"}', values: _x34 3x5}
+      - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="function_error"}', values: 50x40}
+      - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="success"}', values: 0+1x40}
+    alert_rule_test:
+      - alertname: BurstFunctionFailing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, function: rare}
+            exp_annotations: {summary: 100% of the invocations of rare fail.}
+      - alertname: BurstFunctionErrorRateHigh
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, function: flaky}
+            exp_annotations: {summary: 10% of the invocations of flaky fail.}

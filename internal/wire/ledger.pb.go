@@ -730,6 +730,144 @@ func (x *StoreSpace) GetMarginBytes() int64 {
 	return 0
 }
 
+type ActivityReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowMs      uint32                 `protobuf:"varint,1,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	Functions     []*FunctionActivity    `protobuf:"bytes,2,rep,name=functions,proto3" json:"functions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityReport) Reset() {
+	*x = ActivityReport{}
+	mi := &file_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityReport) ProtoMessage() {}
+
+func (x *ActivityReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
+func (*ActivityReport) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ActivityReport) GetWindowMs() uint32 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *ActivityReport) GetFunctions() []*FunctionActivity {
+	if x != nil {
+		return x.Functions
+	}
+	return nil
+}
+
+type FunctionActivity struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Function     string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	SuccessCount uint64                 `protobuf:"varint,2,opt,name=success_count,json=successCount,proto3" json:"success_count,omitempty"`
+	FailureCount uint64                 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// One count for each of activity.DurationBounds, and one for longer durations. Not cumulative.
+	DurationCounts []uint64 `protobuf:"varint,4,rep,packed,name=duration_counts,json=durationCounts,proto3" json:"duration_counts,omitempty"`
+	// Both are set if failure_count is positive.
+	LastErrorType    string `protobuf:"bytes,5,opt,name=last_error_type,json=lastErrorType,proto3" json:"last_error_type,omitempty"`
+	LastFailureAgeMs uint32 `protobuf:"varint,6,opt,name=last_failure_age_ms,json=lastFailureAgeMs,proto3" json:"last_failure_age_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FunctionActivity) Reset() {
+	*x = FunctionActivity{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionActivity) ProtoMessage() {}
+
+func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionActivity.ProtoReflect.Descriptor instead.
+func (*FunctionActivity) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FunctionActivity) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *FunctionActivity) GetSuccessCount() uint64 {
+	if x != nil {
+		return x.SuccessCount
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *FunctionActivity) GetDurationCounts() []uint64 {
+	if x != nil {
+		return x.DurationCounts
+	}
+	return nil
+}
+
+func (x *FunctionActivity) GetLastErrorType() string {
+	if x != nil {
+		return x.LastErrorType
+	}
+	return ""
+}
+
+func (x *FunctionActivity) GetLastFailureAgeMs() uint32 {
+	if x != nil {
+		return x.LastFailureAgeMs
+	}
+	return 0
+}
+
 type InvocationState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status InvocationStatus       `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.InvocationStatus" json:"status,omitempty"`
@@ -749,7 +887,7 @@ type InvocationState struct {
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +899,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +912,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -847,7 +985,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +997,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1010,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteRequest) GetRun() *RunID {
@@ -914,7 +1052,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1064,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1077,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -972,7 +1110,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1122,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1135,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1027,7 +1165,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1177,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1190,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1125,7 +1263,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1275,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1288,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1196,7 +1334,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1346,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1359,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1269,7 +1407,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1419,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1432,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -1314,7 +1452,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1464,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1477,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -1368,7 +1506,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1518,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1531,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -1439,7 +1577,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1589,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1602,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -1555,7 +1693,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1705,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1718,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -1608,7 +1746,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1758,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1771,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -1660,7 +1798,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1810,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1823,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -1714,7 +1852,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1864,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1877,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -1872,7 +2010,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2022,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2035,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -1943,7 +2081,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2093,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2106,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2013,7 +2151,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2163,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2176,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2081,7 +2219,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2231,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2244,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2141,7 +2279,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2291,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2304,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2193,7 +2331,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2343,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2356,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2246,7 +2384,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2396,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2409,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{24, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -2348,7 +2486,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
-	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"\xe2\x02\n" +
+	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"g\n" +
+	"\x0eActivityReport\x12\x1b\n" +
+	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x128\n" +
+	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xf8\x01\n" +
+	"\x10FunctionActivity\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
+	"\rsuccess_count\x18\x02 \x01(\x04R\fsuccessCount\x12#\n" +
+	"\rfailure_count\x18\x03 \x01(\x04R\ffailureCount\x12'\n" +
+	"\x0fduration_counts\x18\x04 \x03(\x04R\x0edurationCounts\x12&\n" +
+	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
+	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\"\xe2\x02\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -2488,13 +2636,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
 	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
-	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\x95\x05\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcf\x05\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
-	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x126\n" +
+	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x128\n" +
+	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x126\n" +
 	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
@@ -2514,7 +2663,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -2526,91 +2675,96 @@ var file_ledger_proto_goTypes = []any{
 	(*ReadResultPartRequest)(nil),     // 7: burst.v1.ReadResultPartRequest
 	(*ResultPart)(nil),                // 8: burst.v1.ResultPart
 	(*StoreSpace)(nil),                // 9: burst.v1.StoreSpace
-	(*InvocationState)(nil),           // 10: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 11: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 12: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 13: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 14: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 15: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 16: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 17: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 18: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 19: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 20: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 21: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 22: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 23: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 24: burst.v1.LedgerCommand
-	nil,                               // 25: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 26: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 27: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 28: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 29: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 30: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 31: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 32: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 33: burst.v1.FunctionURL
-	(*Result)(nil),                    // 34: burst.v1.Result
-	(*RunID)(nil),                     // 35: burst.v1.RunID
-	(*Version)(nil),                   // 36: burst.v1.Version
-	(*Empty)(nil),                     // 37: burst.v1.Empty
+	(*ActivityReport)(nil),            // 10: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),          // 11: burst.v1.FunctionActivity
+	(*InvocationState)(nil),           // 12: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 13: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 14: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 15: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 16: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 17: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 18: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 19: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 20: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 21: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 22: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 23: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 24: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 25: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 26: burst.v1.LedgerCommand
+	nil,                               // 27: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 28: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 29: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 30: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 31: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 32: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 33: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 34: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 35: burst.v1.FunctionURL
+	(*Result)(nil),                    // 36: burst.v1.Result
+	(*RunID)(nil),                     // 37: burst.v1.RunID
+	(*Version)(nil),                   // 38: burst.v1.Version
+	(*Empty)(nil),                     // 39: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	33, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	1,  // 2: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	34, // 3: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	6,  // 4: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	35, // 5: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	34, // 6: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	36, // 7: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	25, // 8: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	15, // 9: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	36, // 10: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	19, // 11: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	10, // 12: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	26, // 13: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	15, // 14: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	27, // 15: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	28, // 16: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	29, // 17: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	12, // 18: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	31, // 19: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	32, // 20: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	30, // 21: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	20, // 22: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 23: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	35, // 24: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	19, // 25: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	35, // 26: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	34, // 27: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	16, // 28: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	15, // 29: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	2,  // 30: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	5,  // 31: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	7,  // 32: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	3,  // 33: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	37, // 34: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	11, // 35: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	12, // 36: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	13, // 37: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	16, // 38: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	18, // 39: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	10, // 40: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	10, // 41: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	8,  // 42: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	4,  // 43: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	9,  // 44: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	37, // 45: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	37, // 46: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	14, // 47: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	17, // 48: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	15, // 49: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	40, // [40:50] is the sub-list for method output_type
-	30, // [30:40] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	35, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	11, // 2: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 3: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	36, // 4: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	6,  // 5: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	37, // 6: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	36, // 7: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	38, // 8: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	27, // 9: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	17, // 10: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	38, // 11: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	21, // 12: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	12, // 13: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	28, // 14: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	17, // 15: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	29, // 16: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	30, // 17: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	31, // 18: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	14, // 19: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	33, // 20: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	34, // 21: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	32, // 22: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	22, // 23: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 24: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	37, // 25: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	21, // 26: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	37, // 27: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	36, // 28: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	18, // 29: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	17, // 30: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	2,  // 31: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	5,  // 32: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	7,  // 33: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	3,  // 34: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	39, // 35: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	39, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	13, // 37: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	14, // 38: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	15, // 39: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	18, // 40: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	20, // 41: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	12, // 42: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	12, // 43: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	8,  // 44: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	4,  // 45: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	9,  // 46: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	10, // 47: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	39, // 48: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	39, // 49: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	16, // 50: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	19, // 51: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	17, // 52: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	42, // [42:53] is the sub-list for method output_type
+	31, // [31:42] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2619,7 +2773,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[24].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -2634,7 +2788,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

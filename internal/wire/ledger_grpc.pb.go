@@ -24,6 +24,7 @@ const (
 	Ledger_ReadResultPart_FullMethodName = "/burst.v1.Ledger/ReadResultPart"
 	Ledger_GetFunctionURL_FullMethodName = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetStoreSpace_FullMethodName  = "/burst.v1.Ledger/GetStoreSpace"
+	Ledger_GetActivity_FullMethodName    = "/burst.v1.Ledger/GetActivity"
 	Ledger_Complete_FullMethodName       = "/burst.v1.Ledger/Complete"
 	Ledger_SetFunction_FullMethodName    = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName = "/burst.v1.Ledger/GetShardStatus"
@@ -49,6 +50,8 @@ type LedgerClient interface {
 	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
 	GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error)
+	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
+	GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ActivityReport, error)
 	// Complete returns once the outcome is committed or the run is superseded.
 	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -128,6 +131,16 @@ func (c *ledgerClient) GetStoreSpace(ctx context.Context, in *Empty, opts ...grp
 	return out, nil
 }
 
+func (c *ledgerClient) GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ActivityReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ActivityReport)
+	err := c.cc.Invoke(ctx, Ledger_GetActivity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -196,6 +209,8 @@ type LedgerServer interface {
 	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
 	GetStoreSpace(context.Context, *Empty) (*StoreSpace, error)
+	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
+	GetActivity(context.Context, *Empty) (*ActivityReport, error)
 	// Complete returns once the outcome is committed or the run is superseded.
 	Complete(context.Context, *CompleteRequest) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -230,6 +245,9 @@ func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURL
 }
 func (UnimplementedLedgerServer) GetStoreSpace(context.Context, *Empty) (*StoreSpace, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStoreSpace not implemented")
+}
+func (UnimplementedLedgerServer) GetActivity(context.Context, *Empty) (*ActivityReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
 }
 func (UnimplementedLedgerServer) Complete(context.Context, *CompleteRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Complete not implemented")
@@ -350,6 +368,24 @@ func _Ledger_GetStoreSpace_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetActivity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetActivity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetActivity(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Complete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CompleteRequest)
 	if err := dec(in); err != nil {
@@ -462,6 +498,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStoreSpace",
 			Handler:    _Ledger_GetStoreSpace_Handler,
+		},
+		{
+			MethodName: "GetActivity",
+			Handler:    _Ledger_GetActivity_Handler,
 		},
 		{
 			MethodName: "Complete",

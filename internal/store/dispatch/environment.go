@@ -62,6 +62,9 @@ func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
 			// Every string in a command was validated when gRPC decoded it.
 			panic(err)
 		}
+		if outcome.IsNewResult {
+			l.service.activity.Record(command.GetComplete().Run.Function, outcome.Result.State.Result, l.service.config.Clock.Now())
+		}
 		return func() { done(outcome) }
 	})
 }

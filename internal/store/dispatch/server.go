@@ -173,6 +173,10 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	return shardStatus, nil
 }
 
+func (s *server) GetActivity(context.Context, *wire.Empty) (*wire.ActivityReport, error) {
+	return s.service.activity.ReportRecent(), nil
+}
+
 func (s *server) AcquireTokens(ctx context.Context, request *wire.AcquireTokensRequest) (*wire.TokenGrant, error) {
 	return askCoordinator(ctx, s, request.OwnerShard, func(c *coordinator.Coordinator, replies chan<- *wire.TokenGrant) {
 		c.GrantTokens(request, func(grantedCount uint32) { replies <- &wire.TokenGrant{Count: grantedCount} })

@@ -23,6 +23,7 @@ import (
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
+	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -66,7 +67,7 @@ type Config struct {
 	DataDirectory string
 	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
 	ResultQuotaBytes int64
-	// Clock only dates the backlog for its metric.
+	// Clock is read only for metrics.
 	Clock           *clock.Clock
 	ResultRetention time.Duration
 	MaxAttempts     int
@@ -78,6 +79,7 @@ type Config struct {
 type Service struct {
 	config                Config
 	stages                *stageMetrics
+	activity              *activity.Table
 	coordinatorMetrics    *coordinator.Metrics
 	storedEventBytes      *semaphore.Weighted
 	committingResultBytes *semaphore.Weighted
@@ -110,6 +112,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config:                config,
 		stages:                newStageMetrics(config.Metrics),
+		activity:              activity.NewTable(),
 		coordinatorMetrics:    coordinator.NewMetrics(config.Metrics),
 		storedEventBytes:      semaphore.NewWeighted(maxStoredEventBytes),
 		committingResultBytes: semaphore.NewWeighted(maxCommittingResultBytes),
@@ -121,6 +124,9 @@ func New(config Config) (*Service, error) {
 	s.shortageLog.Interval = time.Minute
 	s.registerBacklogMetrics()
 	s.registerSpaceMetrics()
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(s.activity)
+	}
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
 	return s, nil
 }

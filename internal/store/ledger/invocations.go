@@ -97,7 +97,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.records, key)
-	return Outcome{Result: result}
+	return Outcome{Result: result, IsNewResult: true}
 }
 
 func (l *Ledger) saveRecord(state kv.ReadWriter, key Key, record *wire.LedgerRecord) {

@@ -41,6 +41,8 @@ func GetRunKey(run *wire.RunID) Key {
 type Outcome struct {
 	Record *wire.LedgerRecord
 	Result *wire.LedgerResult
+	// IsNewResult is set if this command saved Result.
+	IsNewResult bool
 	// GrantedCount answers GrantTokens.
 	GrantedCount uint32
 }

@@ -1,0 +1,171 @@
+// Package activity counts each function's results on the store whose shard leader committed them, so
+// a sum over the stores counts each result once.
+package activity
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// Window is the time that ReportRecent covers, to within one slotDuration.
+	Window       = time.Minute
+	slotDuration = 5 * time.Second
+	slotCount    = int64(Window / slotDuration)
+	// idleTimeout is how long a function without a new result keeps its entry and its series.
+	idleTimeout = time.Hour
+)
+
+// DurationBounds are the histograms' upper bounds in seconds. One more bucket holds longer durations.
+var DurationBounds = [...]float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30, 120, 900}
+
+type outcome int
+
+const (
+	outcomeSuccess outcome = iota
+	outcomeFunctionError
+	outcomeAttemptsExhausted
+)
+
+var outcomeLabels = [...]string{"success", "function_error", "attempts_exhausted"}
+
+func classifyResult(result *wire.Result) outcome {
+	switch result.GetFunctionError() {
+	case "":
+		return outcomeSuccess
+	case coordinator.AttemptsExhaustedError:
+		return outcomeAttemptsExhausted
+	default:
+		return outcomeFunctionError
+	}
+}
+
+type counts[T uint32 | uint64] struct {
+	outcomes  [len(outcomeLabels)]T
+	durations [len(DurationBounds) + 1]T
+}
+
+func (c *counts[T]) countFailures() T {
+	return c.outcomes[outcomeFunctionError] + c.outcomes[outcomeAttemptsExhausted]
+}
+
+type slot struct {
+	number int64
+	counts[uint32]
+}
+
+// entry has its own mutex, so a scrape of many functions delays a result by one entry's copy at most.
+type entry struct {
+	mu              sync.Mutex
+	isRemoved       bool
+	totals          counts[uint64]
+	durationSeconds float64
+	slots           [slotCount]slot
+	lastResultTime  time.Time
+	lastFailureTime time.Time
+	lastErrorType   string
+}
+
+// Table is a prometheus.Collector. It is safe for concurrent use.
+type Table struct {
+	creationTime time.Time
+	// entries maps a function's name to its *entry.
+	entries sync.Map
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table { return &Table{creationTime: time.Now()} }
+
+func (t *Table) getSlotNumber(now time.Time) int64 {
+	return int64(now.Sub(t.creationTime) / slotDuration)
+}
+
+// Record counts a result that was committed at clusterTime. A result has no duration if no handler
+// received the event.
+func (t *Table) Record(function string, result *wire.Result, clusterTime time.Time) {
+	e := t.lockEntry(function)
+	defer e.mu.Unlock()
+	e.lastResultTime = time.Now()
+	number := t.getSlotNumber(e.lastResultTime)
+	current := &e.slots[number%slotCount]
+	if current.number != number {
+		*current = slot{number: number}
+	}
+	kind := classifyResult(result)
+	e.totals.outcomes[kind]++
+	current.outcomes[kind]++
+	if kind != outcomeSuccess {
+		e.lastFailureTime, e.lastErrorType = e.lastResultTime, result.FunctionError
+	}
+	if started := result.GetStartedUnixNs(); started != 0 {
+		seconds := max(0, clusterTime.Sub(time.Unix(0, started)).Seconds())
+		index, _ := slices.BinarySearch(DurationBounds[:], seconds)
+		e.totals.durations[index]++
+		current.durations[index]++
+		e.durationSeconds += seconds
+	}
+}
+
+func (t *Table) lockEntry(function string) *entry {
+	for {
+		value, found := t.entries.Load(function)
+		if !found {
+			value, _ = t.entries.LoadOrStore(function, &entry{lastResultTime: time.Now()})
+		}
+		e := value.(*entry)
+		e.mu.Lock()
+		if !e.isRemoved {
+			return e
+		}
+		e.mu.Unlock()
+	}
+}
+
+// visitEntries removes the idle entries, and calls visit with each other one locked.
+func (t *Table) visitEntries(visit func(function string, e *entry)) {
+	for function, value := range t.entries.Range {
+		e := value.(*entry)
+		e.mu.Lock()
+		switch {
+		case e.isRemoved:
+		case time.Since(e.lastResultTime) > idleTimeout:
+			e.isRemoved = true
+			t.entries.Delete(function)
+		default:
+			visit(function.(string), e)
+		}
+		e.mu.Unlock()
+	}
+}
+
+// ReportRecent returns the functions that had a result in the last Window.
+func (t *Table) ReportRecent() *wire.ActivityReport {
+	now := time.Now()
+	oldestNumber := max(0, t.getSlotNumber(now)-slotCount+1)
+	covered := now.Sub(t.creationTime) - time.Duration(oldestNumber)*slotDuration
+	report := &wire.ActivityReport{WindowMs: uint32(covered.Milliseconds())}
+	t.visitEntries(func(function string, e *entry) {
+		if t.getSlotNumber(e.lastResultTime) < oldestNumber {
+			return
+		}
+		recent := &wire.FunctionActivity{Function: function, DurationCounts: make([]uint64, len(DurationBounds)+1)}
+		for index := range e.slots {
+			if current := &e.slots[index]; current.number >= oldestNumber {
+				recent.SuccessCount += uint64(current.outcomes[outcomeSuccess])
+				recent.FailureCount += uint64(current.countFailures())
+				for bucket, count := range current.durations {
+					recent.DurationCounts[bucket] += uint64(count)
+				}
+			}
+		}
+		if recent.FailureCount > 0 {
+			recent.LastErrorType, recent.LastFailureAgeMs = e.lastErrorType, uint32(max(0, now.Sub(e.lastFailureTime).Milliseconds()))
+		}
+		report.Functions = append(report.Functions, recent)
+	})
+	return report
+}
