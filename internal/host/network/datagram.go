@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -39,8 +40,11 @@ func newDatagramRelay(forwarder *forwarder) *datagramRelay {
 
 // listen must run inside the namespace.
 func (r *datagramRelay) listen(allowed rule) error {
-	inner, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(allowed.listenAddress))
+	// A child between fork and exec may still hold the socket of the namespace's previous sandbox.
+	config := net.ListenConfig{Control: controlSocket(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) })}
+	conn, err := config.ListenPacket(context.Background(), "udp", allowed.listenAddress.String())
 	if err == nil {
+		inner := conn.(*net.UDPConn)
 		r.listeners = append(r.listeners, inner)
 		go r.relayRequests(inner, allowed)
 	}

@@ -260,7 +260,7 @@ func (n *Network) listenLocked(address netip.AddrPort, control func(string, stri
 			switch {
 			case err == nil:
 				serve(conn)
-			case errors.Is(err, net.ErrClosed):
+			case errors.Is(err, net.ErrClosed), errors.Is(err, unix.EINVAL): // EINVAL follows shutdown
 				return
 			default: // out of descriptors or memory
 				time.Sleep(acceptRetryDelay)
@@ -272,6 +272,11 @@ func (n *Network) listenLocked(address netip.AddrPort, control func(string, stri
 
 func (n *Network) closeListenersLocked() {
 	for _, listener := range n.listeners {
+		// Closing alone leaves the port in use while a child between fork and exec has the descriptor too.
+		if stream, isStream := listener.(*net.TCPListener); isStream {
+			raw, _ := stream.SyscallConn() // fails only for a nil listener
+			_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
+		}
 		listener.Close()
 	}
 	n.forwarder.stop()

@@ -252,3 +252,20 @@ func BenchmarkFirstSocket(b *testing.B) {
 		})
 	}
 }
+
+// A child between fork and exec holds a duplicate of every descriptor of the host.
+func TestNamespaceIsReusableWhileItsListenersHaveDuplicates(t *testing.T) {
+	pool := openPool(t)
+	for range 2 {
+		private := openNetwork(t, pool, "192.0.2.7:8125")
+		fd, err := private.OpenSocket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(fd))
+		for _, listener := range append([]io.Closer{private.datagrams.listeners[0]}, private.listeners...) {
+			duplicate, err := listener.(interface{ File() (*os.File, error) }).File()
+			require.NoError(t, err)
+			t.Cleanup(func() { duplicate.Close() })
+		}
+		private.Close()
+	}
+}
