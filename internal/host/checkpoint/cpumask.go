@@ -72,19 +72,21 @@ func (m *CPUMask) Run(ctx context.Context) error {
 func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	thread := stop.Thread
 	switch {
-	case stop.Event == unix.PTRACE_EVENT_EXEC: // execve has enabled CPUID again
+	case stop.Event == unix.PTRACE_EVENT_EXEC && thread.ID == m.pid: // execve has enabled CPUID again
 		if err := thread.StepToSyscallStop(); err != nil {
 			return err
 		}
-		if err := errors.Join(m.setCPUIDEnabled(thread, 0), m.Entropy.Reset(thread)); err != nil {
+		if err := errors.Join(m.trapCPUID(thread), m.Entropy.Reset(thread)); err != nil {
 			return err
 		}
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
-		// A new subprocess is not part of the checkpoint.
-		return errors.Join(m.setCPUIDEnabled(thread, 1), thread.Detach(0))
+		// A subprocess is not part of the checkpoint. It stays traced so that its interrupted calls are restarted.
+		if stop.Signal != unix.SIGTRAP {
+			return thread.Listen()
+		}
 	case stop.Event == unix.PTRACE_EVENT_STOP:
 		return errors.Join(m.Entropy.SetBreakpoints(thread), thread.Continue(0))
-	case stop.Event == 0 && stop.Signal == unix.SIGTRAP:
+	case stop.Event == 0 && stop.Signal == unix.SIGTRAP && unix.Tgkill(m.pid, thread.ID, 0) == nil:
 		return m.Entropy.HandleTrap(thread)
 	case stop.Event == 0 && stop.Signal == unix.SIGSEGV:
 		return m.emulateCPUID(thread)
@@ -101,13 +103,13 @@ func CanMaskCPU() bool {
 	return errno == 0
 }
 
-func (m *CPUMask) setCPUIDEnabled(thread *tracee.Thread, isEnabled uint64) error {
+func (m *CPUMask) trapCPUID(thread *tracee.Thread) error {
 	address, err := findSyscallInstruction(thread.ID)
 	if err != nil {
 		return errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
 	}
 	err = thread.Borrow(func(*unix.PtraceRegs) error {
-		_, err := thread.Syscall(address, unix.SYS_ARCH_PRCTL, archSetCPUID, isEnabled)
+		_, err := thread.Syscall(address, unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
 		return err
 	})
 	if errors.Is(err, unix.ENODEV) {

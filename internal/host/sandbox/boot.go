@@ -87,7 +87,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()
 	limits, limitsErr := checkpoint.ReadLimits(s.process.PID)
-	err = tracee.Trace(s.process.PID, s.process.PID, func(tracer *tracee.Tracer) error {
+	err = tracee.Trace(s.process.PID, func(tracer *tracee.Tracer) error {
 		mask, err := checkpoint.NewCPUMask(tracer, s.process.PID, cmp.Or(spec.CPUFeatures, cpufeature.Detect()))
 		start()
 		if err = errors.Join(prepareErr, err, statErr, limitsErr); err != nil {

@@ -9,11 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readCPUTime covers this process and the sandboxes that have ended.
+// readUsage returns the usage of this process, and that of the sandboxes that have ended.
+func readUsage(b *testing.B) (usages [2]unix.Rusage) {
+	for index, who := range []int{unix.RUSAGE_SELF, unix.RUSAGE_CHILDREN} {
+		require.NoError(b, unix.Getrusage(who, &usages[index]))
+	}
+	return usages
+}
+
 func readCPUTime(b *testing.B) (total time.Duration) {
-	for _, who := range []int{unix.RUSAGE_SELF, unix.RUSAGE_CHILDREN} {
-		var usage unix.Rusage
-		require.NoError(b, unix.Getrusage(who, &usage))
+	for _, usage := range readUsage(b) {
 		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	return total

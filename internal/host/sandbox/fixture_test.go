@@ -51,12 +51,12 @@ type runtimeFixture struct {
 var (
 	python = newRuntimeFixture(bundle.RuntimePython, "app.handler", func() (string, error) { return "testdata/python", nil })
 	node   = newRuntimeFixture(bundle.RuntimeNode, "index.handler", func() (string, error) { return "testdata/node", nil })
-	golang = newRuntimeFixture(bundle.RuntimeProvided, "", buildGoFunction)
+	golang = newRuntimeFixture(bundle.RuntimeProvided, "", func() (string, error) { return buildGoFunction("gofunction") })
 )
 
-func buildGoFunction() (string, error) {
-	directory := filepath.Join(scratchDirectory, "gofunction")
-	command := exec.Command("go", "build", "-ldflags=-s -w", "-o", filepath.Join(directory, "bootstrap"), "./testdata/gofunction")
+func buildGoFunction(name string) (string, error) {
+	directory := filepath.Join(scratchDirectory, name)
+	command := exec.Command("go", "build", "-ldflags=-s -w", "-o", filepath.Join(directory, "bootstrap"), "./testdata/"+name)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, output)
@@ -74,7 +74,7 @@ func newRuntimeFixture(runtime, handler string, getPackage func() (string, error
 		if err := bundle.Write(context.Background(), &archive, bundle.Options{Path: path, Runtime: runtime, Handler: handler}); err != nil {
 			return "", err
 		}
-		root := filepath.Join(scratchDirectory, runtime)
+		root := filepath.Join(scratchDirectory, runtime+"-"+filepath.Base(path))
 		return root, bundle.Extract(context.Background(), &archive, root)
 	})}
 }

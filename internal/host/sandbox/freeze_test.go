@@ -122,7 +122,10 @@ for number in (signal.SIGCONT, signal.SIGCHLD):
     signal.signal(number, lambda number, _: received.append(number))`).openImage(t))
 	invoke[any](t, s, `
 global running, stopped
-running, stopped = (os.fork() or signal.pause() for _ in range(2))
+def pause_forever():  # a child that returned after SIGCONT would answer the invocation too
+    while True:
+        signal.pause()
+running, stopped = (os.fork() or pause_forever() for _ in range(2))
 os.kill(stopped, signal.SIGSTOP)
 assert os.WIFSTOPPED(os.waitpid(stopped, os.WUNTRACED)[1])
 while not received:

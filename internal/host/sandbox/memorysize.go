@@ -2,11 +2,13 @@ package sandbox
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
@@ -43,19 +45,41 @@ func (s *Sandbox) completeSysinfo(call *seccomp.Notification) {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, sysinfo{ // has a fixed size
 		Uptime: host.Uptime, Loads: host.Loads, TotalBytes: limit, FreeBytes: limit, ProcessCount: uint64(host.Procs), Unit: 1,
 	})
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.ThreadID), os.O_WRONLY, 0)
-	if err == nil {
+	address := call.Args[0]
+	memory, err := tracee.OpenResidentMemory(call.ThreadID, address, len(encoded))
+	if errors.Is(err, tracee.ErrNotResident) && s.image == nil { // a booted function's files are on a local disk
+		memory, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.ThreadID), os.O_WRONLY, 0)
+	}
+	switch {
+	case errors.Is(err, tracee.ErrNotResident):
+		err = s.completeInThread(call, func(thread *tracee.Thread, instruction uint64) (uint64, error) {
+			return 0, faultInAndWrite(thread, instruction, address, encoded)
+		})
+	case err == nil:
 		defer memory.Close()
+		if !call.IsPending() {
+			return // the thread ID may belong to another process
+		} else if _, err := memory.WriteAt(encoded, int64(address)); err != nil {
+			call.Fail(unix.EFAULT)
+		} else {
+			call.Succeed()
+		}
 	}
-	if !call.IsPending() {
-		return // the thread ID may belong to another process
-	} else if err != nil {
-		s.fail(fmt.Errorf("complete sysinfo: %w", err))
-	} else if _, err := memory.WriteAt(encoded, int64(call.Args[0])); err != nil {
-		call.Fail(unix.EFAULT)
-	} else {
-		call.Succeed()
+	s.reportCallFailure(call, "complete sysinfo", err)
+}
+
+// faultInAndWrite first makes thread write to the memory, so that it, and not the host, waits for the pages.
+func faultInAndWrite(thread *tracee.Thread, instruction, address uint64, data []byte) error {
+	byteCount, err := thread.Syscall(instruction, unix.SYS_GETRANDOM, address, uint64(len(data)), 0)
+	if err != nil {
+		return err
+	} else if byteCount < uint64(len(data)) {
+		return unix.EFAULT
 	}
+	if _, err := unix.PtracePokeData(thread.ID, uintptr(address), data); err != nil {
+		return fmt.Errorf("write to address %#x: %w", address, err)
+	}
+	return nil
 }
 
 // sysinfo is struct sysinfo with its padding, which binary.Append would leave out of unix.Sysinfo_t.

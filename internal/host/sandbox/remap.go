@@ -1,11 +1,8 @@
 package sandbox
 
 import (
-	"errors"
-	"fmt"
 	"sort"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -57,14 +54,12 @@ func (s *Sandbox) completeMemoryCall(call *seccomp.Notification) {
 			return
 		}
 		s.manager.metrics.remaps.Inc()
-		err = s.remapAndComplete(call, replaced)
+		err = s.completeInThread(call, func(thread *tracee.Thread, _ uint64) (uint64, error) {
+			return repeatOnAnonymousMemory(thread, call, replaced)
+		})
 	}
-	if err != nil && !errors.Is(err, tracee.ErrExited) && (call.IsPending() || errors.Is(err, errRemapIncomplete)) {
-		s.fail(fmt.Errorf("replace snapshot memory: %w", err))
-	}
+	s.reportCallFailure(call, "replace snapshot memory", err)
 }
-
-var errRemapIncomplete = errors.New("thread was left in an unknown state")
 
 // selectReplacedAreas picks from the areas that call affects.
 func (s *Sandbox) selectReplacedAreas(call *seccomp.Notification, areas []checkpoint.Area) (replaced []checkpoint.Area) {
@@ -89,36 +84,6 @@ func (s *Sandbox) selectReplacedAreas(call *seccomp.Notification, areas []checkp
 		whole.End = area.End
 	}
 	return []checkpoint.Area{whole}
-}
-
-// remapAndComplete stops the calling thread on its way out of the call, and
-// makes it replace the areas and repeat the call.
-func (s *Sandbox) remapAndComplete(call *seccomp.Notification, areas []checkpoint.Area) error {
-	processGroup, err := unix.Getpgid(call.ThreadID)
-	if err != nil {
-		return err
-	}
-	return s.supervisor.Trace(processGroup, func(tracer *tracee.Tracer) error {
-		thread, err := tracer.Interrupt(call.ThreadID)
-		if err != nil || !call.IsPending() {
-			return err
-		}
-		call.Fail(unix.EAGAIN)
-		if err = thread.WaitInterrupted(); err == nil {
-			err = thread.Borrow(func(saved *unix.PtraceRegs) error {
-				result, err := repeatOnAnonymousMemory(thread, call, areas)
-				if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // a wrapped errno is a ptrace failure
-					result, err = -uint64(errno), nil
-				}
-				saved.Rax = result
-				return err
-			})
-		}
-		if err != nil {
-			return errors.Join(errRemapIncomplete, err)
-		}
-		return thread.Continue(0)
-	})
 }
 
 func repeatOnAnonymousMemory(thread *tracee.Thread, call *seccomp.Notification, areas []checkpoint.Area) (uint64, error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/network"
-	"github.com/burst-runtime/burst/internal/host/osthread"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
@@ -41,6 +40,10 @@ type Sandbox struct {
 	killTargets killTargets
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
 
+	// reapProcess sets these before waitAndRelease reads them.
+	isReaped, mayBeOwnKill bool
+	exitStatus             unix.WaitStatus
+
 	cgroupMu         sync.Mutex // guards the next two fields
 	isCgroupReleased bool
 	oomCause         cgroup.OOMCause
@@ -59,7 +62,9 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 	if s.spare, err = m.spares.take(ctx, image); err != nil {
 		return nil, err
 	}
-	s.supervisor = tracee.NewSupervisor(s.process.PID, tracee.Observer{OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread})
+	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, tracee.Observer{
+		OnAttached: s.resumeCopy, OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
+	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	var mappedBytes uint64
 	if image != nil {
@@ -88,48 +93,56 @@ func (s *Sandbox) start(entry *launcher.Entry, mounts *launcher.Mounts) {
 }
 
 func (s *Sandbox) supervise(entry *launcher.Entry) {
-	var err error
 	if s.image == nil {
-		err = s.process.WaitStarted(entry)
+		s.reportStart(s.process.WaitStarted(entry))
+	} else if err := s.process.WaitRestored(entry); err != nil {
+		s.reportStart(err)
 	} else {
-		err = osthread.RunDisposable(func() error { return s.superviseCopy(entry) })
+		s.supervisor.Run()
 	}
+	s.process.Resume()
+	s.waitAndRelease()
+}
+
+func (s *Sandbox) reportStart(err error) {
 	if _, isUserError := errors.AsType[*launcher.ExecError](err); isUserError {
 		s.session.ReportExit(err)
 	} else if err != nil {
 		s.manager.metrics.startFailures.Inc()
 		s.fail(fmt.Errorf("start: %w", err))
 	}
-	s.process.Resume()
-	s.waitAndRelease()
 }
 
-// superviseCopy returns when the process has exited, or with an error.
-func (s *Sandbox) superviseCopy(entry *launcher.Entry) error {
-	if err := s.process.WaitRestored(entry); err != nil {
-		return err
+func (s *Sandbox) resumeCopy(attachErr error) {
+	if s.reportStart(attachErr); attachErr != nil {
+		return
 	}
-	return s.supervisor.Run(func() {
-		if s.image.metadata.ResumesInHooks {
-			s.session.ReportHooksStarted()
-		}
-		s.process.Resume()
-		s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
-	})
+	if s.image.metadata.ResumesInHooks {
+		s.session.ReportHooksStarted()
+	}
+	s.process.Resume()
+	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+}
+
+// reapProcess must follow the process's exit.
+func (s *Sandbox) reapProcess() {
+	s.mayBeOwnKill = s.isKilled.Load() || s.isOwnKill(s.process.PID)
+	s.exitStatus, s.isReaped = s.process.Reap(), true
 }
 
 func (s *Sandbox) waitAndRelease() {
 	defer s.manager.running.Done()
-	s.process.WaitExited()
-	mayBeOwnKill := s.isKilled.Load() || s.isOwnKill(s.process.PID)
-	s.process.Wait(func(status unix.WaitStatus) {
-		if cause := s.refreshOOMCause(); cause == cgroup.OuterLimit || status.Signal() == unix.SIGKILL && !mayBeOwnKill {
-			s.session.Fail(errOutsideKill)
-		} else {
-			s.session.ReportExit(s.describeExit(status, cause))
-		}
-		s.manager.unregister(s)
-	})
+	if !s.isReaped {
+		s.process.WaitExited()
+		s.reapProcess()
+	}
+	if cause := s.refreshOOMCause(); cause == cgroup.OuterLimit || s.exitStatus.Signal() == unix.SIGKILL && !s.mayBeOwnKill {
+		s.session.Fail(errOutsideKill)
+	} else {
+		s.session.ReportExit(s.describeExit(s.exitStatus, cause))
+	}
+	s.manager.unregister(s)
+	s.process.WaitGone()
 	s.network.Close()
 	s.releaseCgroup()
 	close(s.done)

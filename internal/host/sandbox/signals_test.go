@@ -139,7 +139,7 @@ def count_interruptions():
 
 func TestSignalsDoNotInterruptCallsThatTheHostCompletes(t *testing.T) {
 	t.Parallel()
-	s := restore(t, python.withInit(pythonPrelude+interruptedCalls+"initial_count = count_interruptions()").openImage(t))
+	s := restore(t, python.withInit(pythonPrelude+interruptedCalls+"initial_count = count_interruptions() + os.waitpid(os.fork() or os._exit(min(count_interruptions(), 1)), 0)[1]").openImage(t))
 	require.Zero(t, invoke[int](t, s, "return initial_count"))
 	require.Zero(t, invoke[int](t, s, "return count_interruptions()"))
 	require.Zero(t, invoke[int](t, s, "return os.waitpid(os.fork() or os._exit(min(count_interruptions(), 1)), 0)[1]"))

@@ -4,24 +4,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
 
 // handleNotification completes a system call that the seccomp filter passed to
 // the host. It does not block.
 func (m *Manager) handleNotification(call *seccomp.Notification) {
-	var stat unix.Stat_t
-	// Should this fail, the thread is gone, and user 0 owns no sandbox.
-	_ = unix.Stat("/proc/"+strconv.Itoa(call.ThreadID), &stat)
-	s := m.findSandbox(stat.Uid)
+	s := m.findSandbox(tracee.ReadUserID(call.ThreadID))
 	if s == nil {
 		call.Fail(unix.EPERM)
 		return
@@ -80,7 +75,7 @@ func (s *Sandbox) openSocket(call *seccomp.Notification) {
 func (s *Sandbox) prepareBind(call *seccomp.Notification) {
 	err := s.network.AllowLocalPort(func() (uint16, error) {
 		var address [4]byte // the family and the port
-		err := readResidentMemory(call.ThreadID, call.Args[1], address[:])
+		err := tracee.ReadResidentMemory(call.ThreadID, call.Args[1], address[:])
 		if family := binary.NativeEndian.Uint16(address[:]); family != unix.AF_INET && family != unix.AF_INET6 {
 			return 0, err
 		}
@@ -93,21 +88,37 @@ func (s *Sandbox) prepareBind(call *seccomp.Notification) {
 	call.Continue()
 }
 
-// readResidentMemory fails unless the memory is mapped in and within one page, because this process
-// must not wait for a page that it serves itself.
-func readResidentMemory(tid int, address uint64, buffer []byte) error {
-	const entryBytes, presentBit = 8, 1 << 63
-	pageMap, err := os.Open("/proc/" + strconv.Itoa(tid) + "/pagemap")
-	if err != nil {
-		return err
+var errThreadState = errors.New("thread was left in an unknown state")
+
+// completeInThread stops the calling thread on its way out of call, and lets complete inject system calls through the
+// instruction that the thread has just executed. A bare syscall.Errno from complete is the call's result.
+func (s *Sandbox) completeInThread(call *seccomp.Notification, complete func(thread *tracee.Thread, instruction uint64) (uint64, error)) error {
+	return s.supervisor.Trace(call.ThreadID, func(thread *tracee.Thread) error {
+		err := thread.Interrupt()
+		if err != nil || !call.IsPending() {
+			return err
+		}
+		call.Fail(unix.EAGAIN)
+		if err = thread.WaitInterrupted(); err == nil {
+			err = thread.Borrow(func(saved *unix.PtraceRegs) error {
+				result, err := complete(thread, saved.Rip-tracee.SyscallInstructionBytes)
+				if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // a wrapped errno is a ptrace failure
+					result, err = -uint64(errno), nil
+				}
+				saved.Rax = result
+				return err
+			})
+		}
+		if err != nil {
+			return errors.Join(errThreadState, err)
+		}
+		return thread.Continue(0)
+	})
+}
+
+// reportCallFailure ends the sandbox, unless err is nil or the calling thread is gone.
+func (s *Sandbox) reportCallFailure(call *seccomp.Notification, action string, err error) {
+	if err != nil && !errors.Is(err, tracee.ErrExited) && (call.IsPending() || errors.Is(err, errThreadState)) {
+		s.fail(fmt.Errorf("%s: %w", action, err))
 	}
-	defer pageMap.Close()
-	var entry [entryBytes]byte
-	_, _ = pageMap.ReadAt(entry[:], int64(address/stub.PageSize*entryBytes))
-	if binary.NativeEndian.Uint64(entry[:])&presentBit == 0 || address%stub.PageSize+uint64(len(buffer)) > stub.PageSize {
-		return fmt.Errorf("address %#x of thread %d is not in one resident page", address, tid)
-	}
-	local, remote := unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}, unix.RemoteIovec{Base: uintptr(address), Len: len(buffer)}
-	_, err = unix.ProcessVMReadv(tid, []unix.Iovec{local}, []unix.RemoteIovec{remote}, 0)
-	return err
 }

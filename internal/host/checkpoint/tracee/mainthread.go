@@ -36,7 +36,7 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 		return false
 	}
 	mainID := findMainThread(pid)
-	if mainID == stop.Thread.ID || !acceptsSignal(mainID, stop.Signal) || unix.Tgkill(pid, mainID, stop.Signal) != nil {
+	if mainID == stop.Thread.ID || readSignalSet(mainID, "SigBlk")&(1<<(stop.Signal-1)) != 0 || unix.Tgkill(pid, mainID, stop.Signal) != nil {
 		return false
 	}
 	f[stop.Signal] = info
@@ -67,10 +67,11 @@ func findMainThread(pid int) int {
 	return tid
 }
 
-func acceptsSignal(tid int, signal syscall.Signal) bool {
+// readSignalSet returns a field of a thread's status file, or AllSignals if the thread is gone.
+func readSignalSet(tid int, field string) uint64 {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", tid))
-	_, mask, _ := strings.Cut(string(status), "\nSigBlk:")
-	var blocked uint64
-	_, err := fmt.Sscanf(mask, "%x", &blocked)
-	return err == nil && blocked&(1<<(signal-1)) == 0
+	_, text, _ := strings.Cut(string(status), "\n"+field+":")
+	set := uint64(AllSignals)
+	_, _ = fmt.Sscanf(text, "%x", &set)
+	return set
 }

@@ -3,22 +3,17 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strconv"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	followDescendants = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEEXEC
-
-	minWakeRetryDelay = time.Millisecond
-	maxWakeRetryDelay = 100 * time.Millisecond
-)
+const followDescendants = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEEXEC
 
 // Values of si_code.
 const (
@@ -28,13 +23,17 @@ const (
 	codeKilled     = 2
 )
 
-// Observer receives a Supervisor's events, on its thread.
+// Observer receives a Supervisor's events on a thread that other Supervisors share, so it must not block.
 type Observer struct {
+	// OnAttached reports the outcome of attaching. After an error it must kill the process.
+	OnAttached func(error)
 	// OnOutsideSignal precedes the delivery of a signal from outside the process's PID namespace.
 	OnOutsideSignal func(syscall.Signal)
 	// OnKilled reports a thread that SIGKILL has ended, before its parent can see that. The thread is
 	// still in /proc. It is never the leader of the supervised process.
 	OnKilled func(tid int)
+	// OnExited must reap the supervised process.
+	OnExited func()
 }
 
 // Supervisor traces a child process and all its descendants until that child exits. It can freeze
@@ -42,73 +41,84 @@ type Observer struct {
 // interruptible. See journal/sandbox-supervisor.md.
 type Supervisor struct {
 	pid      int
+	userID   uint32
 	observer Observer
 	done     chan struct{}
 
 	mu           sync.Mutex
-	threadID     int // 0 unless Run is serving
-	hasUpdate    bool
+	tracer       *tracerThread // nil until Run
 	shouldFreeze bool
-	requests     []func()
 
-	// Only Run's thread uses the fields below.
-	threads   map[int]struct{}
-	isFrozen  bool
-	heldStops []Stop
-	forwarded forwardedSignals
+	// Only the tracer's thread uses the fields below.
+	threads      map[int]*supervisedThread
+	isFrozen     bool
+	heldStops    []Stop
+	heldRequests []func()
+	forwarded    forwardedSignals
 }
 
-// NewSupervisor returns a supervisor for the child process pid. It does nothing until Run.
-func NewSupervisor(pid int, observer Observer) *Supervisor {
-	return &Supervisor{pid: pid, observer: observer, done: make(chan struct{}), threads: map[int]struct{}{}, forwarded: forwardedSignals{}}
+type supervisedThread struct {
+	// continueRequest is set during Trace. It takes the thread's next stop, or nil after its exit.
+	continueRequest func(*Stop)
+	transfer        *transfer
 }
 
-// Run attaches, calls onAttached, and serves until the process has exited, which it does not reap.
-// Until onAttached the process must have no children and create no threads. Run must be called inside
-// osthread.RunDisposable.
-func (s *Supervisor) Run(onAttached func()) error {
-	defer close(s.done)
-	if err := errors.Join(prepareProcess(), s.attach()); err != nil {
-		return fmt.Errorf("attach to process %d: %w", s.pid, err)
+// NewSupervisor returns a supervisor for the child process pid. That process and its descendants, and no
+// others, must run as userID. It does nothing until Run.
+func NewSupervisor(pid int, userID uint32, observer Observer) *Supervisor {
+	return &Supervisor{
+		pid: pid, userID: userID, observer: observer, done: make(chan struct{}), threads: map[int]*supervisedThread{}, forwarded: forwardedSignals{},
 	}
-	onAttached()
-	s.setThreadID(unix.Gettid())
-	defer s.setThreadID(0)
-	for {
-		s.applyUpdates()
-		if err := s.serveEvent(); errors.Is(err, ErrExited) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("trace process %d: %w", s.pid, err)
+}
+
+// Run attaches, and returns when the process has been reaped or could not be attached. Until
+// OnAttached the process must have no children and create no threads.
+func (s *Supervisor) Run() {
+	tracer := acquireTracerThread()
+	defer tracer.release()
+	s.mu.Lock()
+	s.tracer = tracer
+	isFrozen := s.shouldFreeze
+	tracer.enqueueCall(func() {
+		err := s.attach()
+		s.setFrozen(isFrozen)
+		s.observer.OnAttached(err)
+		if s.threads[s.pid] == nil {
+			s.finish()
 		}
-	}
+	})
+	s.mu.Unlock()
+	<-s.done
 }
 
 // SetFrozen stops or resumes every thread, and does not wait.
 func (s *Supervisor) SetFrozen(isFrozen bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shouldFreeze != isFrozen {
-		s.shouldFreeze, s.hasUpdate = isFrozen, true
-		s.wakeLocked(minWakeRetryDelay)
+	if s.shouldFreeze != isFrozen && s.tracer != nil {
+		s.tracer.enqueueCall(func() { s.setFrozen(isFrozen) })
 	}
+	s.shouldFreeze = isFrozen
 }
 
-// Trace calls function with a Tracer for processGroup, at a time when the threads are not frozen.
-// function must continue the threads whose stops it consumes, and must not detach.
-func (s *Supervisor) Trace(processGroup int, function func(*Tracer) error) error {
-	result := make(chan error, 1)
+// Trace passes function the running thread tid, at a time when the threads are not frozen. function must
+// continue the thread if it consumes a stop, must not detach, and must wait for nothing but that thread.
+func (s *Supervisor) Trace(tid int, function func(*Thread) error) error {
 	s.mu.Lock()
-	s.hasUpdate = true
-	s.requests = append(s.requests, func() {
-		tracer := &Tracer{processGroup: processGroup, childPID: s.pid}
-		result <- function(tracer)
-		for _, stop := range tracer.deferred {
-			s.handleStop(stop)
+	tracer := s.tracer
+	s.mu.Unlock()
+	if tracer == nil {
+		return fmt.Errorf("process %d is not supervised", s.pid)
+	}
+	result := make(chan error, 1)
+	request := func() { s.startRequest(tid, function, result) }
+	tracer.enqueueCall(func() {
+		if s.isFrozen {
+			s.heldRequests = append(s.heldRequests, request)
+		} else {
+			request()
 		}
 	})
-	s.wakeLocked(minWakeRetryDelay)
-	s.mu.Unlock()
 	select {
 	case err := <-result:
 		return err
@@ -117,115 +127,148 @@ func (s *Supervisor) Trace(processGroup int, function func(*Tracer) error) error
 	}
 }
 
-func (s *Supervisor) setThreadID(threadID int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.threadID = threadID
-}
-
-// wakeLocked repeats the signal until the update is taken, because one that arrives just before the
-// wait begins does not interrupt it.
-func (s *Supervisor) wakeLocked(retryDelay time.Duration) {
-	if !s.hasUpdate || s.threadID == 0 {
+// startRequest runs function as a coroutine, which stays on this OS thread and yields it at each wait.
+func (s *Supervisor) startRequest(tid int, function func(*Thread) error, result chan<- error) {
+	state := s.threads[tid]
+	if state == nil {
+		result <- ErrExited
 		return
 	}
-	_ = unix.Tgkill(os.Getpid(), s.threadID, wakeSignal)
-	time.AfterFunc(retryDelay, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.wakeLocked(min(2*retryDelay, maxWakeRetryDelay))
+	var latest *Stop
+	runUntilWait, _ := iter.Pull(func(yield func(struct{}) bool) {
+		result <- function(&Thread{ID: tid, waitForStop: func(int) (Stop, error) {
+			if state.continueRequest == nil || !yield(struct{}{}) || latest == nil {
+				return Stop{}, ErrExited
+			}
+			return *latest, nil
+		}})
 	})
+	state.continueRequest = func(stop *Stop) {
+		latest = stop
+		if _, isWaiting := runUntilWait(); !isWaiting {
+			state.continueRequest = nil
+			if s.isFrozen { // function has consumed the stop that freezing asked for
+				_ = (&Thread{ID: tid}).Interrupt()
+			}
+		}
+	}
+	state.continueRequest(nil)
+}
+
+// abortRequest makes every wait of the thread's request fail.
+func (t *supervisedThread) abortRequest() {
+	if continueRequest := t.continueRequest; continueRequest != nil {
+		t.continueRequest = nil
+		continueRequest(nil)
+	}
 }
 
 func (s *Supervisor) attach() error {
+	s.tracer.byUserID[s.userID] = s
 	tasks, err := os.ReadDir("/proc/" + strconv.Itoa(s.pid) + "/task")
+	err = errors.Join(err, prepareProcess())
 	for _, task := range tasks {
 		tid, _ := strconv.Atoi(task.Name())
-		if _, err := new(Tracer).Seize(tid, followDescendants); err != nil {
-			return err
+		if seizeErr := (&Thread{ID: tid}).seize(followDescendants); seizeErr != nil {
+			err = fmt.Errorf("attach to thread %d: %w", tid, seizeErr)
+		} else {
+			s.addThread(tid)
 		}
-		s.threads[tid] = struct{}{}
 	}
 	return err
 }
 
-func (s *Supervisor) applyUpdates() {
-	var requests []func()
-	s.mu.Lock()
-	wasFrozen := s.isFrozen
-	s.isFrozen, s.hasUpdate = s.shouldFreeze, false
-	if !s.isFrozen {
-		requests, s.requests = s.requests, nil
+func (s *Supervisor) finish() {
+	for tid := range s.threads {
+		s.removeThread(tid)
 	}
-	s.mu.Unlock()
+	delete(s.tracer.byUserID, s.userID)
+	s.heldStops, s.heldRequests = nil, nil
+	close(s.done)
+}
 
-	if s.isFrozen && !wasFrozen {
-		// A thread that is not listed yet is in the stop with which it began.
-		for tid := range s.threads {
-			if (&Thread{ID: tid}).Interrupt() != nil {
-				delete(s.threads, tid)
-			}
-		}
-	} else if !s.isFrozen {
-		for _, stop := range s.heldStops {
-			s.resume(stop)
-		}
-		s.heldStops = nil
-	}
-	for _, request := range requests {
-		request()
+func (s *Supervisor) addThread(tid int) {
+	s.threads[tid], s.tracer.byThreadID[tid] = &supervisedThread{}, s
+}
+
+func (s *Supervisor) removeThread(tid int) {
+	if state := s.threads[tid]; state != nil {
+		state.abortRequest()
+		delete(s.threads, tid)
+		delete(s.tracer.byThreadID, tid)
 	}
 }
 
-// serveEvent handles one stop or exit, unless wakeSignal arrives first.
-func (s *Supervisor) serveEvent() error {
-	var info childInfo
-	if errno := peekEvent(&info); errno == unix.EINTR {
-		return nil
-	} else if errno != 0 {
-		return os.NewSyscallError("waitid", errno)
+func (s *Supervisor) setFrozen(isFrozen bool) {
+	if s.isFrozen = isFrozen; isFrozen {
+		// A thread that is not listed yet is in the stop with which it began.
+		for tid := range s.threads {
+			_ = (&Thread{ID: tid}).Interrupt() // its exit is reported
+		}
+		return
 	}
-	tid := int(info.pid)
-	if info.code == codeTrapped {
-		// Without WEXITED, this cannot reap a thread that has just been killed.
-		_ = unix.Waitid(unix.P_PID, tid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
-		s.handleStop(Stop{&Thread{ID: tid}, syscall.Signal(info.status & 0xff), int(info.status >> 8)})
-		return nil
+	for _, stop := range s.heldStops {
+		s.resume(stop)
 	}
+	for _, request := range s.heldRequests {
+		request()
+	}
+	s.heldStops, s.heldRequests = nil, nil
+}
+
+func (s *Supervisor) handleExit(tid int, wasKilled bool) {
 	if tid == s.pid {
-		return ErrExited
+		s.observer.OnExited()
+		s.finish()
+		return
 	}
-	if info.code == codeKilled && syscall.Signal(info.status) == unix.SIGKILL {
+	if wasKilled {
 		s.observer.OnKilled(tid)
 	}
-	delete(s.threads, tid)
-	_ = waitID(unix.P_PID, tid, &info, unix.WNOHANG)
-	return nil
+	s.removeThread(tid)
+	reapThread(tid)
 }
 
 func (s *Supervisor) handleStop(stop Stop) {
-	s.threads[stop.Thread.ID] = struct{}{}
-	if stop.Event == 0 && s.forwarded.forward(s.pid, stop) {
+	tid := stop.Thread.ID
+	if stop.Event == unix.PTRACE_EVENT_EXEC {
+		// The thread has taken its leader's ID, and no exit is reported for either.
+		if formerID, err := unix.PtraceGetEventMsg(tid); err == nil {
+			s.removeThread(int(formerID))
+		}
+		s.removeThread(tid)
+		s.addThread(tid)
+	}
+	if stop.isSignalDelivery() && s.forwarded.forward(s.pid, stop) {
 		stop.Signal = 0
-	} else if stop.Event == 0 && isFromOutside(stop.Thread) {
+	} else if stop.isSignalDelivery() && isFromOutside(stop.Thread) {
 		s.observer.OnOutsideSignal(stop.Signal)
 	}
-	if s.isFrozen {
+	switch state := s.threads[tid]; {
+	case state.continueRequest != nil:
+		state.continueRequest(&stop)
+	case s.isFrozen:
 		s.heldStops = append(s.heldStops, stop)
-	} else {
+	default:
 		s.resume(stop)
 	}
 }
 
 // resume ignores errors, which mean that the thread has been killed.
 func (s *Supervisor) resume(stop Stop) {
-	switch thread := stop.Thread; {
-	case stop.Event == 0:
-		_ = thread.DeliverSignal(stop.Signal)
-	case stop.Event == unix.PTRACE_EVENT_STOP && stop.Signal != unix.SIGTRAP:
-		_ = thread.request(unix.PTRACE_LISTEN, 0, 0) // a group stop lasts until SIGCONT
-	default:
-		_ = thread.DeliverSignal(0)
+	state := s.threads[stop.Thread.ID]
+	if state == nil || state.advanceTransfer(stop) {
+		return
+	}
+	if stop.Event == unix.PTRACE_EVENT_STOP && stop.Signal != unix.SIGTRAP {
+		_ = stop.Thread.Listen()
+		return
+	}
+	if !stop.isSignalDelivery() {
+		stop.Signal = 0
+	}
+	if state.transfer = startTransfer(stop); state.transfer == nil {
+		_ = stop.Thread.DeliverSignal(stop.Signal)
 	}
 }
 
@@ -234,4 +277,11 @@ func isFromOutside(thread *Thread) bool {
 	var info childInfo // the sender's ID has the offset of the child's
 	return thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) == nil && info.pid == 0 &&
 		(info.code == codeUser || info.code == codeQueue || info.code == codeThreadKill)
+}
+
+// ReadUserID returns the user of thread tid, or 0 if the thread is gone.
+func ReadUserID(tid int) uint32 {
+	var stat unix.Stat_t
+	_ = unix.Stat("/proc/"+strconv.Itoa(tid), &stat)
+	return stat.Uid
 }

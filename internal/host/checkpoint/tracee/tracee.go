@@ -18,11 +18,10 @@ var ErrExited = errors.New("traced process exited")
 
 const syscallStopSignal = unix.SIGTRAP | 0x80
 
-// Tracer traces threads of one process group. It is valid only inside Trace.
+// Tracer traces a child process and its descendants. It is valid only inside Trace.
 type Tracer struct {
-	processGroup int
-	childPID     int
-	deferred     []Stop // reported while waiting for another thread
+	childPID int
+	deferred []Stop // reported while waiting for another thread
 }
 
 // Stop describes why a thread is in a ptrace stop.
@@ -32,22 +31,24 @@ type Stop struct {
 	Event  int // a PTRACE_EVENT constant, or 0
 }
 
-// Trace calls function with a Tracer for processGroup, and then detaches from
+func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != syscallStopSignal }
+
+// Trace calls function with a Tracer, and then detaches from
 // every thread. It never reaps childPID, whose status belongs to its parent.
-func Trace(processGroup, childPID int, function func(*Tracer) error) error {
-	return osthread.RunDisposable(func() error { return function(&Tracer{processGroup: processGroup, childPID: childPID}) })
+func Trace(childPID int, function func(*Tracer) error) error {
+	return osthread.RunDisposable(func() error { return function(&Tracer{childPID: childPID}) })
 }
 
 // Seize attaches to the thread tid, with PTRACE_O options, and leaves it running.
 func (t *Tracer) Seize(tid, options int) (*Thread, error) {
-	thread := &Thread{ID: tid, tracer: t}
-	return thread, thread.request(unix.PTRACE_SEIZE, 0, uintptr(options|unix.PTRACE_O_TRACESYSGOOD))
+	thread := &Thread{ID: tid, waitForStop: t.waitForStop}
+	return thread, thread.seize(options)
 }
 
 // Interrupt asks the thread tid to stop, and attaches to it first if necessary.
 // WaitInterrupted must follow.
 func (t *Tracer) Interrupt(tid int) (*Thread, error) {
-	thread := &Thread{ID: tid, tracer: t}
+	thread := &Thread{ID: tid, waitForStop: t.waitForStop}
 	if thread.Interrupt() == nil {
 		return thread, nil
 	}
@@ -85,33 +86,25 @@ type childInfo struct {
 
 const codeTrapped = 4 // CLD_TRAPPED
 
-// wait returns the next stop or exit. It waits on the whole group because a
+// wait returns the next stop or exit. It waits for every tracee because a
 // process's leader is not reported until its other threads have been reaped.
 func (t *Tracer) wait(options int) (stop Stop, hasExited bool, err error) {
-	var info childInfo
-	if err := waitID(unix.P_PGID, t.processGroup, &info, options|unix.WNOWAIT); err != nil || info.pid == 0 {
-		return Stop{}, false, err
-	}
-	stop = Stop{&Thread{ID: int(info.pid), tracer: t}, syscall.Signal(info.status & 0xff), int(info.status >> 8)}
-	hasExited = info.code != codeTrapped
-	if !hasExited {
-		// Without WEXITED, this cannot reap a thread that has just been killed.
-		return stop, false, unix.Waitid(unix.P_PID, stop.Thread.ID, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
-	}
-	if stop.Thread.ID == t.childPID {
-		return Stop{}, true, ErrExited
-	}
-	return stop, true, waitID(unix.P_PID, stop.Thread.ID, &info, 0)
-}
-
-func waitID(idType, id int, info *childInfo, options int) error {
 	for {
-		err := unix.Waitid(idType, id, (*unix.Siginfo)(unsafe.Pointer(info)), options|unix.WEXITED|unix.WALL|unix.WNOTHREAD, nil)
-		switch {
-		case errors.Is(err, unix.ECHILD):
-			return ErrExited
-		case !errors.Is(err, unix.EINTR):
-			return err
+		var info childInfo
+		err := waitID(&info, options)
+		switch tid := int(info.pid); {
+		case err != nil || tid == 0:
+			return Stop{}, false, err
+		case info.code == codeTrapped:
+			if stop, isStopped := consumeStop(tid); isStopped {
+				stop.Thread.waitForStop = t.waitForStop
+				return stop, false, nil
+			}
+		case tid == t.childPID:
+			return Stop{}, true, ErrExited
+		default:
+			reapThread(tid)
+			return Stop{Thread: &Thread{ID: tid}}, true, nil
 		}
 	}
 }
@@ -119,8 +112,12 @@ func waitID(idType, id int, info *childInfo, options int) error {
 // Thread is a traced thread. Except for Interrupt and WaitInterrupted, its
 // methods need it to be stopped.
 type Thread struct {
-	ID     int
-	tracer *Tracer
+	ID          int
+	waitForStop func(tid int) (Stop, error)
+}
+
+func (t *Thread) seize(options int) error {
+	return t.request(unix.PTRACE_SEIZE, 0, uintptr(options|unix.PTRACE_O_TRACESYSGOOD))
 }
 
 // Interrupt asks the thread to stop. WaitInterrupted must follow.
@@ -130,7 +127,7 @@ func (t *Thread) Interrupt() error { return t.request(unix.PTRACE_INTERRUPT, 0, 
 // signal that comes first.
 func (t *Thread) WaitInterrupted() error {
 	for {
-		stop, err := t.waitForStop()
+		stop, err := t.waitForStop(t.ID)
 		if err != nil || stop.Event == unix.PTRACE_EVENT_STOP {
 			return err
 		}
@@ -143,19 +140,19 @@ func (t *Thread) WaitInterrupted() error {
 	}
 }
 
-func (t *Thread) waitForStop() (Stop, error) {
-	deferred := &t.tracer.deferred
-	if i := slices.IndexFunc(*deferred, func(stop Stop) bool { return stop.Thread.ID == t.ID }); i >= 0 {
+func (t *Tracer) waitForStop(tid int) (Stop, error) {
+	deferred := &t.deferred
+	if i := slices.IndexFunc(*deferred, func(stop Stop) bool { return stop.Thread.ID == tid }); i >= 0 {
 		stop := (*deferred)[i]
 		*deferred = slices.Delete(*deferred, i, i+1)
 		return stop, nil
 	}
 	for {
-		stop, hasExited, err := t.tracer.wait(0)
+		stop, hasExited, err := t.wait(0)
 		switch {
 		case err != nil:
 			return Stop{}, err
-		case stop.Thread.ID != t.ID:
+		case stop.Thread.ID != tid:
 			if !hasExited {
 				*deferred = append(*deferred, stop)
 			}
@@ -172,10 +169,8 @@ func (t *Thread) Continue(signal syscall.Signal) error {
 	return t.request(unix.PTRACE_CONT, 0, uintptr(signal))
 }
 
-// Detach ends tracing and delivers signal, unless that is 0.
-func (t *Thread) Detach(signal syscall.Signal) error {
-	return t.request(unix.PTRACE_DETACH, 0, uintptr(signal))
-}
+// Listen leaves a thread in its group stop until SIGCONT.
+func (t *Thread) Listen() error { return t.request(unix.PTRACE_LISTEN, 0, 0) }
 
 // GetRegisters returns the general registers.
 func (t *Thread) GetRegisters() (registers unix.PtraceRegs, err error) {
@@ -264,7 +259,7 @@ func (t *Thread) StepToSyscallStop() error {
 		if err := t.request(unix.PTRACE_SYSCALL, 0, uintptr(signal)); err != nil {
 			return err
 		}
-		stop, err := t.waitForStop()
+		stop, err := t.waitForStop(t.ID)
 		switch {
 		case err != nil || stop.Signal == syscallStopSignal:
 			return err

@@ -2,9 +2,7 @@ package tracee
 
 import (
 	"errors"
-	"math"
 	"os"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"unsafe"
@@ -12,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// wakeSignal interrupts peekEvent. The Go runtime has a handler for it that does nothing.
+// wakeSignal interrupts waitForEvent. The Go runtime has a handler for it that does nothing.
 const wakeSignal = unix.SIGPWR
 
 // signalAction is the kernel's struct sigaction.
@@ -20,8 +18,7 @@ type signalAction struct{ handler, flags, restorer, mask uint64 }
 
 // prepareProcess adapts this process to running supervisors.
 var prepareProcess = sync.OnceValue(func() error {
-	debug.SetMaxThreads(math.MaxInt32) // every Supervisor has a thread
-	const restartFlag = 0x10000000     // SA_RESTART
+	const restartFlag = 0x10000000 // SA_RESTART
 	var action signalAction
 	if err := swapSignalAction(wakeSignal, nil, &action); err != nil {
 		return err
@@ -41,25 +38,44 @@ func swapSignalAction(signal syscall.Signal, next, previous *signalAction) error
 	return nil
 }
 
-// peekEvent waits for a stop or an exit of a thread that the calling thread traces, and leaves it
-// unconsumed. WCLONE excludes the calling thread's own children, which belong to other goroutines.
-//
-// An ordinary system call would keep its runtime processor until the runtime's monitor takes it away,
-// for up to 10 ms, and a host may have only two. Handing it over wakes another thread, so an event that is
-// ready is taken without that.
+// peekOptions select a stop or an exit of a thread that the calling thread traces, and leave it unconsumed.
+// WCLONE excludes the calling thread's own children, which belong to other goroutines.
+const peekOptions = unix.WEXITED | unix.WNOWAIT | unix.WNOTHREAD | unix.WCLONE
+
+// waitID peeks at an event. It returns ErrExited if the calling thread has no tracee.
+func waitID(info *childInfo, options int) error {
+	for {
+		err := unix.Waitid(unix.P_ALL, 0, (*unix.Siginfo)(unsafe.Pointer(info)), peekOptions|options, nil)
+		switch {
+		case errors.Is(err, unix.ECHILD):
+			return ErrExited
+		case !errors.Is(err, unix.EINTR):
+			return err
+		}
+	}
+}
+
+// consumeStop reports false if the thread has just been killed. Without WEXITED, it cannot reap the thread.
+func consumeStop(tid int) (stop Stop, isStopped bool) {
+	var info childInfo
+	_ = unix.Waitid(unix.P_PID, tid, (*unix.Siginfo)(unsafe.Pointer(&info)), unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
+	return Stop{&Thread{ID: tid}, syscall.Signal(info.status & 0xff), int(info.status >> 8)}, info.pid != 0
+}
+
+// reapThread releases a tracee that has exited, or passes it on to its parent.
+func reapThread(tid int) {
+	_ = unix.Waitid(unix.P_PID, tid, nil, unix.WEXITED|unix.WNOHANG|unix.WALL, nil)
+}
+
+// waitForEvent returns when waitID would find an event, or at wakeSignal. An ordinary system call would keep
+// its runtime processor until the runtime's monitor takes it away, for up to 10 ms, and a host may have only two.
 //
 //go:nosplit
 //go:norace
-func peekEvent(info *childInfo) syscall.Errno {
-	const options = unix.WEXITED | unix.WNOWAIT | unix.WNOTHREAD | unix.WCLONE
-	_, _, errno := syscall.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(info)), options|unix.WNOHANG, 0, 0)
-	if errno != 0 || info.pid != 0 {
-		return errno
-	}
+func waitForEvent(info *childInfo) {
 	enterBlockingSyscall()
-	_, _, errno = syscall.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(info)), options, 0, 0)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(info)), peekOptions, 0, 0)
 	exitSyscall()
-	return errno
 }
 
 //go:linkname enterBlockingSyscall runtime.entersyscallblock

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/osthread"
 )
 
 // The launcher's descriptors.
@@ -90,7 +91,9 @@ func startProcess(shared *Shared) (*Launcher, error) {
 		defer executable.Close()
 		command.ExtraFiles = append(command.ExtraFiles, executable)
 	}
-	if err := command.Start(); err != nil {
+	// When the starting thread exits, the main thread becomes the parent of the launcher, and so of its
+	// sandboxes. A tracer's waitid would visit all children of its own thread.
+	if err := osthread.RunDisposable(command.Start); err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
 	return &Launcher{command, control}, nil

@@ -14,8 +14,8 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
-// Process is the function's process in a sandbox. Its owner must call Wait or
-// Discard, once.
+// Process is the function's process in a sandbox. Its owner must call Reap and
+// WaitGone, or else Discard, once.
 type Process struct {
 	PID        int
 	InnerPID   int // in the sandbox's PID namespace
@@ -92,19 +92,17 @@ func (p *Process) Kill() {
 	_ = unix.Kill(p.initPID, unix.SIGKILL)
 }
 
-// Wait passes the function's exit status to onExit, and returns when every
-// process of the sandbox is gone. It occupies no thread while it waits.
-func (p *Process) Wait(onExit func(unix.WaitStatus)) {
-	if p.PID != 0 {
-		waitForExit(p.PID)
-	}
+// Reap returns the status of the process, which must have exited, and kills the rest of the sandbox.
+func (p *Process) Reap() unix.WaitStatus {
 	p.mu.Lock()
 	p.isReaped = true
 	p.mu.Unlock()
 	_ = unix.Kill(p.initPID, unix.SIGKILL)
-	if p.PID != 0 {
-		onExit(reap(p.PID))
-	}
+	return reap(p.PID)
+}
+
+// WaitGone follows Reap, and returns when every process of the sandbox is gone. It occupies no thread while it waits.
+func (p *Process) WaitGone() {
 	waitForExit(p.initPID)
 	reap(p.initPID)
 }
@@ -118,7 +116,11 @@ func (p *Process) Discard() {
 			conn.Close()
 		}
 	}
-	p.Wait(func(unix.WaitStatus) {})
+	if p.PID != 0 {
+		p.WaitExited()
+		p.Reap()
+	}
+	p.WaitGone()
 }
 
 // waitForExit waits until a child can be reaped.

@@ -12,5 +12,5 @@ func (p *Process) WaitRestored(entry *Entry) error {
 // Resume lets a restored process run. It may be called repeatedly.
 func (p *Process) Resume() { p.control.Close() }
 
-// WaitExited waits until the process has exited. It stays in /proc until Wait.
+// WaitExited waits until the process has exited. It stays in /proc until Reap.
 func (p *Process) WaitExited() { waitForExit(p.PID) }
