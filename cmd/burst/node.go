@@ -79,7 +79,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	config.CacheBytes = host.DefaultCacheBytes
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
-	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch the chunks of a hot version only on faults")
+	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch no version whole, and leave its chunks to faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")
 	flags.BoolVar(&config.UseCgroups, "cgroups", true, "host: enforce memory limits with cgroups")
 	flags.StringVar(&config.InstanceID, "instance-id", "", "host: unique ID of this start, for a supervisor that runs \"burst report-exit\" (default: random)")
