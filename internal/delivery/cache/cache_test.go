@@ -1,16 +1,21 @@
 package cache
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/chunklog"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 )
 
 const (
@@ -29,12 +34,12 @@ func openCache(t testing.TB, directory string, capacity int64) *Cache {
 	return opened
 }
 
-func putAndWrite(t testing.TB, c *Cache, chunks chunktest.Set, isPreferred bool) {
+func putAndWrite(t testing.TB, c *Cache, chunks chunktest.Set, class Class) {
 	for index, hash := range chunks.Hashes {
-		c.Put(hash, chunks.Stored[index], isPreferred)
+		c.Put(hash, chunks.Stored[index], class)
 		for isEmpty := false; !isEmpty; {
 			var err error
-			isEmpty, err = c.writeOldest()
+			isEmpty, err = c.writeBatch()
 			require.NoError(t, err)
 			require.LessOrEqual(t, c.SizeBytes(), c.config.CapacityBytes)
 		}
@@ -51,34 +56,90 @@ func countHits(t *testing.T, c *Cache, chunks chunktest.Set) (count int) {
 	return count
 }
 
-func TestScanEvictsNeitherReadNorPreferredChunks(t *testing.T) {
+func TestScanEvictsNeitherReadNorOwnedChunks(t *testing.T) {
 	c := openCache(t, t.TempDir(), testCapacity)
-	read, preferred, unused := chunktest.GenerateSet(1, 64, testChunkSize), chunktest.GenerateSet(2, 64, testChunkSize), chunktest.GenerateSet(3, 64, testChunkSize)
-	putAndWrite(t, c, read, false)
-	putAndWrite(t, c, preferred, true)
-	putAndWrite(t, c, unused, false)
+	read, owned, unused := chunktest.GenerateSet(1, 64, testChunkSize), chunktest.GenerateSet(2, 64, testChunkSize), chunktest.GenerateSet(3, 64, testChunkSize)
+	putAndWrite(t, c, read, ClassRead)
+	putAndWrite(t, c, owned, ClassOwned)
+	putAndWrite(t, c, unused, ClassRead)
 	require.Equal(t, 64, countHits(t, c, read))
 
-	putAndWrite(t, c, chunktest.GenerateSet(4, 10*testCapacity/testChunkSize, testChunkSize), false)
+	putAndWrite(t, c, chunktest.GenerateSet(4, 10*testCapacity/testChunkSize, testChunkSize), ClassRead)
 	require.Equal(t, 64, countHits(t, c, read))
-	require.Equal(t, 64, countHits(t, c, preferred))
+	require.Equal(t, 64, countHits(t, c, owned))
 	require.Zero(t, countHits(t, c, unused))
 }
 
-func TestChunksInUseOutlastAScanOfPreferredChunks(t *testing.T) {
+func TestChunksInUseOutlastAScanOfOwnedChunks(t *testing.T) {
 	c := openCache(t, t.TempDir(), testCapacity)
 	hot := chunktest.GenerateSet(0, 64, testChunkSize)
-	putAndWrite(t, c, hot, false)
+	putAndWrite(t, c, hot, ClassRead)
 	for round := range uint64(20) {
 		require.Equal(t, 64, countHits(t, c, hot), "round %d", round)
-		putAndWrite(t, c, chunktest.GenerateSet(round+1, 64, testChunkSize), true)
+		putAndWrite(t, c, chunktest.GenerateSet(round+1, 64, testChunkSize), ClassOwned)
 	}
+}
+
+func TestFillsEvictNoOwnedChunkAndSurviveTheirArrival(t *testing.T) {
+	directory := t.TempDir()
+	c := openCache(t, directory, testCapacity)
+	owned, marked := chunktest.GenerateSet(1, 96, testChunkSize), chunktest.GenerateSet(2, 16, testChunkSize)
+	putAndWrite(t, c, owned, ClassOwned)
+	putAndWrite(t, c, marked, ClassRead)
+	for _, hash := range marked.Hashes {
+		require.True(t, c.MarkOwned(hash))
+	}
+	for round := range uint64(12) {
+		putAndWrite(t, c, chunktest.GenerateSet(100+round, 64, testChunkSize), ClassRead)
+		filled := chunktest.GenerateSet(10+round, 64, testChunkSize)
+		putAndWrite(t, c, filled, ClassFilled)
+		require.Equal(t, 64, countHits(t, c, filled), "round %d", round)
+		if round == 8 {
+			require.NoError(t, c.close())
+			c = openCache(t, directory, testCapacity)
+		}
+	}
+	require.Equal(t, 96+16, countHits(t, c, owned)+countHits(t, c, marked))
+	require.Zero(t, c.GetEvictedOwnedBytes())
+}
+
+func TestEvictionOfOwnedChunksIsCounted(t *testing.T) {
+	c := openCache(t, t.TempDir(), testCapacity)
+	owned := chunktest.GenerateSet(1, 2*testCapacity/testChunkSize, testChunkSize)
+	putAndWrite(t, c, owned, ClassOwned)
+	require.EqualValues(t, owned.StoredBytes+int64(len(owned.Hashes))*chunklog.RecordOverhead-c.SizeBytes(), c.GetEvictedOwnedBytes())
+}
+
+func TestWaitForRoomFollowsTheWriter(t *testing.T) {
+	c := openCache(t, t.TempDir(), 1<<30)
+	chunks := chunktest.GenerateSet(1, 2*maxBulkQueuedBytes/chunk.MaxSize, chunk.MaxSize)
+	for index, hash := range chunks.Hashes {
+		c.Put(hash, chunks.Stored[index], ClassFilled)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, c.WaitForRoom(ctx), context.DeadlineExceeded)
+	transporttest.Start(t, c.Run)
+	require.NoError(t, c.WaitForRoom(t.Context()))
+	require.Equal(t, chunks.Stored, c.GetBatch(chunks.Hashes))
+}
+
+func TestGetBatchOmitsMissingAndCorruptChunks(t *testing.T) {
+	directory := t.TempDir()
+	c := openCache(t, directory, testCapacity)
+	corrupt, valid := chunktest.GenerateSet(1, 4, testChunkSize), chunktest.GenerateSet(2, 40, testChunkSize)
+	putAndWrite(t, c, corrupt, ClassFilled)
+	require.NoError(t, chunklog.Corrupt(directory))
+	putAndWrite(t, c, valid, ClassFilled)
+	actual := c.GetBatch(slices.Concat(valid.Hashes, corrupt.Hashes, []chunk.Hash{{}}, valid.Hashes[:2]))
+	require.Equal(t, slices.Concat(valid.Stored, make([][]byte, 5), valid.Stored[:2]), actual)
+	require.False(t, slices.ContainsFunc(corrupt.Hashes, c.Has))
 }
 
 func TestChunksSurviveRestartWithinTheNewCapacity(t *testing.T) {
 	directory, chunks := t.TempDir(), chunktest.GenerateSet(1, 200, testChunkSize)
 	first := openCache(t, directory, testCapacity)
-	putAndWrite(t, first, chunks, false)
+	putAndWrite(t, first, chunks, ClassRead)
 	require.NoError(t, first.close())
 	second := openCache(t, directory, testCapacity)
 	require.Equal(t, 200, countHits(t, second, chunks))
@@ -95,24 +156,24 @@ func TestUnwritableDiskOnlyBoundsTheCache(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(directory, "probation")))
 	chunks := chunktest.GenerateSet(1, 64, chunk.MaxSize)
 	for index, hash := range chunks.Hashes {
-		c.Put(hash, chunks.Stored[index], false)
-		_, err := c.writeOldest()
+		c.Put(hash, chunks.Stored[index], ClassRead)
+		_, err := c.writeBatch()
 		require.Error(t, err)
 	}
 	require.Equal(t, maxQueuedBytes/len(chunks.Stored[0]), countHits(t, c, chunks))
 
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "probation"), 0o700))
-	putAndWrite(t, c, chunks, false)
+	putAndWrite(t, c, chunks, ClassRead)
 	require.Equal(t, 64, countHits(t, c, chunks))
-	require.Zero(t, c.queuedBytes)
+	require.Zero(t, c.queue.byteCount)
 }
 
 func TestClearEmptiesQueueAndDisk(t *testing.T) {
 	directory := t.TempDir()
 	c := openCache(t, directory, testCapacity)
 	written, queued := chunktest.GenerateSet(1, 300, testChunkSize), chunktest.GenerateSet(2, 1, testChunkSize)
-	putAndWrite(t, c, written, true)
-	c.Put(queued.Hashes[0], queued.Stored[0], false)
+	putAndWrite(t, c, written, ClassOwned)
+	c.Put(queued.Hashes[0], queued.Stored[0], ClassRead)
 	require.NoError(t, c.Clear())
 	require.Zero(t, countHits(t, c, written)+countHits(t, c, queued))
 	files, err := filepath.Glob(filepath.Join(directory, "*", "*"))
@@ -122,7 +183,7 @@ func TestClearEmptiesQueueAndDisk(t *testing.T) {
 
 func BenchmarkGet(b *testing.B) {
 	c, chunks := openCache(b, b.TempDir(), 1<<30), chunktest.GenerateSet(1, 1000, 26<<10)
-	putAndWrite(b, c, chunks, false)
+	putAndWrite(b, c, chunks, ClassRead)
 	for index := 0; b.Loop(); index++ {
 		c.Get(chunks.Hashes[index%len(chunks.Hashes)])
 	}

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,7 +23,8 @@ const (
 func (c *Cache) writeQueued(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		isEmpty, err := c.writeOldest()
+		isEmpty, err := c.writeBatch()
+		c.queue.setStalled(err != nil)
 		switch {
 		case err != nil:
 			c.metrics.writeErrors.Inc()
@@ -30,8 +32,8 @@ func (c *Cache) writeQueued(ctx context.Context) {
 			waitForSignal(ctx, nil, writeRetryDelay)
 		case isEmpty:
 			select {
-			case <-c.chunkQueued:
-				waitForSignal(ctx, c.batchQueued, writeDelay)
+			case <-c.queue.chunkQueued:
+				waitForSignal(ctx, c.queue.batchQueued, writeDelay)
 			case <-ctx.Done():
 			}
 		}
@@ -53,39 +55,39 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 	}
 }
 
-// writeOldest writes the first chunk of the queue. After an error the chunk stays in the queue.
-func (c *Cache) writeOldest() (isEmpty bool, err error) {
+// writeBatch writes the oldest chunks of the queue, and reports whether it was empty. After an
+// error the chunks stay in the queue.
+func (c *Cache) writeBatch() (isEmpty bool, err error) {
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	c.queueMu.Lock()
-	hash, queued, found := c.queue.GetOldest()
-	if !found {
-		c.queueMu.Unlock()
-		return true, nil
+	batch := c.queue.peekBatch()
+	var entries [classCount][]chunklog.Entry
+	var byteCount int64
+	for _, queued := range batch {
+		recordBytes := int64(chunklog.RecordOverhead + len(queued.Stored))
+		if byteCount+recordBytes > c.config.CapacityBytes || c.isWritten(queued.Hash) {
+			continue
+		}
+		if c.ghosts.Remove(queued.Hash) {
+			queued.class = max(queued.class, ClassFilled)
+		}
+		entries[queued.class] = append(entries[queued.class], queued.Entry)
+		byteCount += recordBytes
 	}
-	credit := queued.credit
-	c.queueMu.Unlock()
-
-	recordBytes := int64(chunklog.RecordOverhead + len(queued.stored))
-	if recordBytes <= c.config.CapacityBytes && !c.probation.Has(hash) && !c.protected.Has(hash) {
-		log := c.probation
-		if queued.isProtected || c.ghosts.Remove(hash) {
-			log = c.protected
-		}
-		if err := c.evictFor(recordBytes); err != nil {
-			return false, err
-		}
-		if err := log.Append(hash, queued.stored, credit); err != nil {
+	if err := c.evictFor(byteCount); err != nil {
+		return false, err
+	}
+	for class, log := range c.logs {
+		if err := log.AppendBatch(entries[class]); err != nil {
 			// On a full disk, the space that the cache already has is the space that it can use.
-			if err = errors.Join(err, c.evictSegment()); log.Append(hash, queued.stored, credit) != nil {
+			remaining := slices.DeleteFunc(entries[class], func(entry chunklog.Entry) bool { return log.Has(entry.Hash) })
+			if err = errors.Join(err, c.evictSegment()); log.AppendBatch(remaining) != nil {
 				return false, err
 			}
 		}
 	}
-	c.queueMu.Lock()
-	defer c.queueMu.Unlock()
-	c.queue.Remove(hash)
-	return false, nil
+	c.queue.removeBatch(batch)
+	return len(batch) == 0, nil
 }
 
 // evictFor evicts segments until byteCount more bytes fit the capacity. It requires diskMu.
@@ -98,28 +100,48 @@ func (c *Cache) evictFor(byteCount int64) error {
 	return nil
 }
 
-// evictSegment deletes the oldest segment of one log, and queues its chunks that have credit for the
-// protected log. It requires diskMu.
-func (c *Cache) evictSegment() error {
-	log := c.probation
-	if c.probation.SizeBytes() <= c.SizeBytes()/probationDivisor && c.protected.SizeBytes() > 0 {
-		log = c.protected
+// selectVictim returns the class of the log to evict from.
+func (c *Cache) selectVictim() Class {
+	probationBytes, protectedBytes, ownedBytes := c.logs[ClassRead].SizeBytes(), c.logs[ClassFilled].SizeBytes(), c.logs[ClassOwned].SizeBytes()
+	switch unownedBytes := probationBytes + protectedBytes; {
+	case unownedBytes*unownedDivisor < unownedBytes+ownedBytes:
+		return ClassOwned
+	case probationBytes*probationDivisor < unownedBytes:
+		return ClassFilled
+	default:
+		return ClassRead
 	}
+}
+
+// evictSegment deletes the oldest segment of one log, and queues its chunks that have credit for another
+// pass. It requires diskMu.
+func (c *Cache) evictSegment() error {
+	class := c.selectVictim()
+	log := c.logs[class]
 	segments := log.ListSegments()
 	if len(segments) == 0 {
 		return nil
 	}
+	evictedBytes := segments[0].LiveBytes
 	for _, record := range log.ListRecords(segments[0].ID) {
-		if record.Tag > 0 {
+		credit, destination := record.Tag&^ownedFlag, ClassFilled
+		if class == ClassOwned || record.Tag&ownedFlag != 0 {
+			destination = ClassOwned
+		}
+		if credit > 0 && (class != ClassFilled || destination == ClassOwned) {
 			if stored, found := c.read(log, record.Hash); found {
-				c.enqueue(record.Hash, &queuedChunk{stored: stored, credit: record.Tag - 1, isProtected: true})
+				c.enqueue(queuedChunk{Entry: chunklog.Entry{Record: chunklog.Record{Hash: record.Hash, Tag: credit - 1}, Stored: stored}, class: destination})
+				evictedBytes -= int64(chunklog.RecordOverhead + len(stored))
 			}
 			continue
 		}
-		if log == c.probation {
+		if class == ClassRead {
 			c.ghosts.Add(record.Hash, struct{}{})
 		}
 		c.metrics.evictedChunks.Inc()
+	}
+	if class == ClassOwned {
+		c.evictedOwnedBytes.Add(uint64(evictedBytes))
 	}
 	return log.DeleteSegment(segments[0].ID)
 }

@@ -1,6 +1,6 @@
 // Package chunklog keeps chunks in append-only segment files with an index in memory.
 //
-// A write or a read costs one system call, and space is reclaimed a whole segment at a time. Every
+// A batch of writes, or of reads of adjacent chunks, costs one system call, and space is reclaimed a whole segment at a time. Every
 // read is verified against the chunk's hash. Appended chunks are durable once Sync returns. Tags and
 // removals are not stored: after Open every tag is zero, and a removed chunk is present again unless
 // its segment was deleted.
@@ -148,38 +148,6 @@ func (l *Log) removeLocked(hash chunk.Hash) {
 		l.getSegmentLocked(position.segmentID).liveBytes -= RecordOverhead + int64(position.length)
 		delete(l.index, hash)
 	}
-}
-
-// Append writes a chunk, superseding any earlier copy. The caller has verified it.
-func (l *Log) Append(hash chunk.Hash, stored []byte, tag uint32) error {
-	l.writeMu.Lock()
-	defer l.writeMu.Unlock()
-	if l.closed {
-		return fmt.Errorf("append chunk %s: %w", hash, os.ErrClosed)
-	}
-	l.writeBuffer = append(appendHeader(l.writeBuffer[:0], hash, uint32(len(stored))), stored...)
-	recordSize := int64(len(l.writeBuffer))
-	if l.active == nil || l.active.size > 0 && l.active.size+recordSize > l.segmentSize {
-		if l.active != nil && l.hasIndexFiles {
-			_, _ = buildIndexFile(l.active.file) // Without it, the next Open scans the segment.
-		}
-		created, err := l.openSegment(l.lastSegmentID + 1)
-		if err != nil {
-			return fmt.Errorf("append chunk %s: %w", hash, err)
-		}
-		l.active = created
-	}
-	target := l.active
-	if _, err := target.file.WriteAt(l.writeBuffer, target.size); err != nil {
-		return fmt.Errorf("append chunk %s: %w", hash, errors.Join(err, target.file.Truncate(target.size)))
-	}
-
-	l.indexMu.Lock()
-	defer l.indexMu.Unlock()
-	l.insertLocked(hash, location{segmentID: target.id, offset: target.size + RecordOverhead, length: uint32(len(stored)), tag: tag})
-	target.size += recordSize
-	l.size += recordSize
-	return nil
 }
 
 // Read returns a chunk's verified bytes or chunk.ErrNotFound. A chunk that cannot be read or does not

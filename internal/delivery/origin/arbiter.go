@@ -62,7 +62,7 @@ func (a *arbiter) decide(ctx context.Context, c claim) (verdict, []string, func(
 		return redirectToHolders, nil, nil // The reader is gone, and no owner has been found to be.
 	}
 	decision, holders := a.decideLocally(c)
-	return decision, holders, func() { a.revokeLocally(c, decision) }
+	return decision, holders, func() { a.revokeLocally(c) }
 }
 
 func (a *arbiter) decideLocally(c claim) (verdict, []string) {
@@ -71,10 +71,10 @@ func (a *arbiter) decideLocally(c claim) (verdict, []string) {
 	return a.budget.decide(time.Now(), c)
 }
 
-func (a *arbiter) revokeLocally(c claim, granted verdict) {
+func (a *arbiter) revokeLocally(c claim) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.budget.revoke(c, granted)
+	a.budget.revoke(c)
 }
 
 func (a *arbiter) askOwner(ctx context.Context, store *wire.Store, request *wire.ChunkClaim, isUrgent bool) (*wire.ClaimVerdict, bool) {

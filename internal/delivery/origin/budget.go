@@ -11,24 +11,15 @@ import (
 )
 
 const (
-	// A version's second reads are granted at once while they are below a share of its first reads.
-	// A holder that has been silent for less than likelyLossSilence may only be slow, so it gets a small
-	// share. The share for a lost holder covers the stripe of one crashed root.
-	hedgeSharePercent = 3
-	lossSharePercent  = 8
-	likelyLossSilence = 40 * time.Millisecond
-	// provenSilence is the silence after which a holder justifies a second read beyond those shares.
+	// provenSilence is the silence, discounted for congestion, after which a holder justifies a second read.
 	provenSilence = 200 * time.Millisecond
-	// A chunk whose holders are all lost, or likely lost, this long after its read has most likely no other
-	// copy. Its second read needs neither provenSilence nor a search, each of which takes about 200 ms.
-	likelyEvictionAge = 30 * time.Second
-	// maxTransitTime is how long a granted chunk may be on its way.
-	maxTransitTime = 10 * time.Second
+	// A chunk whose holders are all lost this long after its last read was evicted, and is not being lost
+	// and read in a loop. Its budget starts again.
+	evictionAge = 30 * time.Second
 
-	maxHolderCount     = 3
-	maxTrackedChunks   = 1 << 19
-	maxTrackedVersions = 1 << 14
-	budgetedReadCount  = 2
+	maxHolderCount    = 3
+	maxTrackedChunks  = 1 << 19
+	budgetedReadCount = 2
 )
 
 // verdict is the budget's answer to a request. Its values cross the wire.
@@ -47,21 +38,17 @@ const (
 // concurrent use.
 //
 // The first reader of a chunk becomes its holder, and later readers are redirected to the holders. A
-// second read needs a report that every holder is lost or silent. Any further read needs every holder
-// lost, which no timeout establishes, and a search of the fleet that found nothing.
+// second read needs a report that every holder is lost, or that they are silent and a search found
+// nothing. A further read needs every holder lost, which no timeout establishes, and a search too if
+// the last read was recent.
 type budget struct {
-	chunks   *simplelru.LRU[chunk.Hash, *chunkState]
-	versions *simplelru.LRU[chunk.Hash, *versionState]
+	chunks *simplelru.LRU[chunk.Hash, *chunkState]
 }
 
 type chunkState struct {
 	holders      []string // newest first
 	readCount    int
 	lastReadTime time.Time
-}
-
-type versionState struct {
-	firstReadCount, repeatedReadCount int
 }
 
 // claim is a reader's request for a chunk. report may be nil.
@@ -74,36 +61,32 @@ type claim struct {
 func newBudget() *budget {
 	// NewLRU fails only for a size below one.
 	chunks, _ := simplelru.NewLRU[chunk.Hash, *chunkState](maxTrackedChunks, nil)
-	versions, _ := simplelru.NewLRU[chunk.Hash, *versionState](maxTrackedVersions, nil)
-	return &budget{chunks: chunks, versions: versions}
+	return &budget{chunks: chunks}
 }
 
-func getOrAdd[State any](states *simplelru.LRU[chunk.Hash, *State], key chunk.Hash) *State {
-	state, found := states.Get(key)
+func (b *budget) getState(hash chunk.Hash) *chunkState {
+	state, found := b.chunks.Get(hash)
 	if !found {
-		state = new(State)
-		states.Add(key, state)
+		state = &chunkState{}
+		b.chunks.Add(hash, state)
 	}
 	return state
 }
 
 // decide answers a claim and records the answer. It returns the holders for redirectToHolders.
 func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
-	state, totals := getOrAdd(b.chunks, c.hash), getOrAdd(b.versions, c.version)
-	if cacheAge := time.Duration(c.report.GetCacheAgeUs()) * time.Microsecond; cacheAge > 0 && now.Sub(state.lastReadTime) > cacheAge {
-		*state = chunkState{}
-	}
+	state := b.getState(c.hash)
 	isRepeat := slices.Contains(state.holders, c.reader)
-	if isRepeat && c.report.GetHedge() {
-		return redirectToHolders, slices.Clone(state.holders) // The chunk is on its way to this reader.
+	// The chunk may be on its way to this reader, if the request is a hedge or was overtaken by one. A
+	// reader that has lost the chunk tries the other holders and returns with a report.
+	if isRepeat && (c.report == nil || c.report.Hedge) {
+		return redirectToHolders, slices.Clone(state.holders)
 	}
 	state.holders = slices.DeleteFunc(state.holders, func(holder string) bool {
 		return holder == c.reader || slices.Contains(c.report.GetLostHolders(), holder)
 	})
-	decision := judgeClaim(now, state, totals, c.report)
-	if isRepeat && decision == grantSecondRead && !c.report.GetSearched() && now.Sub(state.lastReadTime) < maxTransitTime {
-		decision = searchHolders // This request may be the one that the reader's hedge overtook.
-	}
+	isEvicted := len(state.holders) == 0 && now.Sub(state.lastReadTime) > evictionAge
+	decision := judgeClaim(state, c.report, isEvicted)
 	// A reader that searches either finds a copy or returns, so it can stand in for lost holders.
 	if decision >= grantFirstRead || isRepeat || len(state.holders) == 0 {
 		state.holders = slices.Insert(state.holders[:min(len(state.holders), maxHolderCount-1)], 0, c.reader)
@@ -112,36 +95,27 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 		return decision, slices.Clone(state.holders)
 	}
 	if decision != searchHolders {
+		if isEvicted {
+			state.readCount = 0
+		}
 		state.readCount++
 		state.lastReadTime = now
-		totals.addReads(decision, 1)
 	}
 	return decision, nil
 }
 
-func judgeClaim(now time.Time, state *chunkState, totals *versionState, report *wire.ReaderReport) verdict {
-	if state.readCount == 0 {
-		return grantFirstRead
-	}
-	hasHolders := len(state.holders) > 0
+func judgeClaim(state *chunkState, report *wire.ReaderReport, isEvicted bool) verdict {
+	hasHolders, isSpent := len(state.holders) > 0, state.readCount >= budgetedReadCount
 	hasLiveHolder := slices.ContainsFunc(state.holders, func(holder string) bool { return !slices.Contains(report.GetSilentHolders(), holder) })
-	isSpent := state.readCount >= budgetedReadCount
 	silence := time.Duration(report.GetSilenceMs()) * time.Millisecond
-	isLikelyLost := !hasHolders || silence >= likelyLossSilence
-	sharePercent := hedgeSharePercent
-	if isLikelyLost {
-		sharePercent = lossSharePercent
-	}
 	switch {
-	case hasLiveHolder, hasHolders && isSpent && report.GetSearched():
+	case state.readCount == 0:
+		return grantFirstRead
+	case isEvicted:
+		return grantExcessRead
+	case hasLiveHolder, hasHolders && (silence < provenSilence || isSpent && report.GetSearched()):
 		return redirectToHolders
-	case !isSpent && (totals.repeatedReadCount+1)*100 <= totals.firstReadCount*sharePercent:
-		return grantSecondRead
-	case !isSpent && isLikelyLost && now.Sub(state.lastReadTime) > likelyEvictionAge:
-		return grantSecondRead
-	case hasHolders && silence < provenSilence:
-		return redirectToHolders
-	case !report.GetSearched():
+	case (hasHolders || isSpent) && !report.GetSearched():
 		return searchHolders
 	case isSpent:
 		return grantExcessRead
@@ -150,18 +124,9 @@ func judgeClaim(now time.Time, state *chunkState, totals *versionState, report *
 	}
 }
 
-func (v *versionState) addReads(granted verdict, count int) {
-	if granted == grantFirstRead {
-		v.firstReadCount += count
-	} else {
-		v.repeatedReadCount += count
-	}
-}
-
 // revoke undoes a grant for which nothing could be sent.
-func (b *budget) revoke(c claim, granted verdict) {
-	state := getOrAdd(b.chunks, c.hash)
+func (b *budget) revoke(c claim) {
+	state := b.getState(c.hash)
 	state.readCount = max(state.readCount-1, 0)
 	state.holders = slices.DeleteFunc(state.holders, func(holder string) bool { return holder == c.reader })
-	getOrAdd(b.versions, c.version).addReads(granted, -1)
 }

@@ -33,8 +33,7 @@ func TestBudgetVerdictsForOneChunk(t *testing.T) {
 		{"one holder lost", "c", &wire.ReaderReport{LostHolders: []string{"a"}, Searched: true}, redirectToHolders},
 		{"both holders lost", "c", &wire.ReaderReport{LostHolders: []string{"b"}}, searchHolders},
 		{"no copy left", "c", &wire.ReaderReport{Searched: true}, grantExcessRead},
-		{"caches dropped before the last read", "d", &wire.ReaderReport{CacheAgeUs: 60e6}, redirectToHolders},
-		{"caches dropped after the last read", "d", &wire.ReaderReport{CacheAgeUs: 1000}, grantFirstRead},
+		{"request that a hedge overtook", "c", nil, redirectToHolders},
 	}
 	b, now := newBudget(), time.Now()
 	for _, step := range steps {
@@ -46,8 +45,8 @@ func TestBudgetVerdictsForOneChunk(t *testing.T) {
 
 func TestRevokedGrantIsNotCounted(t *testing.T) {
 	b := newBudget()
-	granted, _ := b.decide(time.Now(), claim{reader: "a"})
-	b.revoke(claim{reader: "a"}, granted)
+	b.decide(time.Now(), claim{reader: "a"})
+	b.revoke(claim{reader: "a"})
 	actual, _ := b.decide(time.Now(), claim{reader: "b"})
 	require.Equal(t, grantFirstRead, actual)
 }
@@ -144,13 +143,16 @@ func TestSimulatedReadersStayWithinTheBound(t *testing.T) {
 	}
 }
 
-func TestEvictedChunkIsReadAgainOnceWithoutASearch(t *testing.T) {
+func TestOnlyARepeatedLossNeedsASearch(t *testing.T) {
 	b, now := newBudget(), time.Now()
-	for index, expected := range []verdict{grantFirstRead, grantSecondRead, searchHolders} {
+	for index, step := range []struct {
+		delay    time.Duration
+		expected verdict
+	}{{0, grantFirstRead}, {time.Second, grantSecondRead}, {time.Hour, grantExcessRead}, {time.Hour, grantExcessRead}, {time.Second, grantSecondRead}, {time.Second, searchHolders}} {
+		now = now.Add(step.delay)
 		report := &wire.ReaderReport{LostHolders: []string{fmt.Sprint(index - 1)}}
 		actual, _ := b.decide(now, claim{reader: fmt.Sprint(index), report: report})
-		require.Equal(t, expected, actual)
-		now = now.Add(2 * likelyEvictionAge)
+		require.Equal(t, step.expected, actual, "step %d", index)
 	}
 }
 
@@ -161,9 +163,9 @@ func TestOldChunkOfASilentHolderIsReadAgainOnce(t *testing.T) {
 		reader    string
 		silenceMs uint32
 		expected  verdict
-	}{{"b", 20, redirectToHolders}, {"b", 40, grantSecondRead}, {"c", 40, redirectToHolders}, {"c", 3600e3, searchHolders}} {
-		now = now.Add(2 * likelyEvictionAge)
-		report := &wire.ReaderReport{SilentHolders: []string{"a", "b"}, SilenceMs: step.silenceMs}
+	}{{"b", 199, redirectToHolders}, {"b", 200, grantSecondRead}, {"c", 200, redirectToHolders}, {"c", 3600e3, redirectToHolders}} {
+		now = now.Add(2 * evictionAge)
+		report := &wire.ReaderReport{SilentHolders: []string{"a", "b"}, SilenceMs: step.silenceMs, Searched: true}
 		actual, _ := b.decide(now, claim{reader: step.reader, report: report})
 		require.Equal(t, step.expected, actual, "%+v", step)
 	}

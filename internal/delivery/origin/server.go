@@ -57,7 +57,7 @@ func (s *server) DecideClaim(_ context.Context, request *wire.ChunkClaim) (*wire
 	}
 	c := claim{hash: hash, version: version, reader: request.Reader, report: request.Report}
 	if request.Revoked != nil {
-		s.service.arbiter.revokeLocally(c, verdict(request.Revoked.Verdict))
+		s.service.arbiter.revokeLocally(c)
 		return request.Revoked, nil
 	}
 	decision, holders := s.service.arbiter.decideLocally(c)

@@ -124,7 +124,7 @@ func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.
 	ended, found := current.removeAttempt(peer)
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
 		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
-		f.cache.Put(hash, reply.Stored, ended.isStore || f.topology.plan.GetStripe(hash).Root == f.self)
+		f.cache.Put(hash, reply.Stored, f.getCacheClassLocked(current, ended.isStore))
 		f.finishLocked(current, reply.Stored, nil)
 		return
 	}

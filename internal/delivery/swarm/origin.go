@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A search asks firstSearchWidth hosts at once, since each that has the chunk sends it, and twice as
+	// A search asks firstSearchWidth hosts at once, since each that has the chunk sends it, and four times as
 	// many in each further round.
-	firstSearchWidth = 16
+	firstSearchWidth = 6
 	// searchLifetime is how long a search counts as evidence that no host has the chunk.
 	searchLifetime = 2 * time.Second
 	// The delay between requests to the origin doubles from minOriginDelay once immediateRoundCount
@@ -173,12 +173,16 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 	case wire.ChunkStatus_CHUNK_STATUS_REDIRECT:
 		if phase.holders == nil {
 			phase.hostGroups = [][]string{f.topology.plan.GetStripe(current.hash).Alternates}
+			// A holder that has left did not evict the chunk, and the hosts that it served probably have it.
+			if !slices.ContainsFunc(reply.Holders, f.topology.isMember) {
+				f.startSearchLocked(current)
+			}
 		}
 		phase.holders, phase.missedHosts, phase.unavailableHosts = reply.Holders, nil, nil
 		phase.hostGroups = append(slices.Collect(slices.Chunk(reply.Holders, 1)), phase.hostGroups...)
 	case wire.ChunkStatus_CHUNK_STATUS_SEARCH:
-		phase.isSearching = true
-		phase.hostGroups = splitSearchRounds(f.topology.plan.ListPossibleHolders(current.hash))
+		phase.hostGroups = nil
+		f.startSearchLocked(current)
 	case wire.ChunkStatus_CHUNK_STATUS_MISS:
 		phase.missedStores = append(phase.missedStores, address)
 	default:
@@ -196,10 +200,11 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 	})
 }
 
-func splitSearchRounds(addresses []string) (rounds [][]string) {
-	for width := firstSearchWidth; len(addresses) > 0; width *= 2 {
+func (f *fetcher) startSearchLocked(current *fetch) {
+	phase, addresses := &current.origin, f.topology.plan.ListPossibleHolders(current.hash)
+	phase.isSearching = true
+	for width := firstSearchWidth; len(addresses) > 0; width *= 4 {
 		count := min(width, len(addresses))
-		rounds, addresses = append(rounds, addresses[:count]), addresses[count:]
+		phase.hostGroups, addresses = append(phase.hostGroups, addresses[:count]), addresses[count:]
 	}
-	return rounds
 }

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -87,8 +89,25 @@ func (n *Node) requestHold(ctx context.Context, address string, version chunk.Ha
 }
 
 func (n *Node) holdChunks(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
-	return n.Subscribe(ctx, version, slices.DeleteFunc(slices.Clone(hashes), n.cache.Has), func(int, []byte) {})
+	missing := slices.DeleteFunc(slices.Clone(hashes), n.cache.MarkOwned)
+	return n.Subscribe(ctx, version, missing, func(index int, _ []byte) { n.cache.MarkOwned(missing[index]) })
 }
+
+// getCacheClassLocked returns the class of a chunk that has arrived. The host keeps it as its owner also if
+// it stood in for the owner, or if the origin now names it as a holder.
+func (f *fetcher) getCacheClassLocked(current *fetch, isFromStore bool) cache.Class {
+	switch {
+	case isFromStore, current.level != tree.LocalLevel, f.topology.plan.GetStripe(current.hash).Root == f.self:
+		return cache.ClassOwned
+	case current.isBulk && !current.isDirect:
+		return cache.ClassFilled
+	default:
+		return cache.ClassRead
+	}
+}
+
+// GetEvictedOwnedBytes returns the total size of the chunks that this host owned and had to evict.
+func (n *Node) GetEvictedOwnedBytes() uint64 { return n.cache.GetEvictedOwnedBytes() }
 
 type retentionServer struct {
 	wire.UnimplementedRetentionServer

@@ -34,6 +34,8 @@ const (
 	cellTreeCount = 16
 	// maxAlternateCount is the length of Stripe.Alternates.
 	maxAlternateCount = 2
+	// maxSearchedCellCount bounds the connections that a search opens.
+	maxSearchedCellCount = 32
 	// maxProxyCount bounds the requests for one chunk while no host can reach the origin.
 	maxProxyCount = 3
 )
@@ -238,12 +240,13 @@ func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
 }
 
 // ListPossibleHolders returns the other hosts of this cell, to which connections are open, and then the
-// chunk's owner in every other cell. A chunk that reached any host passed through one of them.
+// chunk's owners in the highest other cells of its tree.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
-	addresses := p.listCellPeers()
-	for cell := range p.cells {
+	stripe, addresses := p.getStripeIndex(hash), p.listCellPeers()
+	cellTree := p.cellTrees[stripe%cellTreeCount]
+	for _, cell := range cellTree[:min(len(cellTree), maxSearchedCellCount)] {
 		if cell != p.ownCell {
-			addresses = append(addresses, p.getLayout(cell).getOwner(p.getStripeIndex(hash)))
+			addresses = append(addresses, p.getLayout(cell).getOwner(stripe))
 		}
 	}
 	return addresses
