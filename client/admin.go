@@ -58,6 +58,11 @@ func (c *Client) SetDraining(ctx context.Context, node string, draining bool) er
 	return c.callJSON(ctx, http.MethodPut, "/v1/nodes/"+url.PathEscape(node)+"/draining", api.DrainRequest{Draining: draining}, nil)
 }
 
+// ForgetNode stops listing a host, scheduler or gateway that is down for good.
+func (c *Client) ForgetNode(ctx context.Context, node string) error {
+	return c.callJSON(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(node), nil, nil)
+}
+
 // Prewarm readies idle sandboxes of a function, now or at a later time.
 func (c *Client) Prewarm(ctx context.Context, function string, request api.PrewarmRequest) (result api.PrewarmResult, err error) {
 	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/prewarm", request, &result)

@@ -47,7 +47,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 
 	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newResultCommand(), newLogsCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
-	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(),
+	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newForgetCommand(),
 		newBackupCommand(), newRestoreCommand(), newTokenCommand(), newCertCommand(), newDoctorCommand())
 	addGroup(root, "Measuring", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newReportExitCommand())

@@ -22,7 +22,7 @@ func (g *Gateway) setDraining(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	name := r.PathValue("node")
-	isStore := slices.ContainsFunc(g.Router.Stores(), func(store *wire.Store) bool { return store.Name == name })
+	isStore := g.isStore(name)
 	if isStore {
 		if err := g.setStoreDraining(r.Context(), name, request.Draining); err != nil {
 			return err
@@ -53,4 +53,28 @@ func (g *Gateway) setStoreDraining(ctx context.Context, name string, isDraining 
 		}
 		return err
 	})
+}
+
+func (g *Gateway) forgetNode(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("node")
+	if g.isStore(name) {
+		return problem.New(http.StatusConflict, "%s is a store; remove it with `burst drain %[1]s` first", name)
+	}
+	if err := requireVersion2(w, "forgetting a node"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), catalogTimeout)
+	defer cancel()
+	err := g.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := wire.NewRosterClient(conn).ForgetNode(ctx, &wire.ForgetNodeRequest{Name: name})
+		return err
+	})
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (g *Gateway) isStore(name string) bool {
+	return slices.ContainsFunc(g.Router.Stores(), func(store *wire.Store) bool { return store.Name == name })
 }

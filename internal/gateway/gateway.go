@@ -84,6 +84,7 @@ func Mount(mux *http.ServeMux, config Config) (run func(context.Context) error) 
 		{"GET /v1/status", auth.Administer, g.getStatus},
 		{"GET /v1/overview", auth.Administer, g.getOverview},
 		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.withChangeID(g.setDraining)},
+		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(g.forgetNode)},
 	}
 	for _, route := range routes {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))

@@ -48,6 +48,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RenewIntent
 	//	*CatalogCommand_CreateToken
 	//	*CatalogCommand_RevokeToken
+	//	*CatalogCommand_ForgetNode
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -266,6 +267,15 @@ func (x *CatalogCommand) GetRevokeToken() uint64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetForgetNode() string {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ForgetNode); ok {
+			return x.ForgetNode
+		}
+	}
+	return ""
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -348,6 +358,11 @@ type CatalogCommand_RevokeToken struct {
 	RevokeToken uint64 `protobuf:"varint,21,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type CatalogCommand_ForgetNode struct {
+	// Cluster version 2.
+	ForgetNode string `protobuf:"bytes,25,opt,name=forget_node,json=forgetNode,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -383,6 +398,8 @@ func (*CatalogCommand_RenewIntent) isCatalogCommand_Operation() {}
 func (*CatalogCommand_CreateToken) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RevokeToken) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_ForgetNode) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -481,9 +498,12 @@ func (x *CatalogCounters) GetTokenRevision() uint64 {
 
 // CatalogNode is what the catalog remembers about a node name between epochs.
 type CatalogNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cell     string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Draining bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The last ended epoch of each role, and the time of the last end. Cluster version 2.
+	LastMembers   []*Member `protobuf:"bytes,3,rep,name=last_members,json=lastMembers,proto3" json:"last_members,omitempty"`
+	EndedUnixMs   int64     `protobuf:"varint,4,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +550,20 @@ func (x *CatalogNode) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *CatalogNode) GetLastMembers() []*Member {
+	if x != nil {
+		return x.LastMembers
+	}
+	return nil
+}
+
+func (x *CatalogNode) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
 }
 
 type CatalogFunction struct {
@@ -813,10 +847,12 @@ func (x *CatalogCommand_Register) GetCellSize() uint32 {
 }
 
 type CatalogCommand_EndEpochs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epochs []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// Sets CatalogNode.last_members. Cluster version 2.
+	RecordsMembers bool `protobuf:"varint,2,opt,name=records_members,json=recordsMembers,proto3" json:"records_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogCommand_EndEpochs) Reset() {
@@ -854,6 +890,13 @@ func (x *CatalogCommand_EndEpochs) GetEpochs() []uint64 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *CatalogCommand_EndEpochs) GetRecordsMembers() bool {
+	if x != nil {
+		return x.RecordsMembers
+	}
+	return false
 }
 
 type CatalogCommand_MarkPropagated struct {
@@ -964,7 +1007,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xfd\v\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xc9\f\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
@@ -987,12 +1030,15 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x12;\n" +
 	"\frenew_intent\x18\x12 \x01(\v2\x16.burst.v1.DeployIntentH\x00R\vrenewIntent\x124\n" +
 	"\fcreate_token\x18\x14 \x01(\v2\x0f.burst.v1.TokenH\x00R\vcreateToken\x12#\n" +
-	"\frevoke_token\x18\x15 \x01(\x04H\x00R\vrevokeToken\x1a\\\n" +
+	"\frevoke_token\x18\x15 \x01(\x04H\x00R\vrevokeToken\x12!\n" +
+	"\vforget_node\x18\x19 \x01(\tH\x00R\n" +
+	"forgetNode\x1a\\\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
-	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1a#\n" +
+	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1aL\n" +
 	"\tEndEpochs\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x1aH\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12'\n" +
+	"\x0frecords_members\x18\x02 \x01(\bR\x0erecordsMembers\x1aH\n" +
 	"\x0eMarkPropagated\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x1aM\n" +
@@ -1008,10 +1054,12 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
 	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\x12$\n" +
 	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
-	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\"=\n" +
+	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\"\x96\x01\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xcb\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
+	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xcb\x01\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
@@ -1064,8 +1112,9 @@ var file_catalog_state_proto_goTypes = []any{
 	(*PrewarmRequest)(nil),                // 16: burst.v1.PrewarmRequest
 	(*Empty)(nil),                         // 17: burst.v1.Empty
 	(*Token)(nil),                         // 18: burst.v1.Token
-	(*Version)(nil),                       // 19: burst.v1.Version
-	(*RegisterRequest)(nil),               // 20: burst.v1.RegisterRequest
+	(*Member)(nil),                        // 19: burst.v1.Member
+	(*Version)(nil),                       // 20: burst.v1.Version
+	(*RegisterRequest)(nil),               // 21: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	6,  // 0: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
@@ -1085,16 +1134,17 @@ var file_catalog_state_proto_depIdxs = []int32{
 	16, // 14: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
 	13, // 15: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
 	18, // 16: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
-	19, // 17: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	19, // 18: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	19, // 19: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	19, // 20: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	20, // 21: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 17: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	20, // 18: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	20, // 19: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	20, // 20: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	20, // 21: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	21, // 22: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1125,6 +1175,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_RenewIntent)(nil),
 		(*CatalogCommand_CreateToken)(nil),
 		(*CatalogCommand_RevokeToken)(nil),
+		(*CatalogCommand_ForgetNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -173,6 +173,18 @@ func (s *Service) commitChange(ctx context.Context, command *wire.CatalogCommand
 	return s.commit(ctx, command)
 }
 
+// commitVersion2Change is commitChange for a command that cluster version 2 added.
+func (s *Service) commitVersion2Change(ctx context.Context, feature string, command *wire.CatalogCommand) error {
+	if err := s.setChangeID(ctx, command); err != nil {
+		return err
+	}
+	if command.ChangeId == 0 {
+		return status.Errorf(codes.FailedPrecondition, "%s needs cluster version 2", feature)
+	}
+	_, err := s.commit(ctx, command)
+	return err
+}
+
 // commitFunctionChange is commitAndPropagate for an administrative change.
 func (s *Service) commitFunctionChange(ctx context.Context, name string, command *wire.CatalogCommand) (outcome, error) {
 	if err := s.setChangeID(ctx, command); err != nil {

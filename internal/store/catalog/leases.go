@@ -171,7 +171,7 @@ func (l *leader) endEpochs(members []*wire.Member, cause string) error {
 	if len(members) == 0 {
 		return nil
 	}
-	command := new(wire.CatalogCommand_EndEpochs)
+	command := &wire.CatalogCommand_EndEpochs{RecordsMembers: l.isVersion2()}
 	for _, member := range members {
 		command.Epochs = append(command.Epochs, member.Epoch)
 	}

@@ -118,7 +118,12 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_Register_:
 		return s.register(store, operation.Register)
 	case *wire.CatalogCommand_EndEpochs_:
+		if operation.EndEpochs.RecordsMembers {
+			s.recordLastMembers(store, operation.EndEpochs.Epochs, command.UnixMs)
+		}
 		return s.endEpochs(store, operation.EndEpochs.Epochs)
+	case *wire.CatalogCommand_ForgetNode:
+		return s.applyChange(store, describeForgetting(id, operation.ForgetNode), func() outcome { return s.forgetNode(store, operation.ForgetNode) })
 	case *wire.CatalogCommand_SetDraining:
 		return s.applyChange(store, describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining) })
 	case *wire.CatalogCommand_BeginChange:

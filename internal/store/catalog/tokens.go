@@ -75,7 +75,7 @@ func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire
 		return nil, status.Errorf(codes.InvalidArgument, "create token: the digest has %d bytes, expected %d", len(token.Digest), sha256.Size)
 	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}}
-	if err := s.commitTokenChange(ctx, command); err != nil {
+	if err := s.commitVersion2Change(ctx, "a scoped token", command); err != nil {
 		return nil, err
 	}
 	s.state.mu.RLock()
@@ -87,18 +87,7 @@ func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire
 }
 
 func (s tokensServer) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
-	return &wire.Empty{}, s.commitTokenChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
-}
-
-func (s tokensServer) commitTokenChange(ctx context.Context, command *wire.CatalogCommand) error {
-	if err := s.setChangeID(ctx, command); err != nil {
-		return err
-	}
-	if command.ChangeId == 0 {
-		return status.Error(codes.FailedPrecondition, "scoped tokens need cluster version 2")
-	}
-	_, err := s.commit(ctx, command)
-	return err
+	return &wire.Empty{}, s.commitVersion2Change(ctx, "a scoped token", &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
 }
 
 func (s tokensServer) ListTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {
