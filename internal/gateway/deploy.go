@@ -13,12 +13,13 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
-const preseedTimeout = 3 * time.Second
+const preseedTimeout = policy.PreseedTimeout + time.Second
 
 func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	upload := r.WithContext(r.Context()) // a copy, since the server inspects the original's body

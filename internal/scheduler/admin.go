@@ -7,16 +7,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// preseedTimeout bounds the delay that preseeding adds to a deploy. Deliveries continue after it.
-	preseedTimeout = 10 * time.Second
-	// prewarmTimeout is below the gateway's timeout for the whole request. Restores continue after it.
-	prewarmTimeout = 20 * time.Second
-)
+// prewarmTimeout is below the gateway's timeout for the whole request. Restores continue after it.
+const prewarmTimeout = 20 * time.Second
 
 // Preseed implements wire.SchedulerServer. Preseeding is an optimization, so a delivery that fails or
 // takes too long is not an error.
@@ -24,13 +21,29 @@ func (s *Scheduler) Preseed(ctx context.Context, request *wire.PreseedRequest) (
 	if request.Version == nil {
 		return nil, status.Error(codes.InvalidArgument, "preseed: version is missing")
 	}
-	s.runPrefetches(ctx, preseedTimeout, func(finish func(), now time.Time) (hostCount int) {
+	home := findHomeCell(s.config.Members.View().Cells(), request.Version)
+	s.runPrefetches(ctx, policy.PreseedTimeout, func(finish func(), now time.Time) (hostCount int) {
 		s.visitActiveCellsLocked(func(cell *policy.Cell) {
-			hostCount += cell.Preseed(request, func(bool) { finish() }, now)
+			hostCount += cell.Preseed(request, cell == s.cells[home], finish, now)
 		})
 		return hostCount
 	})
 	return &wire.Empty{}, nil
+}
+
+// findHomeCell returns the name of the cell that retains version, or "" if there is no cell.
+func findHomeCell(cells []membership.Cell, version *wire.Version) string {
+	if len(cells) == 0 {
+		return ""
+	}
+	return cells[policy.FindHomeCell(version.Function, len(cells), func(index int) (name string, hostCount int) {
+		for _, host := range cells[index].Hosts {
+			if !host.Draining && policy.HasCPUFeatures(host.CpuFeatures, version) {
+				hostCount++
+			}
+		}
+		return cells[index].Name, hostCount
+	})].Name
 }
 
 // Prewarm implements wire.SchedulerServer. The response counts what was ready in time.
@@ -78,7 +91,7 @@ func (s *Scheduler) GetFleetStatus(_ context.Context, request *wire.FleetStatusR
 	defer s.mu.Unlock()
 	fleet := &wire.FleetStatus{}
 	s.visitActiveCellsLocked(func(cell *policy.Cell) {
-		fleet.Hosts = append(fleet.Hosts, cell.DescribeHosts(request.Manifest)...)
+		fleet.Hosts = append(fleet.Hosts, cell.DescribeHosts(request.Manifest, time.Now())...)
 	})
 	return fleet, nil
 }

@@ -50,8 +50,8 @@ func (s *Scheduler) applyPlacerMessageLocked(session *placerSession, message *wi
 	for _, request := range message.Requests {
 		s.getCellLocked(request.Cell).Place(request, session.sendResponse, now)
 	}
-	for _, hint := range message.Hints {
-		s.getCellLocked(hint.Cell).RecordDemand(hint.Version, now)
+	for _, cell := range message.Demand.GetCells() {
+		s.getCellLocked(cell).ApplyDemand(message.Demand, now)
 	}
 }
 

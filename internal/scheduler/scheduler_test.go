@@ -91,7 +91,10 @@ func TestPreseedAndPrewarmReachHosts(t *testing.T) {
 			seededCounts[h.member.Cell]++
 		}
 	}
-	require.Equal(t, map[string]int{"cell-0": 2, "cell-1": 2}, seededCounts)
+	home, _ := c.waitForPlacement(c.startPlacer(nil))
+	require.Equal(t, map[string]int{home.Cell: 1}, seededCounts, "the cell that retains the version takes its traffic")
+	c.hosts[home.Host].CancelReservation(home.ReservationId)
+	c.waitForBusyCount(0)
 
 	request := &wire.PrewarmCellRequest{Cell: "cell-0", Version: testVersion, SandboxCount: 100}
 	response, err := c.getClient(c.getActiveScheduler()).Prewarm(t.Context(), request)

@@ -28,8 +28,8 @@ const (
 	Warmth_WARMTH_COLD Warmth = 0
 	// A host holds the working set.
 	Warmth_WARMTH_CACHED Warmth = 1
-	// A host has run the version, so it also holds pages beyond the working set. Only a version with
-	// sparse traffic is in this state, which keeps it on one host without concentrating a burst.
+	// A host has run the version, so it also holds pages beyond the working set. A function with a
+	// replica set is not in this state.
 	Warmth_WARMTH_USED Warmth = 2
 	// A host has an idle sandbox.
 	Warmth_WARMTH_IDLE Warmth = 3
@@ -158,29 +158,34 @@ func (x *PlaceRequest) GetCell() string {
 	return ""
 }
 
-// DemandHint stands for an arrival that went to another cell only because this one lacked the version.
-type DemandHint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+// FunctionDemand is one function's load, summed over all cells.
+type FunctionDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the sum over all functions with too little traffic for a replica set.
+	Function  string `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	BusyCount uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	// Restores per second.
+	StartRate float32 `protobuf:"fixed32,3,opt,name=start_rate,json=startRate,proto3" json:"start_rate,omitempty"`
+	// The newest version that the placer knows. Unset if it knows none, or has sent it within the last second.
+	Version       *Version `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DemandHint) Reset() {
-	*x = DemandHint{}
+func (x *FunctionDemand) Reset() {
+	*x = FunctionDemand{}
 	mi := &file_scheduler_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DemandHint) String() string {
+func (x *FunctionDemand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DemandHint) ProtoMessage() {}
+func (*FunctionDemand) ProtoMessage() {}
 
-func (x *DemandHint) ProtoReflect() protoreflect.Message {
+func (x *FunctionDemand) ProtoReflect() protoreflect.Message {
 	mi := &file_scheduler_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -192,21 +197,98 @@ func (x *DemandHint) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DemandHint.ProtoReflect.Descriptor instead.
-func (*DemandHint) Descriptor() ([]byte, []int) {
+// Deprecated: Use FunctionDemand.ProtoReflect.Descriptor instead.
+func (*FunctionDemand) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *DemandHint) GetCell() string {
+func (x *FunctionDemand) GetFunction() string {
 	if x != nil {
-		return x.Cell
+		return x.Function
 	}
 	return ""
 }
 
-func (x *DemandHint) GetVersion() *Version {
+func (x *FunctionDemand) GetBusyCount() uint32 {
+	if x != nil {
+		return x.BusyCount
+	}
+	return 0
+}
+
+func (x *FunctionDemand) GetStartRate() float32 {
+	if x != nil {
+		return x.StartRate
+	}
+	return 0
+}
+
+func (x *FunctionDemand) GetVersion() *Version {
 	if x != nil {
 		return x.Version
+	}
+	return nil
+}
+
+// FleetDemand replaces the previous one, from whichever placer: all of them sum the same summaries.
+type FleetDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cells for which the placer uses this scheduler.
+	Cells []string `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The slots of all cells.
+	Slots         uint32            `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	Functions     []*FunctionDemand `protobuf:"bytes,3,rep,name=functions,proto3" json:"functions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetDemand) Reset() {
+	*x = FleetDemand{}
+	mi := &file_scheduler_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetDemand) ProtoMessage() {}
+
+func (x *FleetDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetDemand.ProtoReflect.Descriptor instead.
+func (*FleetDemand) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FleetDemand) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *FleetDemand) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *FleetDemand) GetFunctions() []*FunctionDemand {
+	if x != nil {
+		return x.Functions
 	}
 	return nil
 }
@@ -222,7 +304,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_scheduler_proto_msgTypes[2]
+	mi := &file_scheduler_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +316,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[2]
+	mi := &file_scheduler_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +329,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{2}
+	return file_scheduler_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cancellation) GetCell() string {
@@ -275,14 +357,14 @@ type PlacerMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*PlaceRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	Cancellations []*Cancellation        `protobuf:"bytes,2,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
-	Hints         []*DemandHint          `protobuf:"bytes,3,rep,name=hints,proto3" json:"hints,omitempty"`
+	Demand        *FleetDemand           `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacerMessage) Reset() {
 	*x = PlacerMessage{}
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +376,7 @@ func (x *PlacerMessage) String() string {
 func (*PlacerMessage) ProtoMessage() {}
 
 func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +389,7 @@ func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacerMessage.ProtoReflect.Descriptor instead.
 func (*PlacerMessage) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{3}
+	return file_scheduler_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlacerMessage) GetRequests() []*PlaceRequest {
@@ -324,9 +406,9 @@ func (x *PlacerMessage) GetCancellations() []*Cancellation {
 	return nil
 }
 
-func (x *PlacerMessage) GetHints() []*DemandHint {
+func (x *PlacerMessage) GetDemand() *FleetDemand {
 	if x != nil {
-		return x.Hints
+		return x.Demand
 	}
 	return nil
 }
@@ -341,7 +423,7 @@ type PlacerUpdate struct {
 
 func (x *PlacerUpdate) Reset() {
 	*x = PlacerUpdate{}
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +435,7 @@ func (x *PlacerUpdate) String() string {
 func (*PlacerUpdate) ProtoMessage() {}
 
 func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +448,7 @@ func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacerUpdate.ProtoReflect.Descriptor instead.
 func (*PlacerUpdate) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{4}
+	return file_scheduler_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlacerUpdate) GetResponses() []*PlaceResponse {
@@ -383,6 +465,69 @@ func (x *PlacerUpdate) GetSummaries() []*CellSummary {
 	return nil
 }
 
+// FunctionLoad is one function's load in one cell, over all of its versions.
+type FunctionLoad struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BusyCount uint32                 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	// Restores per second. It decays by a factor of e each second until the next summary that lists it.
+	StartRate float32 `protobuf:"fixed32,2,opt,name=start_rate,json=startRate,proto3" json:"start_rate,omitempty"`
+	// Free slots of the replica set, discounted on the hosts that are still filling.
+	ResidentFreeSlots uint32 `protobuf:"varint,3,opt,name=resident_free_slots,json=residentFreeSlots,proto3" json:"resident_free_slots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FunctionLoad) Reset() {
+	*x = FunctionLoad{}
+	mi := &file_scheduler_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FunctionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FunctionLoad) ProtoMessage() {}
+
+func (x *FunctionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FunctionLoad.ProtoReflect.Descriptor instead.
+func (*FunctionLoad) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FunctionLoad) GetBusyCount() uint32 {
+	if x != nil {
+		return x.BusyCount
+	}
+	return 0
+}
+
+func (x *FunctionLoad) GetStartRate() float32 {
+	if x != nil {
+		return x.StartRate
+	}
+	return 0
+}
+
+func (x *FunctionLoad) GetResidentFreeSlots() uint32 {
+	if x != nil {
+		return x.ResidentFreeSlots
+	}
+	return 0
+}
+
 type CellSummary struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Cell           string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -397,14 +542,16 @@ type CellSummary struct {
 	// The distinct CPU feature sets of the hosts.
 	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
 	// Changes since the previous summary of this session, by the first eight bytes of the manifest hash.
-	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	Warmth map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	// Changes since the previous summary of this session, by function.
+	Loads         map[string]*FunctionLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellSummary) Reset() {
 	*x = CellSummary{}
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +563,7 @@ func (x *CellSummary) String() string {
 func (*CellSummary) ProtoMessage() {}
 
 func (x *CellSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +576,7 @@ func (x *CellSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
 func (*CellSummary) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{5}
+	return file_scheduler_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellSummary) GetCell() string {
@@ -502,6 +649,13 @@ func (x *CellSummary) GetWarmth() map[uint64]Warmth {
 	return nil
 }
 
+func (x *CellSummary) GetLoads() map[string]*FunctionLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
 type Placement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Host      string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -520,7 +674,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +686,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +699,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{6}
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Placement) GetHost() string {
@@ -612,7 +766,7 @@ type PlaceResponse struct {
 
 func (x *PlaceResponse) Reset() {
 	*x = PlaceResponse{}
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +778,7 @@ func (x *PlaceResponse) String() string {
 func (*PlaceResponse) ProtoMessage() {}
 
 func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +791,7 @@ func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceResponse.ProtoReflect.Descriptor instead.
 func (*PlaceResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{7}
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlaceResponse) GetPlacement() *Placement {
@@ -698,7 +852,7 @@ type HostLoad struct {
 
 func (x *HostLoad) Reset() {
 	*x = HostLoad{}
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +864,7 @@ func (x *HostLoad) String() string {
 func (*HostLoad) ProtoMessage() {}
 
 func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +877,7 @@ func (x *HostLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
 func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{8}
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostLoad) GetBusyCount() uint32 {
@@ -800,7 +954,7 @@ type VersionReport struct {
 
 func (x *VersionReport) Reset() {
 	*x = VersionReport{}
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +966,7 @@ func (x *VersionReport) String() string {
 func (*VersionReport) ProtoMessage() {}
 
 func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +979,7 @@ func (x *VersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
 func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{9}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VersionReport) GetKey() uint64 {
@@ -887,7 +1041,7 @@ type ReservationAck struct {
 
 func (x *ReservationAck) Reset() {
 	*x = ReservationAck{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1053,7 @@ func (x *ReservationAck) String() string {
 func (*ReservationAck) ProtoMessage() {}
 
 func (x *ReservationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1066,7 @@ func (x *ReservationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationAck.ProtoReflect.Descriptor instead.
 func (*ReservationAck) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReservationAck) GetReservationId() uint64 {
@@ -941,7 +1095,7 @@ type PrefetchResult struct {
 
 func (x *PrefetchResult) Reset() {
 	*x = PrefetchResult{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1107,7 @@ func (x *PrefetchResult) String() string {
 func (*PrefetchResult) ProtoMessage() {}
 
 func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1120,7 @@ func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResult.ProtoReflect.Descriptor instead.
 func (*PrefetchResult) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrefetchResult) GetId() uint64 {
@@ -1005,7 +1159,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1171,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1184,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostReport) GetMember() *Member {
@@ -1080,7 +1234,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1246,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1259,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -1148,7 +1302,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1314,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1327,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prefetch) GetId() uint64 {
@@ -1237,7 +1391,7 @@ type HostCommands struct {
 
 func (x *HostCommands) Reset() {
 	*x = HostCommands{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1403,7 @@ func (x *HostCommands) String() string {
 func (*HostCommands) ProtoMessage() {}
 
 func (x *HostCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1416,7 @@ func (x *HostCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommands.ProtoReflect.Descriptor instead.
 func (*HostCommands) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostCommands) GetReservations() []*Reservation {
@@ -1298,7 +1452,7 @@ type PrewarmCellRequest struct {
 
 func (x *PrewarmCellRequest) Reset() {
 	*x = PrewarmCellRequest{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1464,7 @@ func (x *PrewarmCellRequest) String() string {
 func (*PrewarmCellRequest) ProtoMessage() {}
 
 func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1477,7 @@ func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmCellRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrewarmCellRequest) GetCell() string {
@@ -1364,7 +1518,7 @@ type PrewarmCellResponse struct {
 
 func (x *PrewarmCellResponse) Reset() {
 	*x = PrewarmCellResponse{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1530,7 @@ func (x *PrewarmCellResponse) String() string {
 func (*PrewarmCellResponse) ProtoMessage() {}
 
 func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1543,7 @@ func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmCellResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PrewarmCellResponse) GetSandboxCount() uint32 {
@@ -1416,7 +1570,7 @@ type PreseedRequest struct {
 
 func (x *PreseedRequest) Reset() {
 	*x = PreseedRequest{}
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1582,7 @@ func (x *PreseedRequest) String() string {
 func (*PreseedRequest) ProtoMessage() {}
 
 func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1595,7 @@ func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreseedRequest.ProtoReflect.Descriptor instead.
 func (*PreseedRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{18}
+	return file_scheduler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PreseedRequest) GetVersion() *Version {
@@ -1468,7 +1622,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1634,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1647,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{19}
+	return file_scheduler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -1515,14 +1669,19 @@ type HostStatus struct {
 	// The version's working set is on its way.
 	IsVersionArriving bool `protobuf:"varint,8,opt,name=is_version_arriving,json=isVersionArriving,proto3" json:"is_version_arriving,omitempty"`
 	// As of the host's last report.
-	PeerBytes     uint64 `protobuf:"varint,9,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerBytes uint64 `protobuf:"varint,9,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
+	// The host's share of the version, as in VersionReport.
+	StoredPermille    uint32 `protobuf:"varint,10,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
+	InstalledPermille uint32 `protobuf:"varint,11,opt,name=installed_permille,json=installedPermille,proto3" json:"installed_permille,omitempty"`
+	// The host has evicted chunks that it owned within the last five minutes.
+	IsEvictingOwnedChunks bool `protobuf:"varint,12,opt,name=is_evicting_owned_chunks,json=isEvictingOwnedChunks,proto3" json:"is_evicting_owned_chunks,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1693,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1706,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{20}
+	return file_scheduler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1613,6 +1772,27 @@ func (x *HostStatus) GetPeerBytes() uint64 {
 	return 0
 }
 
+func (x *HostStatus) GetStoredPermille() uint32 {
+	if x != nil {
+		return x.StoredPermille
+	}
+	return 0
+}
+
+func (x *HostStatus) GetInstalledPermille() uint32 {
+	if x != nil {
+		return x.InstalledPermille
+	}
+	return 0
+}
+
+func (x *HostStatus) GetIsEvictingOwnedChunks() bool {
+	if x != nil {
+		return x.IsEvictingOwnedChunks
+	}
+	return false
+}
+
 type FleetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -1622,7 +1802,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1814,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1827,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{21}
+	return file_scheduler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1667,23 +1847,36 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\"M\n" +
+	"\x04cell\x18\x05 \x01(\tR\x04cell\"\x97\x01\n" +
+	"\x0eFunctionDemand\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1d\n" +
 	"\n" +
-	"DemandHint\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
-	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\"h\n" +
+	"busy_count\x18\x02 \x01(\rR\tbusyCount\x12\x1d\n" +
+	"\n" +
+	"start_rate\x18\x03 \x01(\x02R\tstartRate\x12+\n" +
+	"\aversion\x18\x04 \x01(\v2\x11.burst.v1.VersionR\aversion\"q\n" +
+	"\vFleetDemand\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\rR\x05slots\x126\n" +
+	"\tfunctions\x18\x03 \x03(\v2\x18.burst.v1.FunctionDemandR\tfunctions\"h\n" +
 	"\fCancellation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
 	"\n" +
-	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\xad\x01\n" +
+	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\xb6\x01\n" +
 	"\rPlacerMessage\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.burst.v1.PlaceRequestR\brequests\x12<\n" +
-	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\x12*\n" +
-	"\x05hints\x18\x03 \x03(\v2\x14.burst.v1.DemandHintR\x05hints\"z\n" +
+	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\x12-\n" +
+	"\x06demand\x18\x04 \x01(\v2\x15.burst.v1.FleetDemandR\x06demandJ\x04\b\x03\x10\x04\"z\n" +
 	"\fPlacerUpdate\x125\n" +
 	"\tresponses\x18\x01 \x03(\v2\x17.burst.v1.PlaceResponseR\tresponses\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xb8\x03\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"|\n" +
+	"\fFunctionLoad\x12\x1d\n" +
+	"\n" +
+	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12\x1d\n" +
+	"\n" +
+	"start_rate\x18\x02 \x01(\x02R\tstartRate\x12.\n" +
+	"\x13resident_free_slots\x18\x03 \x01(\rR\x11residentFreeSlots\"\xc2\x04\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1697,10 +1890,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x11limited_functions\x18\b \x03(\tR\x10limitedFunctions\x12!\n" +
 	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
-	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
+	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x126\n" +
+	"\x05loads\x18\v \x03(\v2 .burst.v1.CellSummary.LoadsEntryR\x05loads\x1aK\n" +
 	"\vWarmthEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\x1aP\n" +
+	"\n" +
+	"LoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.FunctionLoadR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1783,7 +1981,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
 	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x94\x02\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xa5\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1798,7 +1996,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12.\n" +
 	"\x13is_version_arriving\x18\b \x01(\bR\x11isVersionArriving\x12\x1d\n" +
 	"\n" +
-	"peer_bytes\x18\t \x01(\x04R\tpeerBytes\"9\n" +
+	"peer_bytes\x18\t \x01(\x04R\tpeerBytes\x12'\n" +
+	"\x0fstored_permille\x18\n" +
+	" \x01(\rR\x0estoredPermille\x12-\n" +
+	"\x12installed_permille\x18\v \x01(\rR\x11installedPermille\x127\n" +
+	"\x18is_evicting_owned_chunks\x18\f \x01(\bR\x15isEvictingOwnedChunks\"9\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*N\n" +
 	"\x06Warmth\x12\x0f\n" +
@@ -1826,74 +2028,80 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_scheduler_proto_goTypes = []any{
 	(Warmth)(0),                 // 0: burst.v1.Warmth
 	(*PlaceRequest)(nil),        // 1: burst.v1.PlaceRequest
-	(*DemandHint)(nil),          // 2: burst.v1.DemandHint
-	(*Cancellation)(nil),        // 3: burst.v1.Cancellation
-	(*PlacerMessage)(nil),       // 4: burst.v1.PlacerMessage
-	(*PlacerUpdate)(nil),        // 5: burst.v1.PlacerUpdate
-	(*CellSummary)(nil),         // 6: burst.v1.CellSummary
-	(*Placement)(nil),           // 7: burst.v1.Placement
-	(*PlaceResponse)(nil),       // 8: burst.v1.PlaceResponse
-	(*HostLoad)(nil),            // 9: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 10: burst.v1.VersionReport
-	(*ReservationAck)(nil),      // 11: burst.v1.ReservationAck
-	(*PrefetchResult)(nil),      // 12: burst.v1.PrefetchResult
-	(*HostReport)(nil),          // 13: burst.v1.HostReport
-	(*Reservation)(nil),         // 14: burst.v1.Reservation
-	(*Prefetch)(nil),            // 15: burst.v1.Prefetch
-	(*HostCommands)(nil),        // 16: burst.v1.HostCommands
-	(*PrewarmCellRequest)(nil),  // 17: burst.v1.PrewarmCellRequest
-	(*PrewarmCellResponse)(nil), // 18: burst.v1.PrewarmCellResponse
-	(*PreseedRequest)(nil),      // 19: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil),  // 20: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 21: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 22: burst.v1.FleetStatus
-	nil,                         // 23: burst.v1.CellSummary.WarmthEntry
-	(*Version)(nil),             // 24: burst.v1.Version
-	(*Member)(nil),              // 25: burst.v1.Member
-	(*Empty)(nil),               // 26: burst.v1.Empty
+	(*FunctionDemand)(nil),      // 2: burst.v1.FunctionDemand
+	(*FleetDemand)(nil),         // 3: burst.v1.FleetDemand
+	(*Cancellation)(nil),        // 4: burst.v1.Cancellation
+	(*PlacerMessage)(nil),       // 5: burst.v1.PlacerMessage
+	(*PlacerUpdate)(nil),        // 6: burst.v1.PlacerUpdate
+	(*FunctionLoad)(nil),        // 7: burst.v1.FunctionLoad
+	(*CellSummary)(nil),         // 8: burst.v1.CellSummary
+	(*Placement)(nil),           // 9: burst.v1.Placement
+	(*PlaceResponse)(nil),       // 10: burst.v1.PlaceResponse
+	(*HostLoad)(nil),            // 11: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 12: burst.v1.VersionReport
+	(*ReservationAck)(nil),      // 13: burst.v1.ReservationAck
+	(*PrefetchResult)(nil),      // 14: burst.v1.PrefetchResult
+	(*HostReport)(nil),          // 15: burst.v1.HostReport
+	(*Reservation)(nil),         // 16: burst.v1.Reservation
+	(*Prefetch)(nil),            // 17: burst.v1.Prefetch
+	(*HostCommands)(nil),        // 18: burst.v1.HostCommands
+	(*PrewarmCellRequest)(nil),  // 19: burst.v1.PrewarmCellRequest
+	(*PrewarmCellResponse)(nil), // 20: burst.v1.PrewarmCellResponse
+	(*PreseedRequest)(nil),      // 21: burst.v1.PreseedRequest
+	(*FleetStatusRequest)(nil),  // 22: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 23: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 24: burst.v1.FleetStatus
+	nil,                         // 25: burst.v1.CellSummary.WarmthEntry
+	nil,                         // 26: burst.v1.CellSummary.LoadsEntry
+	(*Version)(nil),             // 27: burst.v1.Version
+	(*Member)(nil),              // 28: burst.v1.Member
+	(*Empty)(nil),               // 29: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	24, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	24, // 1: burst.v1.DemandHint.version:type_name -> burst.v1.Version
-	1,  // 2: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
-	3,  // 3: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
-	2,  // 4: burst.v1.PlacerMessage.hints:type_name -> burst.v1.DemandHint
-	8,  // 5: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
-	6,  // 6: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	23, // 7: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	7,  // 8: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	25, // 9: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	9,  // 10: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	10, // 11: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	11, // 12: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
-	12, // 13: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	24, // 14: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	24, // 15: burst.v1.Prefetch.version:type_name -> burst.v1.Version
-	14, // 16: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	15, // 17: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	24, // 18: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	24, // 19: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	21, // 20: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	0,  // 21: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	4,  // 22: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
-	13, // 23: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
-	17, // 24: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	19, // 25: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	20, // 26: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	5,  // 27: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
-	16, // 28: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
-	18, // 29: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	26, // 30: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	22, // 31: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	27, // 1: burst.v1.FunctionDemand.version:type_name -> burst.v1.Version
+	2,  // 2: burst.v1.FleetDemand.functions:type_name -> burst.v1.FunctionDemand
+	1,  // 3: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
+	4,  // 4: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
+	3,  // 5: burst.v1.PlacerMessage.demand:type_name -> burst.v1.FleetDemand
+	10, // 6: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
+	8,  // 7: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	25, // 8: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	26, // 9: burst.v1.CellSummary.loads:type_name -> burst.v1.CellSummary.LoadsEntry
+	9,  // 10: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	28, // 11: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	11, // 12: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	12, // 13: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	13, // 14: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
+	14, // 15: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	27, // 16: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	27, // 17: burst.v1.Prefetch.version:type_name -> burst.v1.Version
+	16, // 18: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	17, // 19: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	27, // 20: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	27, // 21: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	23, // 22: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	0,  // 23: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	7,  // 24: burst.v1.CellSummary.LoadsEntry.value:type_name -> burst.v1.FunctionLoad
+	5,  // 25: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
+	15, // 26: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
+	19, // 27: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	21, // 28: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	22, // 29: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	6,  // 30: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
+	18, // 31: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
+	20, // 32: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	29, // 33: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	24, // 34: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	30, // [30:35] is the sub-list for method output_type
+	25, // [25:30] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1908,7 +2116,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,7 +38,7 @@ type SchedulerClient interface {
 	OpenHostSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HostReport, HostCommands], error)
 	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
 	Prewarm(ctx context.Context, in *PrewarmCellRequest, opts ...grpc.CallOption) (*PrewarmCellResponse, error)
-	// Preseed puts a new version's working set on some hosts of each cell that the scheduler is active for.
+	// Preseed prepares the cells that the scheduler is active for to run a new version.
 	Preseed(ctx context.Context, in *PreseedRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
 	GetFleetStatus(ctx context.Context, in *FleetStatusRequest, opts ...grpc.CallOption) (*FleetStatus, error)
@@ -120,7 +120,7 @@ type SchedulerServer interface {
 	OpenHostSession(grpc.BidiStreamingServer[HostReport, HostCommands]) error
 	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
 	Prewarm(context.Context, *PrewarmCellRequest) (*PrewarmCellResponse, error)
-	// Preseed puts a new version's working set on some hosts of each cell that the scheduler is active for.
+	// Preseed prepares the cells that the scheduler is active for to run a new version.
 	Preseed(context.Context, *PreseedRequest) (*Empty, error)
 	// GetFleetStatus describes the hosts of each cell that the scheduler is active for.
 	GetFleetStatus(context.Context, *FleetStatusRequest) (*FleetStatus, error)

@@ -100,9 +100,6 @@ func (c *call) askNextCellLocked() {
 		return
 	}
 	c.sendLocked(p.findRouteLocked(choice.Cell.Name()).chooseLink(c.tried))
-	if choice.HintCell != nil {
-		p.findRouteLocked(choice.HintCell.Name()).chooseLink(c.tried).sendHintLocked(c.request.Version)
-	}
 }
 
 func addJitter(mean time.Duration) time.Duration {

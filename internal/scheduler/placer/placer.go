@@ -4,7 +4,7 @@
 // cell's active scheduler. A request that stays unanswered is hedged to the standby, and a scheduler
 // that loses a hedge is passed over until it is heard from again, so a silent scheduler delays only
 // the requests of its first few milliseconds. While a version is in a burst, the placer also reserves
-// a few slots ahead of its arrivals.
+// a few slots ahead of its arrivals. It sums the cells' loads, and reports that demand to the schedulers.
 package placer
 
 import (
@@ -48,9 +48,10 @@ type Config struct {
 
 // Placer is shared by all shards of a store. It is safe for concurrent use.
 type Placer struct {
-	config     Config
-	events     *prometheus.CounterVec
-	takenAhead prometheus.Counter
+	config       Config
+	events       *prometheus.CounterVec
+	takenAhead   prometheus.Counter
+	loadsChanged chan struct{}
 
 	// mu guards the fields below, and every session and call. It is taken before an outbox's lock.
 	mu       sync.Mutex
@@ -78,11 +79,12 @@ func New(config Config) (*Placer, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &Placer{
-		config:   config,
-		hedger:   policy.NewHedger(minHedgeDelay),
-		sessions: make(map[string]*session),
-		pools:    make(map[string]*aheadPool),
-		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		config:       config,
+		loadsChanged: make(chan struct{}, 1),
+		hedger:       policy.NewHedger(minHedgeDelay),
+		sessions:     make(map[string]*session),
+		pools:        make(map[string]*aheadPool),
+		fleet:        policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_placer_events_total",
 			Help: "Placement events: taken_ahead, expired_ahead, hedged, failed_over and refused.",
@@ -101,9 +103,10 @@ func New(config Config) (*Placer, error) {
 func (p *Placer) Run(ctx context.Context) error {
 	var workers membership.Workers[*session]
 	defer workers.Stop()
-	var expiry sync.WaitGroup
-	defer expiry.Wait()
-	expiry.Go(func() { p.expireAhead(ctx) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { p.expireAhead(ctx) })
+	loops.Go(func() { p.reportDemand(ctx) })
 	p.config.Members.Follow(ctx, func(view *membership.View) {
 		expected := make(map[*session]func(context.Context))
 		for _, s := range p.applyView(view) {

@@ -112,7 +112,10 @@ func (s *session) applyUpdate(update *wire.PlacerUpdate) {
 		}
 	}
 	for _, summary := range update.Summaries {
-		s.getLinkLocked(summary.Cell).estimate.ApplySummary(summary)
+		s.getLinkLocked(summary.Cell).estimate.ApplySummary(summary, s.heardAt)
+		if len(summary.Loads) > 0 {
+			s.placer.markLoadsChanged()
+		}
 	}
 }
 
@@ -146,11 +149,4 @@ func (l *link) sendRequestLocked(c *call) {
 	l.session.requests[request.ReservationId] = sentRequest{call: c, link: l, sentAt: time.Now()}
 	l.estimate.RecordRequest()
 	l.session.outbox.Add(func(pending *wire.PlacerMessage) { pending.Requests = append(pending.Requests, request) })
-}
-
-func (l *link) sendHintLocked(version *wire.Version) {
-	if !l.session.silent {
-		hint := &wire.DemandHint{Cell: l.cell, Version: version}
-		l.session.outbox.Add(func(pending *wire.PlacerMessage) { pending.Hints = append(pending.Hints, hint) })
-	}
 }

@@ -8,7 +8,13 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const defaultLinkBitsPerSecond = 1_000_000_000
+const (
+	defaultLinkBitsPerSecond = 1_000_000_000
+	// defaultCoreCount applies to a host that reports none.
+	defaultCoreCount = 2
+	// evictionNoticePeriod is how long the status shows that a host has evicted chunks that it owned.
+	evictionNoticePeriod = 5 * time.Minute
+)
 
 // Options tunes a Cell or a Fleet. The zero value is the production setting.
 type Options struct {
@@ -17,9 +23,9 @@ type Options struct {
 	// IgnoreCache places by load alone. It is the reference in journal/placement-policy.md, where it
 	// multiplies cold starts, and has no use in production.
 	IgnoreCache bool
-	// DisableDeliveryAhead delivers a version to a host only once an invocation is placed there. It
-	// saves the bytes of deliveries that turn out unneeded but puts delivery time into the tail of
-	// every burst; see journal/placement-policy.md. Set it only where link bytes cost more than latency.
+	// DisableDeliveryAhead forms no replica set from demand, so a host gets only the chunks that its own
+	// sandboxes fault on. It saves the bytes, memory and CPU of fills but puts remote faults into every
+	// burst; see journal/replica-sets.md. Set it only where link bytes cost more than latency.
 	DisableDeliveryAhead bool
 	// DisableReserveAhead reserves a slot only when an invocation has arrived. It saves the restores
 	// that are left over when a burst ends, and adds up to two round trips and a restore to each start
@@ -57,7 +63,16 @@ type Cell struct {
 	// changedVersions holds the versions whose warmth may differ from the last summary.
 	changedVersions map[VersionKey]struct{}
 	changed         bool
+	// isSummaryUrgent is set when a function's load has doubled since the last summary.
+	isSummaryUrgent bool
 	summarizedAt    time.Time
+	usages          map[string]*usage // by function
+
+	sets map[string]*replicaSet // by function
+	// demand is the last report of any placer, which arrived at demandAt.
+	demand              *wire.FleetDemand
+	demandAt, plannedAt time.Time
+	isPlanStale         bool
 
 	// unanswered holds the placements that await an acknowledgement, and queued the accepted
 	// invocations that await a slot. Both are in arrival order.
@@ -86,6 +101,19 @@ type Host struct {
 	// peerBytes is only passed on to the dashboard.
 	peerBytes uint64
 
+	coreCount      int
+	residencyBytes uint64
+	// recentCPU sums the estimated CPU seconds of recent starts.
+	recentCPU decayingCount
+	// evictedAt is when evictedOwnedBytes last rose.
+	evictedOwnedBytes uint64
+	evictedAt         time.Time
+
+	// sets lists the replica sets that the host belongs to, and reservedShare sums their weights.
+	sets          []*replicaSet
+	reservedShare float64
+	fillWaiters   []fillWaiter
+
 	holdings             map[VersionKey]*holding
 	unacknowledged       map[uint64]*placement
 	prefetches           map[uint64]prefetchTask
@@ -100,13 +128,13 @@ type version struct {
 	holderCount, busyCount, idleCount int
 	cachedCount, usedCount            int
 	summarizedWarmth                  wire.Warmth
-	demand                            demand
 }
 
 // holding is what one host has of one version: as reported, and as commanded since.
 type holding struct {
-	busyCount, idleCount int
-	cached, loading      bool
+	busyCount, idleCount              int
+	cached, loading                   bool
+	storedPermille, installedPermille int
 	// used is set from the first sandbox until the host drops the version.
 	used             bool
 	reservingCount   int
@@ -168,6 +196,8 @@ func NewCell(name string, options Options) *Cell {
 		hedger:          NewHedger(HedgeDelay),
 		versions:        make(map[VersionKey]*version),
 		changedVersions: make(map[VersionKey]struct{}),
+		usages:          make(map[string]*usage),
+		sets:            make(map[string]*replicaSet),
 		fairness:        newFairness(),
 		drained:         decayingCount{window: time.Second},
 	}
@@ -180,6 +210,8 @@ func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
 		commander:      commander,
 		draining:       member.Draining,
 		exhausted:      true,
+		coreCount:      defaultCoreCount,
+		recentCPU:      decayingCount{window: cpuWindow},
 		holdings:       make(map[VersionKey]*holding),
 		unacknowledged: make(map[uint64]*placement),
 		prefetches:     make(map[uint64]prefetchTask),
@@ -202,6 +234,7 @@ func (c *Cell) RemoveHost(h *Host, now time.Time) {
 	for _, task := range h.prefetches {
 		task.done(nil)
 	}
+	h.releaseFillWaiters(func(fillWaiter) bool { return true })
 	for key := range h.holdings {
 		c.updateHolding(h, key, now, func(held *holding) { *held = holding{} })
 	}
@@ -211,11 +244,20 @@ func (c *Cell) RemoveHost(h *Host, now time.Time) {
 func (c *Cell) SetDraining(h *Host, draining bool) {
 	if h.draining != draining {
 		c.updateHost(h, func() { h.draining = draining })
+		for len(h.sets) > 0 {
+			h.sets[0].removeHost(h)
+			c.isPlanStale = true
+		}
 	}
 }
 
 // ApplyReport takes in a host's report, and gives the slots that it frees to queued invocations.
 func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
+	if report.Load.GetEvictedOwnedBytes() > h.evictedOwnedBytes && !h.heardAt.IsZero() {
+		h.evictedAt = now
+	}
+	h.evictedOwnedBytes, h.residencyBytes = report.Load.GetEvictedOwnedBytes(), report.Load.GetResidencyBytes()
+	h.coreCount = cmp.Or(int(report.Load.GetCoreCount()), defaultCoreCount)
 	h.heardAt, h.silent = now, false
 	if drainedCount := h.busyCount + len(report.Acks) - int(report.Load.GetBusyCount()); drainedCount > 0 {
 		c.drained.add(float64(drainedCount), now)
@@ -231,6 +273,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		c.updateHolding(h, state.Key, now, func(held *holding) {
 			held.busyCount, held.idleCount = int(state.BusyCount), int(state.IdleCount)
 			held.cached, held.loading = state.Cached, state.Loading
+			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
 		})
 	}
 	for _, ack := range report.Acks {
@@ -239,6 +282,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 	for _, result := range report.PrefetchResults {
 		c.finishPrefetch(h, result, now)
 	}
+	h.releaseFillWaiters(func(waiter fillWaiter) bool { return h.isFilled(waiter.key) })
 	c.placeQueued(now)
 }
 
@@ -278,7 +322,7 @@ func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func
 
 	busyChange := held.busyCount + held.reservingCount - before.busyCount - before.reservingCount
 	v.busyCount += busyChange
-	c.fairness.addBusy(v.function, busyChange)
+	c.addBusy(v.function, busyChange)
 	v.idleCount += held.freeIdleCount() - before.freeIdleCount()
 	v.cachedCount += countIf(held.cached) - countIf(before.cached)
 	v.usedCount += countIf(held.used && held.cached) - countIf(before.used && before.cached)
@@ -292,7 +336,7 @@ func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func
 func (c *Cell) getVersion(key VersionKey) *version {
 	v := c.versions[key]
 	if v == nil {
-		v = &version{key: key, demand: newDemand()}
+		v = &version{key: key}
 		c.versions[key] = v
 	}
 	return v
@@ -303,13 +347,16 @@ func (c *Cell) resolveVersion(descriptor *wire.Version) *version {
 	v := c.getVersion(KeyOf(descriptor.Manifest))
 	if v.function == "" {
 		v.function = descriptor.Function
-		c.fairness.addBusy(v.function, v.busyCount)
+		c.addBusy(v.function, v.busyCount)
+	}
+	if set := c.sets[descriptor.Function]; set != nil && descriptor.Generation > set.version.Generation {
+		set.version, c.isPlanStale = descriptor, true
 	}
 	return v
 }
 
-// DescribeHosts returns the status of every host. HasVersion refers to manifest.
-func (c *Cell) DescribeHosts(manifest []byte) []*wire.HostStatus {
+// DescribeHosts returns the status of every host. The fields about a version refer to manifest.
+func (c *Cell) DescribeHosts(manifest []byte, now time.Time) []*wire.HostStatus {
 	statuses := make([]*wire.HostStatus, 0, len(c.hosts))
 	for _, h := range c.hosts {
 		status := &wire.HostStatus{
@@ -319,12 +366,15 @@ func (c *Cell) DescribeHosts(manifest []byte) []*wire.HostStatus {
 			BusyCount: uint32(h.busyCount),
 			Draining:  h.draining,
 			PeerBytes: h.peerBytes,
+
+			IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
 		}
 		for _, held := range h.holdings {
 			status.IdleCount += uint32(held.idleCount)
 		}
 		if held := h.holdings[KeyOf(manifest)]; held != nil {
 			status.HasVersion, status.IsVersionArriving = held.cached, held.isArriving()
+			status.StoredPermille, status.InstalledPermille = uint32(held.storedPermille), uint32(held.installedPermille)
 		}
 		statuses = append(statuses, status)
 	}

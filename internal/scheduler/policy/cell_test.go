@@ -13,13 +13,15 @@ import (
 
 // testHost records commands, and reports only when the test says so.
 type testHost struct {
-	fixture      *fixture
-	session      *Host
-	epoch        uint64
-	received     []*wire.Reservation
-	cancelledIDs []uint64
-	prefetches   []*wire.Prefetch
-	running      []*wire.Version
+	fixture        *fixture
+	session        *Host
+	epoch          uint64
+	received       []*wire.Reservation
+	cancelledIDs   []uint64
+	prefetches     []*wire.Prefetch
+	running        []*wire.Version
+	residencyBytes uint64
+	storedPermille map[string]uint32 // by manifest
 }
 
 func (h *testHost) Reserve(reservation *wire.Reservation) {
@@ -29,12 +31,13 @@ func (h *testHost) CancelReservation(id uint64)      { h.cancelledIDs = append(h
 func (h *testHost) Prefetch(prefetch *wire.Prefetch) { h.prefetches = append(h.prefetches, prefetch) }
 
 func (h *testHost) report(acks []*wire.ReservationAck, versions ...*wire.VersionReport) {
-	load := &wire.HostLoad{BusyCount: uint32(len(h.running))}
+	load := &wire.HostLoad{BusyCount: uint32(len(h.running)), ResidencyBytes: h.residencyBytes}
 	h.fixture.cell.ApplyReport(h.session, &wire.HostReport{Load: load, Versions: versions, Acks: acks}, h.fixture.now)
 }
 
 func (h *testHost) describe(version *wire.Version) *wire.VersionReport {
-	state := &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true}
+	state := &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, StoredPermille: h.storedPermille[string(version.Manifest)]}
+	state.InstalledPermille = state.StoredPermille
 	for _, running := range h.running {
 		state.BusyCount += uint32(countIf(running == version))
 	}
@@ -77,7 +80,8 @@ func newFixture(hostCount int, slots uint32) *fixture {
 
 func (f *fixture) addHost(member *wire.Member) *testHost {
 	member.Epoch = uint64(len(f.hosts) + 1)
-	h := &testHost{fixture: f, epoch: member.Epoch}
+	member.Address = fmt.Sprint("host-", member.Epoch)
+	h := &testHost{fixture: f, epoch: member.Epoch, residencyBytes: 4 << 30, storedPermille: make(map[string]uint32)}
 	h.session = f.cell.AddHost(member, h)
 	h.report(nil)
 	f.hosts = append(f.hosts, h)
@@ -110,7 +114,7 @@ func (f *fixture) advance(duration time.Duration) {
 }
 
 func newTestVersion(function string) *wire.Version {
-	return &wire.Version{Function: function, Manifest: fmt.Appendf(nil, "%-32s", function), WorkingSetBytes: 10 << 20}
+	return &wire.Version{Function: function, Manifest: fmt.Appendf(nil, "%-32s", function), WorkingSetBytes: 10 << 20, StoredBytes: 100 << 20, SnapshotBytes: 400 << 20}
 }
 
 func TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost(t *testing.T) {
@@ -132,16 +136,6 @@ func TestCachedWorkingSetAloneBeatsColdHost(t *testing.T) {
 		f.submit(&wire.PlaceRequest{Version: version})
 		require.Len(t, f.hosts[cachedIndex].received, 1)
 	}
-}
-
-func TestAffinityStopsAtTheLoadCap(t *testing.T) {
-	f, version := newFixture(10, 20), newTestVersion("a")
-	f.cell.options.DisableDeliveryAhead = true
-	f.hosts[0].report(nil, f.hosts[0].describe(version))
-	for range 20 {
-		require.NotNil(t, f.place(version).Placement)
-	}
-	require.Len(t, f.hosts[0].running, 12)
 }
 
 func TestColdVersionAndSilentHostsFillEverySlot(t *testing.T) {
@@ -198,7 +192,7 @@ func TestUnsuitableHostsReceiveNothing(t *testing.T) {
 	for range 10 {
 		f.place(version)
 	}
-	f.cell.Preseed(&wire.PreseedRequest{Version: version}, func(bool) {}, f.now)
+	f.cell.Preseed(&wire.PreseedRequest{Version: version}, true, func() {}, f.now)
 	require.Len(t, suitable.running, 8)
 	for _, h := range []*testHost{oldCPU, draining} {
 		require.Empty(t, h.running)
@@ -235,39 +229,6 @@ func TestOverloadedFunctionsConvergeToEqualShares(t *testing.T) {
 	}
 	require.InDelta(t, 100, h.describe(light).BusyCount, 10)
 	require.GreaterOrEqual(t, len(h.running), 190)
-}
-
-func TestDeliveryRunsAheadOfABurstButNotOfSparseTraffic(t *testing.T) {
-	countPrefetches := func(interval time.Duration) (count int) {
-		f, version := newFixture(32, 100), newTestVersion("a")
-		f.hosts[0].report(nil, f.hosts[0].describe(version))
-		for range 20 {
-			f.place(version)
-			f.advance(interval)
-		}
-		for _, h := range f.hosts {
-			count += len(h.prefetches)
-		}
-		return count
-	}
-	require.Zero(t, countPrefetches(time.Second))
-	require.GreaterOrEqual(t, countPrefetches(time.Millisecond), 8)
-}
-
-func TestPreseedReachesTheHostsOfThePreviousVersion(t *testing.T) {
-	f, previous, next := newFixture(8, 10), newTestVersion("v1"), newTestVersion("v2")
-	require.Equal(t, preseedHostCount, f.cell.Preseed(&wire.PreseedRequest{Version: previous}, func(bool) {}, f.now))
-	for _, h := range f.hosts[5:] {
-		h.report(nil, &wire.VersionReport{Key: KeyOf(previous.Manifest), Cached: true, IdleCount: 1})
-	}
-	var outcomes []bool
-	request := &wire.PreseedRequest{Version: next, PreviousManifest: previous.Manifest}
-	require.Equal(t, 3, f.cell.Preseed(request, func(succeeded bool) { outcomes = append(outcomes, succeeded) }, f.now))
-
-	result := &wire.PrefetchResult{Id: f.hosts[5].prefetches[0].Id, Succeeded: true}
-	f.cell.ApplyReport(f.hosts[5].session, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{result}}, f.now)
-	f.cell.RemoveHost(f.hosts[6].session, f.now)
-	require.Equal(t, []bool{true, false}, outcomes)
 }
 
 func TestPrewarmRespectsFreeSlots(t *testing.T) {
@@ -393,36 +354,4 @@ func TestLastUncongestedHostIsNotFlooded(t *testing.T) {
 		}
 		require.Equal(t, expectedCount, len(f.hosts[1].received)+len(f.hosts[2].received))
 	}
-}
-
-func TestSparseVersionStaysOnTheHostThatHasRunIt(t *testing.T) {
-	f, version := newFixture(4, 100), newTestVersion("a")
-	for _, h := range f.hosts {
-		h.report(nil, h.describe(version))
-	}
-	getWarmth := func() wire.Warmth { return f.cell.TakeSummary(f.now).Warmth[KeyOf(version.Manifest)] }
-	first := f.place(version).Placement.HostEpoch
-	require.Equal(t, wire.Warmth_WARMTH_USED, getWarmth())
-	for range 5 {
-		f.advance(time.Second)
-		require.Equal(t, first, f.place(version).Placement.HostEpoch)
-	}
-
-	for range 40 {
-		f.place(version)
-	}
-	require.Equal(t, wire.Warmth_WARMTH_CACHED, getWarmth())
-	for _, h := range f.hosts {
-		require.GreaterOrEqual(t, len(h.running), 10, "a burst is spread over every host")
-	}
-}
-
-func TestPreseedDuringABurstReachesTheHostsReadiedAhead(t *testing.T) {
-	f, previous := newFixture(32, 100), newTestVersion("v1")
-	for range 20 {
-		f.cell.RecordDemand(previous, f.now)
-	}
-	require.Greater(t, f.cell.Counters.DeliveredAhead, uint64(preseedHostCount))
-	request := &wire.PreseedRequest{Version: newTestVersion("v2"), PreviousManifest: previous.Manifest}
-	require.EqualValues(t, f.cell.Counters.DeliveredAhead, f.cell.Preseed(request, func(bool) {}, f.now))
 }

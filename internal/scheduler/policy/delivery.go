@@ -9,50 +9,16 @@ import (
 )
 
 const (
-	recentWindow = 100 * time.Millisecond
-	// noiseCount is how many nearly simultaneous restores are still taken as chance.
-	noiseCount = 2
-	// A version with fewer restores per second and fewer busy slots than these is best kept on one host.
-	sparseRate      = 8
-	sparseBusyCount = 8
-	// maxGrowthFactor bounds how far a rising rate is extrapolated.
-	maxGrowthFactor = 2
-	// horizonMargin is added to twice the delivery time to give the horizon of the projection.
-	horizonMargin = 250 * time.Millisecond
-	// restoresPerHostSecond keeps a warm host's restore queue nearly always empty.
-	restoresPerHostSecond = 25
-	// restoresPerDelivery keeps a short spike from causing more deliveries than starts.
-	restoresPerDelivery = 2
-	// plannedSkew is the share of the cell's mean free capacity by which warm hosts are planned to run
-	// above the mean. New hosts are thus warm before affinityCap pushes load onto them, and a burst
-	// leaves slots on every host for the other versions that are cached there.
-	plannedSkew = affinityCap / 2
-
-	maxPrefetchesPerHost = 2
-	prefetchBackoff      = time.Second
-	preseedHostCount     = 2
+	// PreseedTimeout bounds the delay that preseeding adds to a deploy. Deliveries continue after it.
+	PreseedTimeout = 8 * time.Second
+	// filledPermille is the stored share at which a deploy stops waiting for a host.
+	filledPermille = 950
+	// fillRepeatInterval is well below the minute for which a host keeps a filled version open.
+	fillRepeatInterval = 20 * time.Second
+	// prefetchBackoff is the least time before a host that failed or dropped a fill is sent another.
+	prefetchBackoff = time.Second
+	maxPeerCount    = 2
 )
-
-// demand tracks a version's restores over a short and a long window. Their ratio is the growth.
-type demand struct {
-	recent, sustained decayingCount
-}
-
-func newDemand() demand {
-	return demand{recent: decayingCount{window: recentWindow}, sustained: decayingCount{window: time.Second}}
-}
-
-// projectRate returns the restores per second to prepare for.
-func (d *demand) projectRate(now time.Time) float64 {
-	recentRate := (d.recent.getCount(now) - noiseCount) / d.recent.window.Seconds()
-	sustainedRate := d.sustained.getRate(now)
-	growth := min(max(recentRate/sustainedRate, 1), maxGrowthFactor)
-	return max(recentRate*growth, sustainedRate-noiseCount)
-}
-
-func (v *version) isSparse(now time.Time) bool {
-	return v.busyCount < sparseBusyCount && v.demand.sustained.getRate(now) < sparseRate
-}
 
 type prefetchTask struct {
 	key VersionKey
@@ -60,97 +26,116 @@ type prefetchTask struct {
 	done func(*wire.PrefetchResult)
 }
 
-// RecordDemand counts one restore of a version, placed here or hinted by a placer, and starts
-// delivery to as many more hosts as the projected demand needs.
-func (c *Cell) RecordDemand(descriptor *wire.Version, now time.Time) {
-	v := c.resolveVersion(descriptor)
-	v.demand.recent.add(1, now)
-	v.demand.sustained.add(1, now)
-	rate := v.demand.projectRate(now)
-	if c.options.DisableDeliveryAhead || rate <= 0 || v.holderCount == len(c.hosts) {
+// fillWaiter is a deploy that waits for one host to fill its version.
+type fillWaiter struct {
+	key      VersionKey
+	deadline time.Time
+	done     func()
+}
+
+// isFilled is also true if the host fills nothing, or has dropped the version.
+func (h *Host) isFilled(key VersionKey) bool {
+	return h.residencyBytes == 0 || h.holdings[key] == nil || h.holdings[key].storedPermille >= filledPermille
+}
+
+func (h *Host) releaseFillWaiters(isReleased func(fillWaiter) bool) {
+	h.fillWaiters = slices.DeleteFunc(h.fillWaiters, func(waiter fillWaiter) bool {
+		if !isReleased(waiter) {
+			return false
+		}
+		waiter.done()
+		return true
+	})
+}
+
+// commandFills sends the fill command to the replicas that have not had it lately, or have dropped the
+// version. A host that fails it leaves the set.
+func (c *Cell) commandFills(set *replicaSet, now time.Time) {
+	if !set.isInDemand() {
 		return
 	}
-
-	missingSlots := rate * (2*c.estimateDeliveryTime(descriptor) + horizonMargin).Seconds()
-	missingHosts := rate / restoresPerHostSecond
-	allowedHosts := v.demand.sustained.getCount(now) / restoresPerDelivery
-	plannedUtilization := c.getMeanUtilization() + plannedSkew*(1-c.getMeanUtilization())
-	countAsWarm := func(h *Host) {
-		missingSlots -= max(0, plannedUtilization-h.getUtilization()) * float64(h.member.Slots)
-		missingHosts--
-		allowedHosts--
-	}
-	var coldHosts []*Host
-	for _, h := range c.hosts {
-		switch {
-		case h.silent || !h.canStart(descriptor):
-		case h.holdings[v.key] != nil && h.getUtilization() < plannedUtilization:
-			countAsWarm(h)
-		case h.holdings[v.key] == nil && len(h.prefetches) < maxPrefetchesPerHost && !now.Before(h.prefetchBlockedUntil):
-			coldHosts = append(coldHosts, h)
+	key := KeyOf(set.version.Manifest)
+	for index := range set.replicas {
+		r := &set.replicas[index]
+		h, age := r.host, now.Sub(r.commandedAt)
+		switch held := h.holdings[key]; {
+		case r.filledKey != key || r.commandedAt.IsZero():
+			c.Counters.DeliveredAhead++
+		case held == nil && age < prefetchBackoff, held != nil && (age < fillRepeatInterval || held.prefetchingCount > 0):
+			continue
 		}
-	}
-	for len(coldHosts) > 0 && allowedHosts >= 1 && (missingSlots > 0 || missingHosts > 0) {
-		h := slices.MinFunc(coldHosts, compareForDelivery)
-		coldHosts = slices.DeleteFunc(coldHosts, func(other *Host) bool { return other == h })
-		countAsWarm(h)
-		c.Counters.DeliveredAhead++
-		c.startPrefetch(h, &wire.Prefetch{Version: descriptor}, func(*wire.PrefetchResult) {}, now)
+		r.filledKey, r.commandedAt = key, now
+		c.startPrefetch(h, &wire.Prefetch{Version: set.version, Fill: true}, func(result *wire.PrefetchResult) {
+			if !result.GetSucceeded() {
+				set.removeHost(h)
+				c.isPlanStale = true
+			}
+		}, now)
 	}
 }
 
-// compareForDelivery puts first the hosts with a free link, then free slots, then a small cache.
-func compareForDelivery(a, b *Host) int {
-	return cmp.Or(
-		cmp.Compare(countIf(a.silent), countIf(b.silent)),
-		cmp.Compare(len(a.prefetches), len(b.prefetches)),
-		cmp.Compare(a.getUtilization(), b.getUtilization()),
-		cmp.Compare(len(a.holdings), len(b.holdings)),
-	)
-}
-
-// listDeliveryTargets returns the hosts that may run a version, best first.
-func (c *Cell) listDeliveryTargets(descriptor *wire.Version) []*Host {
+// Preseed prepares the cell for a new version. The function's replica set fills it, and other hosts with
+// sandboxes of the previous version load its working set. The home cell retains its chunks, and has the
+// working set on one host at least. Preseed returns the number of hosts, and calls done once for each.
+func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), now time.Time) int {
+	set, key := c.sets[request.Version.Function], KeyOf(request.Version.Manifest)
+	isReplica := func(h *Host) bool { return set.isInDemand() && slices.Contains(h.sets, set) }
 	targets := slices.DeleteFunc(slices.Clone(c.hosts), func(h *Host) bool {
-		return h.draining || !HasCPUFeatures(h.member.CpuFeatures, descriptor)
+		previous := h.holdings[KeyOf(request.PreviousManifest)]
+		return !h.canHold(request.Version) || !isReplica(h) && (previous == nil || previous.busyCount+previous.idleCount == 0)
 	})
-	slices.SortStableFunc(targets, compareForDelivery)
-	return targets
-}
-
-// Preseed delivers a new version to the hosts that run the previous one, and to at least two hosts.
-// During a burst that includes the hosts readied ahead of it, and the new version inherits its demand.
-// Preseed returns the number of hosts, and calls done once for each.
-func (c *Cell) Preseed(request *wire.PreseedRequest, done func(succeeded bool), now time.Time) int {
-	isInBurst := false
-	if previous := c.versions[KeyOf(request.PreviousManifest)]; previous != nil {
-		isInBurst = !previous.isSparse(now)
-		c.resolveVersion(request.Version).demand = previous.demand
-	}
-	var chosen, others []*Host
-	for _, h := range c.listDeliveryTargets(request.Version) {
-		if held := h.holdings[KeyOf(request.PreviousManifest)]; held != nil && (isInBurst || held.busyCount+held.idleCount > 0) {
-			chosen = append(chosen, h)
-		} else {
-			others = append(others, h)
+	if isHome && len(targets) == 0 {
+		if h := c.findCheapestHost(&replicaSet{version: request.Version}, func(h *Host) bool { return !h.silent }); h != nil {
+			targets = append(targets, h)
 		}
 	}
-	chosen = append(chosen, others[:min(len(others), max(0, preseedHostCount-len(chosen)))]...)
-	for _, h := range chosen {
-		c.startPrefetch(h, &wire.Prefetch{Version: request.Version}, func(result *wire.PrefetchResult) { done(result.GetSucceeded()) }, now)
+	for index, h := range targets {
+		prefetch := &wire.Prefetch{Version: request.Version, Fill: isReplica(h), Retain: isHome && index == 0}
+		c.startPrefetch(h, prefetch, func(result *wire.PrefetchResult) {
+			if prefetch.Fill && result.GetSucceeded() {
+				h.fillWaiters = append(h.fillWaiters, fillWaiter{key: key, deadline: now.Add(PreseedTimeout), done: done})
+			} else {
+				done()
+			}
+		}, now)
 	}
-	return len(chosen)
+	return len(targets)
 }
 
-// Prewarm spreads idle sandboxes evenly over the hosts' free slots. It returns the number of hosts
-// asked, and calls done once for each with the number of sandboxes that are ready there.
+// Prewarm grows the function's replica set to hold the requested idle sandboxes, and spreads them evenly
+// over it. It returns the number of hosts asked, and calls done once for each with its ready sandboxes.
 func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount int), now time.Time) int {
-	targets := c.listDeliveryTargets(request.Version)
-	// Hosts with few free slots go first, so that the others take up what they cannot.
-	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(a.freeSlots(), b.freeSlots()) })
-	remaining, hostCount := int(request.SandboxCount), 0
+	set, key := c.getSet(request.Version), KeyOf(request.Version.Manifest)
+	set.prewarmedCount = int(request.SandboxCount)
+	set.prewarmedUntil = now.Add(max(time.Duration(request.HoldMs)*time.Millisecond, shrinkDelay))
+	c.resizeSets(now)
+	c.isPlanStale = true
+
+	// Prewarming evicts no idle sandbox.
+	countRoom := func(h *Host) int {
+		count := h.usableSlots() - h.usedSlots()
+		for otherKey, held := range h.holdings {
+			count -= held.idleCount * countIf(otherKey != key)
+		}
+		return max(0, min(count, h.freeSlots())) * countIf(h.canHold(request.Version))
+	}
+	var targets []*Host
+	remaining, room, hostCount := int(request.SandboxCount), 0, 0
+	for _, r := range set.replicas {
+		targets, room = append(targets, r.host), room+countRoom(r.host)
+	}
+	for room < remaining {
+		h := c.findCheapestHost(set, func(h *Host) bool { return countRoom(h) > 0 })
+		if h == nil {
+			break
+		}
+		set.addHost(h, now)
+		targets, room = append(targets, h), room+countRoom(h)
+	}
+	// Hosts with little room go first, so that the others take up what they cannot.
+	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(countRoom(a), countRoom(b)) })
 	for index, h := range targets {
-		sandboxCount := min(h.freeSlots(), remaining/(len(targets)-index))
+		sandboxCount := min(countRoom(h), remaining/(len(targets)-index))
 		if sandboxCount == 0 {
 			continue
 		}
@@ -162,12 +147,27 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 	return hostCount
 }
 
+// listPeers returns the addresses of hosts that have run v, if h has neither run nor filled it.
+func (c *Cell) listPeers(h *Host, v *version) (addresses []string) {
+	if held := h.holdings[v.key]; v.usedCount == 0 || held != nil && (held.used || held.storedPermille >= filledPermille) {
+		return nil
+	}
+	c.scanStart++
+	for offset := 0; offset < len(c.hosts) && len(addresses) < maxPeerCount; offset++ {
+		peer := c.hosts[(c.scanStart+offset)%len(c.hosts)]
+		if held := peer.holdings[v.key]; held != nil && held.used && held.cached && !peer.silent {
+			addresses = append(addresses, peer.member.Address)
+		}
+	}
+	return addresses
+}
+
 func (c *Cell) startPrefetch(h *Host, prefetch *wire.Prefetch, done func(*wire.PrefetchResult), now time.Time) {
+	v := c.resolveVersion(prefetch.Version)
 	c.lastPrefetchID++
-	prefetch.Id = c.lastPrefetchID
-	key := c.resolveVersion(prefetch.Version).key
-	h.prefetches[prefetch.Id] = prefetchTask{key: key, done: done}
-	c.updateHolding(h, key, now, func(held *holding) { held.prefetchingCount++ })
+	prefetch.Id, prefetch.Peers = c.lastPrefetchID, c.listPeers(h, v)
+	h.prefetches[prefetch.Id] = prefetchTask{key: v.key, done: done}
+	c.updateHolding(h, v.key, now, func(held *holding) { held.prefetchingCount++ })
 	h.commander.Prefetch(prefetch)
 }
 

@@ -7,45 +7,53 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// The terms of the start time estimate. Only their ratios matter.
+// The terms of the delay estimate, from measurements on two-core hosts; see journal/replica-sets.md.
 const (
-	// restoreTime is one restore, and also what each restore ahead in the queue adds.
-	restoreTime = 3 * time.Millisecond
+	// startCPUTime is one restore and first invocation on a resident version, and reuseCPUTime one
+	// invocation in an idle sandbox.
+	startCPUTime = 10 * time.Millisecond
+	reuseCPUTime = time.Millisecond
+	// remoteStallTime and remoteCPUTime are the page faults of one invocation of a large version on a host
+	// that has only its working set. localStallTime is the same faults when the disk cache serves them.
+	remoteStallTime = 300 * time.Millisecond
+	remoteCPUTime   = 40 * time.Millisecond
+	localStallTime  = 20 * time.Millisecond
+	// largeVersionBytes is the stored size from which those apply in full, and minSizeFactor the share of
+	// them that applies to the smallest version.
+	largeVersionBytes = 64 << 20
+	minSizeFactor     = 0.25
+	// usedMissingShare is what a host that has run a version, but not filled it, is taken to lack.
+	usedMissingShare = 0.5
 	// deliverySetupTime covers the round trips for the manifest and the working-set index.
 	deliverySetupTime = 10 * time.Millisecond
-	// firstUseTime stands for the page faults outside the working set in a host's first run. A burst
-	// pays it on every host anyway, so it counts only for sparse traffic.
-	firstUseTime = 20 * time.Millisecond
-	// fullHostPenalty, times utilization, orders hosts that are otherwise equal. It is below
-	// restoreTime so that an idle sandbox wins on any host under the affinity cap.
+
+	// cpuWindow is the window over which a host's starts count towards its CPU utilization.
+	cpuWindow = 250 * time.Millisecond
+	// saturatedUtilization is the CPU utilization above which queueing is extrapolated linearly.
+	saturatedUtilization = 0.8
+	// fullHostPenalty, times slot utilization, orders hosts that are otherwise equal.
 	fullHostPenalty = 2 * time.Millisecond
+	// reservedHostPenalty, times the share of a host that replica sets reserve, keeps other functions off it.
+	reservedHostPenalty = 20 * time.Millisecond
 
-	// The following penalties rank a host after all others without ruling it out, so that none of
-	// them can cause a refusal.
-	overCapPenalty = time.Minute
-	avoidedPenalty = 2 * overCapPenalty
+	// The following penalties rank a host after all others without ruling it out, so that neither
+	// can cause a refusal.
+	avoidedPenalty = time.Hour
 	silentPenalty  = 2 * avoidedPenalty
-
-	// affinityCap is how far above the cell's mean utilization cached bytes may attract load.
-	affinityCap = 0.5
 )
 
-// chooseHost returns the host with the lowest estimated start time that p has not tried, or nil.
+// chooseHost returns the host with the lowest estimated delay that p has not tried, or nil.
 func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	var best *Host
 	var bestEstimate time.Duration
-	utilizationCap := c.getMeanUtilization() + affinityCap
-	isSparse := p.version.isSparse(now)
+	set := c.sets[p.version.function]
 	c.scanStart++
 	for offset := range c.hosts {
 		h := c.hosts[(c.scanStart+offset)%len(c.hosts)]
 		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) || !p.request.Accepted && c.isTakingOverflow(h) {
 			continue
 		}
-		estimate := c.estimateStartTime(h, p, isSparse, now)
-		if h.getUtilization() > utilizationCap {
-			estimate += overCapPenalty
-		}
+		estimate := c.estimateDelay(h, p, slices.Contains(h.sets, set), now)
 		if slices.Contains(p.request.AvoidEpochs, h.member.Epoch) {
 			estimate += avoidedPenalty
 		}
@@ -66,20 +74,19 @@ func (c *Cell) isTakingOverflow(h *Host) bool {
 	return c.isShortOfCPU() && h.restoringCount+len(h.unacknowledged) >= maxOverflowCount
 }
 
-func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.Time) time.Duration {
-	estimate := time.Duration(h.getUtilization() * float64(fullHostPenalty))
-	if c.options.IgnoreCache {
+// estimateDelay returns the time for which p would wait on h for CPU, its working set and page faults,
+// plus the cost to the replica sets that h belongs to.
+func (c *Cell) estimateDelay(h *Host, p *placement, isReplica bool, now time.Time) time.Duration {
+	estimate := scaleDuration(fullHostPenalty, h.getUtilization())
+	held, descriptor := h.holdings[p.version.key], p.request.Version
+	if c.options.IgnoreCache || held != nil && held.freeIdleCount() > 0 {
 		return estimate
 	}
-	held := h.holdings[p.version.key]
-	if held != nil && held.freeIdleCount() > 0 {
-		return estimate
+	estimate += h.estimateCPUDelay(now) + estimateStallTime(held, descriptor)
+	if !isReplica {
+		estimate += scaleDuration(reservedHostPenalty, h.reservedShare)
 	}
-	estimate += restoreTime * time.Duration(1+h.restoringCount+len(h.unacknowledged))
-	if isSparse && (held == nil || !held.used) {
-		estimate += firstUseTime
-	}
-	delivery := c.estimateDeliveryTime(p.request.Version)
+	delivery := c.estimateDeliveryTime(descriptor)
 	switch {
 	case held != nil && held.cached:
 		return estimate
@@ -87,15 +94,60 @@ func (c *Cell) estimateStartTime(h *Host, p *placement, isSparse bool, now time.
 		// A delivery that is overdue is not about to finish, so its remainder has a floor.
 		return estimate + max(delivery-now.Sub(held.arrivingSince), delivery/2)
 	default:
-		return estimate + delivery
+		// Opening a version delays the host's other starts too, by about as much as its first start.
+		return estimate + scaleDuration(delivery+estimateStallTime(nil, descriptor), 1+h.reservedShare) - estimateStallTime(held, descriptor)
 	}
 }
 
+// estimateCPUDelay returns the time that one more restore takes, behind those in progress and beside
+// the first invocations of the sandboxes that started recently.
+func (h *Host) estimateCPUDelay(now time.Time) time.Duration {
+	const idleShare = 1 - saturatedUtilization
+	utilization := h.recentCPU.getRate(now) / float64(h.coreCount)
+	slowdown := 1/max(1-utilization, idleShare) + max(0, utilization-saturatedUtilization)/(idleShare*idleShare)
+	return scaleDuration(startCPUTime, slowdown+float64(h.restoringCount+len(h.unacknowledged))/float64(h.coreCount))
+}
+
+// getMissingShare returns the share of a version's faults that leave the host. h may be nil.
+func (h *holding) getMissingShare() float64 {
+	if h == nil {
+		return 1
+	}
+	missingShare := 1 - float64(h.storedPermille)/1000
+	if h.used && h.cached {
+		return missingShare * usedMissingShare
+	}
+	return missingShare
+}
+
+func getSizeFactor(descriptor *wire.Version) float64 {
+	return min(max(float64(descriptor.StoredBytes)/largeVersionBytes, minSizeFactor), 1)
+}
+
+func estimateStallTime(held *holding, descriptor *wire.Version) time.Duration {
+	uninstalledShare := 1.0
+	if held != nil {
+		uninstalledShare -= float64(held.installedPermille) / 1000
+	}
+	stall := scaleDuration(remoteStallTime, held.getMissingShare()) + scaleDuration(localStallTime, uninstalledShare)
+	return scaleDuration(stall, getSizeFactor(descriptor))
+}
+
+func estimateCPUTime(held *holding, descriptor *wire.Version) time.Duration {
+	if held != nil && held.freeIdleCount() > 0 {
+		return reuseCPUTime
+	}
+	return startCPUTime + scaleDuration(remoteCPUTime, held.getMissingShare()*getSizeFactor(descriptor))
+}
+
 func (c *Cell) estimateDeliveryTime(descriptor *wire.Version) time.Duration {
-	seconds := float64(descriptor.WorkingSetBytes) * 8 / float64(c.options.LinkBitsPerSecond)
-	return deliverySetupTime + time.Duration(seconds*float64(time.Second))
+	return deliverySetupTime + scaleDuration(time.Second, float64(descriptor.WorkingSetBytes)*8/float64(c.options.LinkBitsPerSecond))
 }
 
 func (c *Cell) getMeanUtilization() float64 {
 	return 1 - float64(c.freeSlots)/float64(max(1, c.slots))
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
 }

@@ -24,14 +24,18 @@ const (
 type CellEstimate struct {
 	summary *wire.CellSummary
 	warmth  map[VersionKey]wire.Warmth
+	loads   map[string]loadEstimate // by function
 	// unansweredCount counts requests in flight, and placedCount placements newer than the summary.
 	unansweredCount, placedCount int
 }
 
 // ApplySummary takes in the next summary of a session.
-func (e *CellEstimate) ApplySummary(summary *wire.CellSummary) {
+func (e *CellEstimate) ApplySummary(summary *wire.CellSummary, now time.Time) {
 	if e.warmth == nil {
-		e.warmth = make(map[VersionKey]wire.Warmth)
+		e.warmth, e.loads = make(map[VersionKey]wire.Warmth), make(map[string]loadEstimate)
+	}
+	for function, load := range summary.Loads {
+		e.loads[function] = newLoadEstimate(load, now)
 	}
 	for key, warmth := range summary.Warmth {
 		if warmth == wire.Warmth_WARMTH_COLD {
@@ -78,14 +82,12 @@ func (e *CellEstimate) canRun(v *wire.Version) bool {
 // getLoad orders equally warm cells as estimateStartTime orders hosts.
 func (e *CellEstimate) getLoad() float64 {
 	queuedRestores := float64(int(e.summary.RestoringCount)+e.unansweredCount+e.placedCount) / float64(e.summary.HostCount)
-	return e.getUtilization()*float64(fullHostPenalty) + queuedRestores*float64(restoreTime)
+	return e.getUtilization()*float64(fullHostPenalty) + queuedRestores*float64(startCPUTime/defaultCoreCount)
 }
 
 // Choice is a Fleet's decision: a cell to ask, or a refusal.
 type Choice struct {
 	Cell *CellEstimate
-	// HintCell, if set, lost only because it lacks the version, and should be sent a DemandHint.
-	HintCell *CellEstimate
 
 	RefusalReason string
 	RetryAfter    time.Duration
@@ -98,12 +100,14 @@ type Fleet struct {
 	// Functions that hold their share have their own probe limit, so they cannot use up the others'.
 	limitedProbes, otherProbes *rate.Limiter
 	candidates                 []candidate // reused between calls
+	demand                     demandTracker
 }
 
 type candidate struct {
-	cell      *CellEstimate
-	freeSlots int
-	warmth    wire.Warmth
+	cell *CellEstimate
+	// weight is the cell's free slots, or residentSlots if any cell has those.
+	weight, residentSlots int
+	warmth                wire.Warmth
 }
 
 // NewFleet returns a fleet whose samples come from random.
@@ -111,56 +115,77 @@ func NewFleet(options Options, random *rand.Rand) *Fleet {
 	return &Fleet{
 		options:       options,
 		random:        random,
+		demand:        newDemandTracker(),
 		limitedProbes: rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
 		otherProbes:   rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
 	}
 }
 
-// ChooseCell samples two of cells, weighted by free slots: one among those where the version is
-// warmest, and one among all. The warmer wins unless it is much fuller.
+// ChooseCell samples two of cells: one among those where the version is warmest, and one among all.
+// The warmer wins unless it is much fuller. A version that no cell holds is warmest in its home cell.
 func (f *Fleet) ChooseCell(cells []*CellEstimate, request *wire.PlaceRequest, now time.Time) Choice {
-	key := KeyOf(request.Version.Manifest)
-	warmest := wire.Warmth_WARMTH_COLD
-	f.candidates = f.candidates[:0]
-	for _, cell := range cells {
-		next := candidate{cell: cell, freeSlots: cell.getFreeSlots()}
-		if !request.Accepted && cell.isLimited(request.Version.Function) {
-			next.freeSlots -= int(cell.summary.Headroom)
-		}
-		if next.freeSlots <= 0 || !cell.canRun(request.Version) {
-			continue
-		}
-		if !f.options.IgnoreCache {
-			next.warmth = cell.warmth[key]
-		}
-		warmest = max(warmest, next.warmth)
-		f.candidates = append(f.candidates, next)
-	}
+	f.demand.recordVersion(request.Version, now)
+	warmest := f.listCandidates(cells, request)
 	if len(f.candidates) == 0 {
 		return f.chooseInFullFleet(cells, request, now)
 	}
+	if warmest == wire.Warmth_WARMTH_COLD && !f.options.IgnoreCache {
+		warmest = wire.Warmth_WARMTH_CACHED
+		f.candidates[FindHomeCell(request.Version.Function, len(f.candidates), func(index int) (string, int) {
+			return f.candidates[index].cell.Name(), f.candidates[index].cell.HostCount()
+		})].warmth = warmest
+	}
 
 	warm, other := f.sample(warmest), f.sample(wire.Warmth_WARMTH_COLD)
-	switch {
-	case warm.warmth == other.warmth && other.cell.getLoad() < warm.cell.getLoad(),
-		warm.cell.getUtilization() > other.cell.getUtilization()+cellAffinityCap:
+	if warm.warmth == other.warmth && other.cell.getLoad() < warm.cell.getLoad() ||
+		warm.cell.getUtilization() > other.cell.getUtilization()+cellAffinityCap {
 		return Choice{Cell: other.cell}
-	case warm.warmth == wire.Warmth_WARMTH_CACHED && other.warmth == wire.Warmth_WARMTH_COLD:
-		return Choice{Cell: warm.cell, HintCell: other.cell}
-	default:
-		return Choice{Cell: warm.cell}
 	}
+	return Choice{Cell: warm.cell}
 }
 
-// sample draws a candidate of at least minWarmth, weighted by free slots.
+// listCandidates sets f.candidates to the cells with a slot for request, and returns their highest warmth.
+// While the function's replica sets have free slots, only cells with those or with an idle sandbox count.
+func (f *Fleet) listCandidates(cells []*CellEstimate, request *wire.PlaceRequest) (warmest wire.Warmth) {
+	key, hasResidentSlots := KeyOf(request.Version.Manifest), false
+	f.candidates = f.candidates[:0]
+	for _, cell := range cells {
+		next := candidate{cell: cell, weight: cell.getFreeSlots()}
+		if !request.Accepted && cell.isLimited(request.Version.Function) {
+			next.weight -= int(cell.summary.Headroom)
+		}
+		if next.weight <= 0 || !cell.canRun(request.Version) {
+			continue
+		}
+		if !f.options.IgnoreCache {
+			next.warmth, next.residentSlots = cell.warmth[key], cell.loads[request.Version.Function].residentSlots
+		}
+		warmest, hasResidentSlots = max(warmest, next.warmth), hasResidentSlots || next.residentSlots > 0
+		f.candidates = append(f.candidates, next)
+	}
+	if !hasResidentSlots {
+		return warmest
+	}
+	for index := range f.candidates {
+		c := &f.candidates[index]
+		if c.weight = min(c.weight, c.residentSlots); c.warmth == wire.Warmth_WARMTH_IDLE {
+			c.weight++
+		} else {
+			c.warmth = wire.Warmth_WARMTH_USED
+		}
+	}
+	return max(warmest, wire.Warmth_WARMTH_USED)
+}
+
+// sample draws a candidate of at least minWarmth, by weight.
 func (f *Fleet) sample(minWarmth wire.Warmth) candidate {
 	totalWeight := 0
 	for _, c := range f.candidates {
-		totalWeight += c.freeSlots * countIf(c.warmth >= minWarmth)
+		totalWeight += c.weight * countIf(c.warmth >= minWarmth)
 	}
 	remaining := f.random.IntN(totalWeight)
 	return f.candidates[slices.IndexFunc(f.candidates, func(c candidate) bool {
-		remaining -= c.freeSlots * countIf(c.warmth >= minWarmth)
+		remaining -= c.weight * countIf(c.warmth >= minWarmth)
 		return remaining < 0
 	})]
 }
@@ -174,7 +199,7 @@ func (f *Fleet) chooseInFullFleet(cells []*CellEstimate, request *wire.PlaceRequ
 		}
 		reason = ReasonCPUFeatures
 		if cell.canRun(request.Version) {
-			f.candidates = append(f.candidates, candidate{cell: cell, freeSlots: int(cell.summary.Slots)})
+			f.candidates = append(f.candidates, candidate{cell: cell, weight: int(cell.summary.Slots)})
 		}
 	}
 	if len(f.candidates) == 0 {

@@ -19,7 +19,7 @@ func newEstimate(freeSlots uint32, version *wire.Version, warmth wire.Warmth) *C
 		RetryAfterMs: 300,
 		CpuFeatures:  []uint64{0b1},
 		Warmth:       map[uint64]wire.Warmth{KeyOf(version.Manifest): warmth},
-	})
+	}, time.Time{})
 	return estimate
 }
 
@@ -29,14 +29,12 @@ func TestWarmCellWinsUntilOwnRequestsFillIt(t *testing.T) {
 	request := &wire.PlaceRequest{Version: newTestVersion("a")}
 	warm := newEstimate(1000, request.Version, wire.Warmth_WARMTH_CACHED)
 	cold := newEstimate(1000, request.Version, wire.Warmth_WARMTH_COLD)
-	fleet, hintCount := newTestFleet(), 0
+	fleet := newTestFleet()
 	for cold.unansweredCount == 0 {
 		choice := fleet.ChooseCell([]*CellEstimate{cold, warm}, request, time.Time{})
 		choice.Cell.RecordRequest()
-		hintCount += countIf(choice.HintCell == cold)
 	}
 	require.InDelta(t, cellAffinityCap*1000, warm.unansweredCount, 10)
-	require.Greater(t, hintCount, 100)
 }
 
 func TestFullFleetIsRefusedFromSummaries(t *testing.T) {

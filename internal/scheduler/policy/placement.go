@@ -77,8 +77,8 @@ func (c *Cell) Cancel(cancellation *wire.Cancellation) {
 	}
 }
 
-// Tick hedges and answers overdue placements. The caller repeats it every few milliseconds for as
-// long as NeedsTick is true.
+// Tick hedges and answers overdue placements, and updates the replica sets. The caller repeats it every
+// few milliseconds for as long as NeedsTick is true.
 func (c *Cell) Tick(now time.Time) {
 	for _, p := range c.unanswered {
 		age := now.Sub(p.startedAt)
@@ -96,11 +96,14 @@ func (c *Cell) Tick(now time.Time) {
 		c.refuse(c.queued[0], ReasonNoSlot, now)
 		c.queued = c.queued[1:]
 	}
+	if c.isPlanStale && now.Sub(c.plannedAt) >= minPlanInterval {
+		c.planReplicas(now)
+	}
 }
 
-// NeedsTick reports whether a timeout is pending or the summary is out of date.
+// NeedsTick reports whether a timeout is pending or the summary or the replica sets are out of date.
 func (c *Cell) NeedsTick() bool {
-	return c.changed || len(c.unanswered) > 0 || len(c.queued) > 0
+	return c.changed || c.isPlanStale || len(c.unanswered) > 0 || len(c.queued) > 0
 }
 
 // reserve asks the best host that p has not tried. It returns false if there is none.
@@ -116,15 +119,17 @@ func (c *Cell) reserve(p *placement, now time.Time) bool {
 		p.tried = append(p.tried, h)
 		return c.reserve(p, now)
 	}
+	reservation := &wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version, Peers: c.listPeers(h, p.version)}
+	h.recentCPU.add(estimateCPUTime(h.holdings[p.version.key], p.request.Version).Seconds(), now)
 	c.updateHolding(h, p.version.key, now, func(held *holding) {
 		p.restores = held.freeIdleCount() == 0
 		held.reservingCount++
 	})
 	c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
 	p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)
-	h.commander.Reserve(&wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version})
+	h.commander.Reserve(reservation)
 	if p.restores && len(p.tried) == 1 {
-		c.RecordDemand(p.request.Version, now)
+		c.recordStart(p.version.function, now)
 	}
 	return true
 }

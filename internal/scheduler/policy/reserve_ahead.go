@@ -8,6 +8,10 @@ const (
 	reserveAheadPeriod = 50 * time.Millisecond
 	// reserveAheadShare is the fraction of the spare slots that one placer may hold.
 	reserveAheadShare = 1.0 / 16
+
+	recentWindow = 100 * time.Millisecond
+	// noiseCount is how many nearly simultaneous restores are still taken as chance.
+	noiseCount = 2
 )
 
 // RestoreRate tracks how fast one placer's requests for one version cause restores. Reuses do not

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,11 +20,11 @@ const (
 	maxRetryAfter      = 2 * time.Second
 )
 
-func (v *version) getWarmth(now time.Time) wire.Warmth {
+func (c *Cell) getWarmth(v *version) wire.Warmth {
 	switch {
 	case v.idleCount > 0:
 		return wire.Warmth_WARMTH_IDLE
-	case v.usedCount > 0 && v.isSparse(now):
+	case v.usedCount > 0 && !c.sets[v.function].isInDemand():
 		return wire.Warmth_WARMTH_USED
 	case v.cachedCount > 0:
 		return wire.Warmth_WARMTH_CACHED
@@ -32,7 +33,7 @@ func (v *version) getWarmth(now time.Time) wire.Warmth {
 	}
 }
 
-// TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none
+// TakeSummary returns a summary with the warmth and loads that changed since the previous one, or nil if none
 // is due.
 func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
 	if !c.changed {
@@ -40,20 +41,20 @@ func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
 	}
 	var warmth map[VersionKey]wire.Warmth
 	for key := range c.changedVersions {
-		if v := c.versions[key]; v.getWarmth(now) != v.summarizedWarmth {
+		if v := c.versions[key]; c.getWarmth(v) != v.summarizedWarmth {
 			if warmth == nil {
 				warmth = make(map[VersionKey]wire.Warmth)
 			}
-			v.summarizedWarmth = v.getWarmth(now)
+			v.summarizedWarmth = c.getWarmth(v)
 			warmth[key] = v.summarizedWarmth
 		}
 	}
 	clear(c.changedVersions)
-	if warmth == nil && !c.isNearlyFull() && now.Sub(c.summarizedAt) < relaxedSummaryInterval {
+	if warmth == nil && !c.isSummaryUrgent && !c.isNearlyFull() && now.Sub(c.summarizedAt) < relaxedSummaryInterval {
 		return nil
 	}
-	c.changed, c.summarizedAt = false, now
-	return c.summarize(warmth, now)
+	c.changed, c.isSummaryUrgent, c.summarizedAt = false, false, now
+	return c.summarize(warmth, c.takeChangedLoads(now), now)
 }
 
 // GetCompleteSummary returns the first summary of a placer session, to which those from TakeSummary
@@ -65,10 +66,14 @@ func (c *Cell) GetCompleteSummary(now time.Time) *wire.CellSummary {
 			warmth[key] = v.summarizedWarmth
 		}
 	}
-	return c.summarize(warmth, now)
+	loads := make(map[string]*wire.FunctionLoad)
+	for function, u := range c.usages {
+		loads[function] = u.getSummarizedLoad(now)
+	}
+	return c.summarize(warmth, loads, now)
 }
 
-func (c *Cell) summarize(warmth map[VersionKey]wire.Warmth, now time.Time) *wire.CellSummary {
+func (c *Cell) summarize(warmth map[VersionKey]wire.Warmth, loads map[string]*wire.FunctionLoad, now time.Time) *wire.CellSummary {
 	summary := &wire.CellSummary{
 		Cell:         c.name,
 		HostCount:    uint32(len(c.hosts)),
@@ -77,6 +82,7 @@ func (c *Cell) summarize(warmth map[VersionKey]wire.Warmth, now time.Time) *wire
 		RetryAfterMs: uint32(c.estimateRetryAfter(now).Milliseconds()),
 		Headroom:     uint32(c.fairness.getHeadroom(c.slots, now)),
 		Warmth:       warmth,
+		Loads:        loads,
 	}
 	if c.isNearlyFull() {
 		summary.LimitedFunctions = c.fairness.listLimited(c.slots, now)
@@ -102,9 +108,14 @@ func (c *Cell) estimateRetryAfter(now time.Time) time.Duration {
 // while. The caller runs it every few seconds.
 func (c *Cell) RemoveInactive(now time.Time) {
 	c.fairness.removeInactive(now)
+	maps.DeleteFunc(c.usages, func(_ string, u *usage) bool { return u.isInactive(now) })
+	for _, h := range c.hosts {
+		h.releaseFillWaiters(func(waiter fillWaiter) bool { return now.After(waiter.deadline) })
+	}
+	c.isPlanStale = len(c.sets) > 0
 	for key, v := range c.versions {
 		_, isChanged := c.changedVersions[key]
-		if v.holderCount == 0 && !isChanged && v.demand.sustained.getCount(now) < 0.1 {
+		if v.holderCount == 0 && !isChanged {
 			delete(c.versions, key)
 		}
 	}

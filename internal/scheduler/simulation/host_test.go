@@ -9,30 +9,56 @@ import (
 )
 
 const (
-	slotsPerHost      = 25
-	restoreTime       = 3 * time.Millisecond
+	coreCount         = 2
+	restoreTime       = 5 * time.Millisecond
 	deliverySetupTime = 5 * time.Millisecond
 	linkTimePerByte   = 8 * time.Nanosecond
-	cacheBytes        = 256 << 20
+	// workingSetCPUPerByte covers receiving a byte and the new page that holds it.
+	workingSetCPUPerByte = 10 * time.Nanosecond
+	cacheBytes           = 256 << 20
+	residencyBytes       = 2 << 30
 )
 
 // host models one host. It implements policy.Commander, with the network delay.
 type host struct {
 	*world
-	busyCount, restoringCount int
-	cpuFreeAt, linkFreeAt     time.Duration
-	holdings                  map[*wire.Version]*holding
+	restoringCount int
+	running        []*invocation
+	coreFreeAt     [coreCount]time.Duration
+	linkFreeAt     time.Duration
+	holdings       map[*wire.Version]*holding
 	// idle holds one entry for each idle sandbox, and cached each working set, both oldest first.
 	idle, cached []*wire.Version
 	cachedBytes  uint64
-	// report is nil when no scheduler listens.
-	report func(*wire.HostReport)
+	// fetching and installing hold the versions whose fills are in those stages.
+	fetching, installing []*wire.Version
+	isDead               bool
+	// report and disconnect are nil when no scheduler listens.
+	report     func(*wire.HostReport)
+	disconnect func()
 }
 
 type holding struct {
-	busyCount, idleCount int
-	cached               bool
-	waiters              []func()
+	busyCount, idleCount, runCount int
+	cached, isFilled               bool
+	// storedFraction and installedFraction are shares of the version's bytes.
+	storedFraction, installedFraction float64
+	waiters                           []func()
+}
+
+// useCPU calls done when the first core to become free has run for duration.
+func (h *host) useCPU(duration time.Duration, done func()) {
+	core := &h.coreFreeAt[slices.Index(h.coreFreeAt[:], slices.Min(h.coreFreeAt[:]))]
+	*core = max(*core, h.elapsed) + duration
+	h.schedule(*core-h.elapsed, done)
+}
+
+// crash returns the invocations that were running.
+func (h *host) crash() []*invocation {
+	if h.isDead = true; h.disconnect != nil {
+		h.disconnect()
+	}
+	return h.running
 }
 
 func (h *host) Reserve(reservation *wire.Reservation) {
@@ -48,6 +74,9 @@ func (h *host) CancelReservation(uint64) { panic("unexpected cancellation") }
 func (h *host) Prefetch(prefetch *wire.Prefetch) {
 	h.schedule(networkDelay, func() {
 		h.load(prefetch.Version, func() {
+			if prefetch.Fill {
+				h.fill(prefetch.Version)
+			}
 			h.sendReport(prefetch.Version, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}}})
 		})
 	})
@@ -62,29 +91,28 @@ func (h *host) getHolding(version *wire.Version) *holding {
 
 // start runs an invocation, or returns false if every slot is busy.
 func (h *host) start(call *invocation) bool {
-	if h.busyCount == slotsPerHost {
+	if h.isDead || len(h.running) == h.slotsPerHost {
 		h.rejectedCount++
 		return false
 	}
 	held := h.getHolding(call.version)
-	h.busyCount++
+	h.running = append(h.running, call)
 	held.busyCount++
 	if held.idleCount > 0 {
 		h.removeIdle(slices.Index(h.idle, call.version))
-		h.runHandler(call)
+		h.runHandler(call, reusedHandlerCPUTime)
 		return true
 	}
-	if h.busyCount+len(h.idle) > slotsPerHost {
+	if len(h.running)+len(h.idle) > h.slotsPerHost {
 		h.sendReport(h.removeIdle(0), &wire.HostReport{})
 	}
 	call.wasCold = !held.cached
 	h.restoringCount++
 	h.load(call.version, func() {
-		h.cpuFreeAt = max(h.cpuFreeAt, h.elapsed) + restoreTime
-		h.schedule(h.cpuFreeAt-h.elapsed, func() {
+		h.useCPU(restoreTime, func() {
 			h.restoringCount--
 			h.sendReport(call.version, &wire.HostReport{})
-			h.runHandler(call)
+			h.runHandler(call, firstHandlerCPUTime)
 		})
 	})
 	return true
@@ -97,14 +125,18 @@ func (h *host) removeIdle(index int) *wire.Version {
 	return version
 }
 
-func (h *host) runHandler(call *invocation) {
+func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 	call.latency = h.elapsed - call.arrivedAt
-	h.schedule(call.duration, func() {
-		h.busyCount--
-		h.holdings[call.version].busyCount--
-		h.holdings[call.version].idleCount++
-		h.idle = append(h.idle, call.version)
-		h.sendReport(call.version, &wire.HostReport{})
+	h.runFaults(call, cpuTime, func() {
+		call.overhead = h.elapsed - call.arrivedAt
+		h.schedule(call.duration, func() {
+			index := slices.Index(h.running, call)
+			h.running = slices.Delete(h.running, index, index+1)
+			h.holdings[call.version].busyCount--
+			h.holdings[call.version].idleCount++
+			h.idle = append(h.idle, call.version)
+			h.sendReport(call.version, &wire.HostReport{})
+		})
 	})
 }
 
@@ -122,25 +154,27 @@ func (h *host) load(version *wire.Version, done func()) {
 	h.deliveredBytes += version.WorkingSetBytes
 	h.holders[version] = append(h.holders[version], h)
 	h.linkFreeAt = max(h.linkFreeAt, h.elapsed+deliverySetupTime) + time.Duration(version.WorkingSetBytes)*linkTimePerByte
-	h.schedule(h.linkFreeAt-h.elapsed, func() {
+	arrivedAt := h.linkFreeAt
+	finish := func() {
 		h.addToCache(version)
 		waiters := held.waiters
 		held.waiters = nil
 		for _, waiter := range waiters {
 			waiter()
 		}
-	})
+	}
+	h.useCPU(time.Duration(version.WorkingSetBytes)*workingSetCPUPerByte, func() { h.schedule(max(0, arrivedAt-h.elapsed), finish) })
 }
 
-// addToCache evicts the least recently restored working sets that no sandbox is running.
+// addToCache evicts the least recently restored working sets that are neither running nor filled.
 func (h *host) addToCache(version *wire.Version) {
 	h.cachedBytes += version.WorkingSetBytes
 	h.cached = slices.DeleteFunc(h.cached, func(old *wire.Version) bool {
-		if h.cachedBytes <= cacheBytes || h.holdings[old].busyCount > 0 {
+		if h.cachedBytes <= cacheBytes || h.holdings[old].busyCount > 0 || h.holdings[old].isFilled {
 			return false
 		}
 		h.cachedBytes -= old.WorkingSetBytes
-		h.holdings[old].cached = false
+		h.holdings[old].cached, h.holdings[old].runCount = false, 0
 		h.holders[old] = slices.DeleteFunc(h.holders[old], func(other *host) bool { return other == h })
 		h.sendReport(old, &wire.HostReport{})
 		return true
@@ -155,13 +189,22 @@ func (h *host) sendReport(version *wire.Version, report *wire.HostReport) {
 		return
 	}
 	held := h.getHolding(version)
-	report.Load = &wire.HostLoad{BusyCount: uint32(h.busyCount), RestoringCount: uint32(h.restoringCount)}
+	report.Load = &wire.HostLoad{
+		BusyCount: uint32(len(h.running)), RestoringCount: uint32(h.restoringCount), CoreCount: coreCount, ResidencyBytes: residencyBytes,
+	}
 	report.Versions = []*wire.VersionReport{{
 		Key:       policy.KeyOf(version.Manifest),
 		BusyCount: uint32(held.busyCount),
 		IdleCount: uint32(held.idleCount),
 		Cached:    held.cached,
 		Loading:   len(held.waiters) > 0,
+
+		StoredPermille:    uint32(1000 * weighByUse(held.storedFraction)),
+		InstalledPermille: uint32(1000 * weighByUse(held.installedFraction)),
 	}}
-	h.schedule(networkDelay, func() { h.report(report) })
+	h.schedule(networkDelay, func() {
+		if !h.isDead {
+			h.report(report)
+		}
+	})
 }

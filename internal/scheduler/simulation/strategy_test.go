@@ -24,23 +24,34 @@ type strategy func(*world) (place func(*invocation))
 type production struct {
 	*world
 	cells   map[string]*policy.Cell
-	placers []placer
+	placers []*placer
 }
 
 type placer struct {
 	fleet     *policy.Fleet
 	estimates []*policy.CellEstimate
+	// nextDemandAt is the earliest time of the next report, which isDemandPending says is scheduled.
+	nextDemandAt    time.Duration
+	isDemandPending bool
 }
 
 func newProductionStrategy(options policy.Options) strategy {
 	return func(w *world) func(*invocation) {
 		p := &production{world: w, cells: make(map[string]*policy.Cell)}
 		for range placerCount {
-			p.placers = append(p.placers, placer{fleet: policy.NewFleet(options, w.random)})
+			p.placers = append(p.placers, &placer{fleet: policy.NewFleet(options, w.random)})
 		}
 		for hosts := range slices.Chunk(w.hosts, cellSize) {
 			p.addCell(hosts, options)
 		}
+		var refresh func()
+		refresh = func() {
+			for _, each := range p.placers {
+				p.scheduleDemand(each)
+			}
+			p.schedule(policy.DemandRefreshInterval, refresh)
+		}
+		refresh()
 		return func(call *invocation) { p.place(call, p.placers[w.random.IntN(placerCount)], nil) }
 	}
 }
@@ -51,8 +62,9 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 	cell := policy.NewCell(name, options)
 	p.cells[name] = cell
 	for _, h := range hosts {
-		session := cell.AddHost(&wire.Member{Slots: slotsPerHost}, h)
+		session := cell.AddHost(&wire.Member{Slots: uint32(p.slotsPerHost)}, h)
 		h.report = func(report *wire.HostReport) { cell.ApplyReport(session, report, p.getTime()) }
+		h.disconnect = func() { cell.RemoveHost(session, p.getTime()) }
 		h.report(&wire.HostReport{})
 	}
 	for i := range p.placers {
@@ -64,7 +76,10 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 		if summary := cell.TakeSummary(p.getTime()); summary != nil {
 			p.schedule(networkDelay, func() {
 				for _, each := range p.placers {
-					each.estimates[index].ApplySummary(summary)
+					each.estimates[index].ApplySummary(summary, p.getTime())
+					if len(summary.Loads) > 0 {
+						p.scheduleDemand(each)
+					}
 				}
 			})
 		}
@@ -73,18 +88,41 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 	tick()
 }
 
-func (p *production) place(call *invocation, from placer, refused []*policy.CellEstimate) {
+func (p *production) scheduleDemand(from *placer) {
+	if from.isDemandPending {
+		return
+	}
+	from.isDemandPending = true
+	p.schedule(max(0, from.nextDemandAt-p.elapsed), func() {
+		demand, delay := from.fleet.TakeDemand(from.estimates, p.getTime())
+		from.isDemandPending, from.nextDemandAt = false, p.elapsed+delay
+		if demand == nil {
+			return
+		}
+		p.demandReportCount++
+		p.schedule(networkDelay, func() {
+			for _, cell := range p.cells {
+				cell.ApplyDemand(demand, p.getTime())
+			}
+		})
+	})
+}
+
+func (p *production) place(call *invocation, from *placer, refused []*policy.CellEstimate) {
 	estimates := from.estimates
 	if len(refused) > 0 {
 		estimates = slices.DeleteFunc(slices.Clone(estimates), func(e *policy.CellEstimate) bool { return slices.Contains(refused, e) })
 	}
-	request := &wire.PlaceRequest{Version: call.version, ReservationId: call.id}
+	request := &wire.PlaceRequest{Version: call.version, ReservationId: call.id, Accepted: call.isRerun}
 	choice := from.fleet.ChooseCell(estimates, request, p.getTime())
 	if choice.Cell == nil || len(refused) == maxProbes {
 		return
 	}
 	choice.Cell.RecordRequest()
 	reply := func(response *wire.PlaceResponse) {
+		if response.Queued {
+			return
+		}
 		p.schedule(networkDelay, func() {
 			choice.Cell.RecordResponse(response)
 			if response.Placement == nil {
@@ -92,12 +130,7 @@ func (p *production) place(call *invocation, from placer, refused []*policy.Cell
 			}
 		})
 	}
-	p.schedule(networkDelay, func() {
-		p.cells[choice.Cell.Name()].Place(request, reply, p.getTime())
-		if choice.HintCell != nil {
-			p.cells[choice.HintCell.Name()].RecordDemand(call.version, p.getTime())
-		}
-	})
+	p.schedule(networkDelay, func() { p.cells[choice.Cell.Name()].Place(request, reply, p.getTime()) })
 }
 
 // newGreedyStrategy sends each version to its least loaded holder with a free slot, in a view that all
@@ -121,7 +154,7 @@ func newGreedyStrategy(w *world) func(*invocation) {
 	}
 	return func(call *invocation) {
 		if holders := w.holders[call.version]; best[call.version] == nil && len(holders) > 0 {
-			best[call.version] = slices.MinFunc(holders, func(a, b *host) int { return a.busyCount - b.busyCount })
+			best[call.version] = slices.MinFunc(holders, func(a, b *host) int { return len(a.running) - len(b.running) })
 		}
 		target := best[call.version]
 		if target == nil {

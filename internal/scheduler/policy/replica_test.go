@@ -1,0 +1,273 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// reportDemand applies a placer's report with the running sandboxes of each version, and runs the plan.
+func (f *fixture) reportDemand(busyCounts map[*wire.Version]uint32) {
+	demand := &wire.FleetDemand{Slots: uint32(f.cell.slots)}
+	for version, busyCount := range busyCounts {
+		demand.Functions = append(demand.Functions, &wire.FunctionDemand{Function: version.Function, BusyCount: busyCount, Version: version})
+	}
+	f.cell.ApplyDemand(demand, f.now)
+	f.advance(minPlanInterval)
+}
+
+// listFilling returns the hosts that have been sent a fill of version.
+func (f *fixture) listFilling(version *wire.Version) []*testHost {
+	return slices.DeleteFunc(slices.Clone(f.hosts), func(h *testHost) bool {
+		return !slices.ContainsFunc(h.prefetches, func(p *wire.Prefetch) bool { return p.Fill && p.Version == version })
+	})
+}
+
+// answerPrefetches reports every prefetch so far as done, with storedPermille of each fill.
+func (h *testHost) answerPrefetches(storedPermille uint32) {
+	for _, prefetch := range h.prefetches {
+		if prefetch.Fill {
+			h.storedPermille[string(prefetch.Version.Manifest)] = storedPermille
+		}
+		h.fixture.cell.ApplyReport(h.session, &wire.HostReport{
+			Load:            &wire.HostLoad{BusyCount: uint32(len(h.running)), ResidencyBytes: h.residencyBytes},
+			Versions:        []*wire.VersionReport{h.describe(prefetch.Version)},
+			PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}},
+		}, h.fixture.now)
+	}
+}
+
+func (f *fixture) finishFills() {
+	for _, h := range f.hosts {
+		h.answerPrefetches(1000)
+	}
+}
+
+func TestSetIsCappedAtTheSurgeAndSharedInProportion(t *testing.T) {
+	a, b := newTestVersion("a"), newTestVersion("b")
+	f := newFixture(64, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 10})
+	require.Len(t, f.listFilling(a), 10)
+
+	f.reportDemand(map[*wire.Version]uint32{a: 300, b: 100})
+	require.Len(t, f.listFilling(a), 48)
+	require.Len(t, f.listFilling(b), 16)
+	require.EqualValues(t, 64, f.cell.Counters.DeliveredAhead, "each host fills one version")
+}
+
+func TestNoiseInDemandCausesNoFill(t *testing.T) {
+	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(64, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 100, b: 100})
+	f.finishFills()
+	for second := range uint32(300) {
+		noise := second * 7 % 25
+		f.reportDemand(map[*wire.Version]uint32{a: 88 + noise, b: 112 - noise})
+		f.finishFills()
+		f.advance(time.Second)
+	}
+	require.EqualValues(t, 64, f.cell.Counters.DeliveredAhead)
+	require.InDelta(t, 300*time.Second/fillRepeatInterval, len(f.hosts[0].prefetches), 1, "the command is repeated")
+}
+
+func TestNewDemandTakesHostsFromASetWithASurplus(t *testing.T) {
+	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(40, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 1000})
+	f.finishFills()
+	f.reportDemand(map[*wire.Version]uint32{a: 1000, b: 1000})
+	f.finishFills()
+	require.InDelta(t, 20, len(f.listFilling(b)), 3)
+	for range 100 {
+		f.place(a)
+	}
+	for _, h := range f.listFilling(b) {
+		require.Empty(t, h.running, "a host that has left a set keeps its slots for the new one")
+	}
+}
+
+func TestSetShrinksSlowlyAndEnds(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(40, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 40})
+	for range shrinkDelay / time.Second {
+		require.Len(t, f.cell.sets["a"].replicas, 40)
+		f.advance(time.Second)
+		f.reportDemand(map[*wire.Version]uint32{a: 10})
+	}
+	require.Len(t, f.cell.sets["a"].replicas, 10)
+
+	f.advance(2 * shrinkDelay)
+	f.cell.RemoveInactive(f.now)
+	f.advance(0)
+	require.Empty(t, f.cell.sets)
+}
+
+func TestLostAndFailedReplicasAreReplaced(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(10, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 5})
+	members := f.listFilling(a)
+	f.cell.RemoveHost(members[0].session, f.now)
+	f.cell.SetDraining(members[1].session, true)
+	f.cell.ApplyReport(members[2].session, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: members[2].prefetches[0].Id}}}, f.now)
+	f.reportDemand(map[*wire.Version]uint32{a: 5})
+	require.Len(t, f.listFilling(a), 8)
+}
+
+func TestReplicaThatDropsItsVersionIsFilledAgain(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(1, 200)
+	f.reportDemand(map[*wire.Version]uint32{a: 5})
+	f.finishFills()
+	f.hosts[0].report(nil, &wire.VersionReport{Key: KeyOf(a.Manifest)})
+	f.advance(prefetchBackoff)
+	f.reportDemand(map[*wire.Version]uint32{a: 5})
+	require.Len(t, f.hosts[0].prefetches, 2)
+}
+
+func TestNewSchedulerAdoptsTheResidentHosts(t *testing.T) {
+	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(8, 200)
+	for index, h := range f.hosts {
+		version := []*wire.Version{a, b}[index%2]
+		h.storedPermille[string(version.Manifest)] = 1000
+		h.report(nil, h.describe(version))
+	}
+	f.reportDemand(map[*wire.Version]uint32{a: 100, b: 100})
+	require.Equal(t, []*testHost{f.hosts[0], f.hosts[2], f.hosts[4], f.hosts[6]}, f.listFilling(a))
+	require.Len(t, f.listFilling(b), 4)
+}
+
+func TestSetsStayWithinResidencyBytes(t *testing.T) {
+	f, demand := newFixture(1, 200), make(map[*wire.Version]uint32)
+	f.hosts[0].residencyBytes = 1 << 30
+	f.hosts[0].report(nil)
+	for _, name := range []string{"a", "b", "c"} {
+		demand[newTestVersion(name)] = 10
+		f.place(newTestVersion(name))
+	}
+	f.reportDemand(demand)
+	require.Len(t, f.hosts[0].prefetches, 2)
+	require.NotNil(t, f.place(newTestVersion("c")).Placement)
+}
+
+func TestResidentHostsFillUpBeforeAnotherIsOpened(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(10, 20)
+	for _, h := range f.hosts[:2] {
+		h.storedPermille[string(a.Manifest)] = 1000
+		h.report(nil, h.describe(a))
+	}
+	for range 41 {
+		require.NotNil(t, f.place(a).Placement)
+		f.advance(10 * time.Millisecond)
+	}
+	require.Len(t, f.hosts[0].running, 20)
+	require.Len(t, f.hosts[1].running, 20)
+}
+
+func TestStartsLeaveAResidentHostThatLacksTheCPU(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(4, 1000)
+	f.hosts[0].storedPermille[string(a.Manifest)] = 1000
+	f.hosts[0].report(nil, f.hosts[0].describe(a))
+	for range 200 {
+		f.place(a)
+		f.advance(time.Millisecond)
+	}
+	require.InDelta(t, 125, len(f.hosts[0].running), 50)
+}
+
+func TestCrowdedSetGrowsBeforeItIsFull(t *testing.T) {
+	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(4, 50)
+	f.reportDemand(map[*wire.Version]uint32{a: 100, b: 100})
+	f.finishFills()
+	for range 85 {
+		f.place(a)
+		f.advance(10 * time.Millisecond)
+	}
+	f.reportDemand(map[*wire.Version]uint32{a: 100, b: 100})
+	require.Len(t, f.listFilling(a), 3)
+}
+
+func TestSparseVersionStaysOnOneHostOutsideTheSets(t *testing.T) {
+	hot, sparse, f := newTestVersion("hot"), newTestVersion("sparse"), newFixture(6, 200)
+	f.reportDemand(map[*wire.Version]uint32{hot: 5})
+	for range 4 {
+		f.place(sparse)
+		f.advance(time.Second)
+	}
+	outside := slices.IndexFunc(f.hosts, func(h *testHost) bool { return len(h.prefetches) == 0 })
+	require.Len(t, f.hosts[outside].running, 4)
+	require.Equal(t, wire.Warmth_WARMTH_USED, f.cell.TakeSummary(f.now).Warmth[KeyOf(sparse.Manifest)])
+}
+
+func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(3, 1)
+	first := f.hosts[f.place(a).Placement.HostEpoch-1]
+	f.submit(&wire.PlaceRequest{Version: a})
+	f.reportDemand(map[*wire.Version]uint32{a: 5})
+	reserved := f.hosts[slices.IndexFunc(f.hosts, func(h *testHost) bool { return len(h.received) > 0 })]
+	filled := f.hosts[slices.IndexFunc(f.hosts, func(h *testHost) bool { return h != first && h != reserved })]
+	require.Equal(t, []string{first.session.member.Address}, reserved.received[0].Peers)
+	require.Equal(t, []string{first.session.member.Address}, filled.prefetches[0].Peers)
+	require.Empty(t, first.prefetches[0].Peers)
+}
+
+func TestFirstDeployOpensOneHostOfTheHomeCell(t *testing.T) {
+	f, request := newFixture(8, 10), &wire.PreseedRequest{Version: newTestVersion("a")}
+	require.Zero(t, f.cell.Preseed(request, false, func() {}, f.now))
+	require.Equal(t, 1, f.cell.Preseed(request, true, func() {}, f.now))
+	require.True(t, f.hosts[0].prefetches[0].Retain)
+	require.False(t, f.hosts[0].prefetches[0].Fill)
+}
+
+func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
+	f, previous, next := newFixture(8, 200), newTestVersion("v1"), newTestVersion("v2")
+	next.Function, next.Generation = previous.Function, 2
+	f.reportDemand(map[*wire.Version]uint32{previous: 5})
+	f.finishFills()
+	members, doneCount := f.listFilling(previous), 0
+	f.hosts[7].report(nil, &wire.VersionReport{Key: KeyOf(previous.Manifest), Cached: true, IdleCount: 1})
+	built := newTestVersion("v2")
+	built.Function = previous.Function
+	request := &wire.PreseedRequest{Version: built, PreviousManifest: previous.Manifest}
+	require.Equal(t, 6, f.cell.Preseed(request, false, func() { doneCount++ }, f.now))
+	require.Equal(t, members, f.listFilling(built))
+
+	for _, h := range f.hosts {
+		h.answerPrefetches(100)
+	}
+	require.Equal(t, 1, doneCount, "only the host outside the set is done with the working set")
+	members[0].answerPrefetches(1000)
+	f.cell.RemoveHost(members[1].session, f.now)
+	require.Equal(t, 3, doneCount)
+	f.cell.RemoveInactive(f.now.Add(PreseedTimeout + time.Second))
+	require.Equal(t, 6, doneCount)
+
+	f.place(next)
+	f.advance(minPlanInterval)
+	require.Len(t, f.listFilling(next), 5, "the set follows the committed version")
+}
+
+func TestPrewarmedFunctionsGetSeparateFilledHosts(t *testing.T) {
+	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(10, 100)
+	for _, version := range []*wire.Version{a, b} {
+		require.Equal(t, 4, f.cell.Prewarm(&wire.PrewarmCellRequest{Version: version, SandboxCount: 200}, func(int) {}, f.now))
+		f.advance(minPlanInterval)
+		require.Len(t, f.listFilling(version), 4)
+	}
+	for _, h := range f.listFilling(a) {
+		require.EqualValues(t, 50, h.prefetches[0].SandboxCount)
+		require.NotContains(t, f.listFilling(b), h)
+	}
+}
+
+func TestStatusShowsSharesAndRecentEvictions(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(1, 10)
+	f.cell.ApplyReport(f.hosts[0].session, &wire.HostReport{
+		Load:     &wire.HostLoad{EvictedOwnedBytes: 1},
+		Versions: []*wire.VersionReport{{Key: KeyOf(a.Manifest), StoredPermille: 800, InstalledPermille: 300}},
+	}, f.now)
+	status := f.cell.DescribeHosts(a.Manifest, f.now)[0]
+	require.Equal(t, []uint32{800, 300}, []uint32{status.StoredPermille, status.InstalledPermille})
+	require.True(t, status.IsEvictingOwnedChunks)
+	require.False(t, f.cell.DescribeHosts(nil, f.now.Add(evictionNoticePeriod))[0].IsEvictingOwnedChunks)
+}
