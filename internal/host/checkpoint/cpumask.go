@@ -76,7 +76,7 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		if err := thread.StepToSyscallStop(); err != nil {
 			return err
 		}
-		if err := errors.Join(m.trapCPUID(thread), m.Entropy.Reset(thread)); err != nil {
+		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), m.Entropy.Reset(thread)); err != nil {
 			return err
 		}
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
@@ -103,15 +103,20 @@ func CanMaskCPU() bool {
 	return errno == 0
 }
 
-func (m *CPUMask) trapCPUID(thread *tracee.Thread) error {
+// injectSyscall makes a stopped thread run one system call, and leaves its registers as they were.
+func injectSyscall(thread *tracee.Thread, number int, args ...uint64) error {
 	address, err := findSyscallInstruction(thread.ID)
 	if err != nil {
 		return errors.Join(err, thread.Interrupt()) // adds ErrExited if the thread is gone
 	}
-	err = thread.Borrow(func(*unix.PtraceRegs) error {
-		_, err := thread.Syscall(address, unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
+	return thread.Borrow(func(*unix.PtraceRegs) error {
+		_, err := thread.Syscall(address, number, args...)
 		return err
 	})
+}
+
+func (m *CPUMask) trapCPUID(thread *tracee.Thread) error {
+	err := injectSyscall(thread, unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
 	if errors.Is(err, unix.ENODEV) {
 		m.features = cpufeature.Detect()
 		return nil
