@@ -13,6 +13,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable
+from time import time_ns
 from typing import Any, NoReturn
 
 import snapshot_restore_py
@@ -32,6 +33,7 @@ _WARM_UP_REPLY = (
 )
 
 _request_id = ""
+_entered_ns = 0
 
 
 class PlatformError(Exception):
@@ -87,11 +89,13 @@ def load_handler(name: str) -> Handler:
 
 def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
     """Return the encoded result of the handler for one event."""
+    global _entered_ns
     try:
         event = decode_json(body) if body else {}
         context = LambdaContext(_request_id, head)
     except (ValueError, AttributeError, RecursionError) as error:
         raise PlatformError("Runtime.UnmarshalError", f"Unable to unmarshal input: {error}") from None
+    _entered_ns = time_ns()
     result = run_dry(handler, event, context) if b"\r\nBurst-Dry-Run: " in head else handler(event, context)
     if isinstance(result, bytes):
         return result
@@ -108,11 +112,12 @@ def run_invocation(client: Client, handler: Handler) -> None:
     raw_id = get_header(head, b"\r\nLambda-Runtime-Aws-Request-Id: ")
     _request_id = raw_id.decode(errors="replace")
     try:
-        request = format_post(b"/invocation/%b/response" % raw_id, call_handler(handler, head, body))
+        action, result = b"response", call_handler(handler, head, body)
     except Exception as error:
-        request = format_post(b"/invocation/%b/error" % raw_id, report_error(error))
+        action, result = b"error", report_error(error)
     flush_output()
-    client.send(request + INVOCATION_NEXT)
+    headers = b"Burst-Entered-Unix-Us: %d\r\n" % (_entered_ns // 1000)
+    client.send(format_post(b"/invocation/%b/%b" % (raw_id, action), result, headers) + INVOCATION_NEXT)
     client.receive_reply()
 
 

@@ -15,9 +15,9 @@ RESTORE_NEXT = b"GET " + _PREFIX + b"/restore/next HTTP/1.1\r\n\r\n"
 INVOCATION_NEXT = b"GET " + _PREFIX + b"/invocation/next HTTP/1.1\r\n\r\n"
 
 
-def format_post(path: bytes, body: bytes) -> bytes:
-    """Return a POST request for a path under the Runtime API's prefix."""
-    return b"POST %b%b HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (_PREFIX, path, len(body), body)
+def format_post(path: bytes, body: bytes, headers: bytes = b"") -> bytes:
+    """Return a POST request for a path under the Runtime API's prefix. Each of headers ends in a line break."""
+    return b"POST %b%b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n%b" % (_PREFIX, path, headers, len(body), body)
 
 
 def get_header(head: bytes, marker: bytes) -> bytes:

@@ -15,8 +15,9 @@ const BUFFER_BYTES = 16 * 1024;
 const RESTORE_NEXT = `GET ${PREFIX}/restore/next HTTP/1.1\r\n\r\n`;
 const INVOCATION_NEXT = `GET ${PREFIX}/invocation/next HTTP/1.1\r\n\r\n`;
 
-function formatPost(path, body) {
-  return `POST ${PREFIX}${path} HTTP/1.1\r\nContent-Length: ${Buffer.byteLength(body)}\r\n\r\n${body}`;
+/** Each of headers ends in a line break. */
+function formatPost(path, body, headers = "") {
+  return `POST ${PREFIX}${path} HTTP/1.1\r\n${headers}Content-Length: ${Buffer.byteLength(body)}\r\n\r\n${body}`;
 }
 
 /** Returns the value after marker, a line break and a header name, or undefined. */

@@ -12,6 +12,8 @@ const memoryLimitInMB = process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE;
 const logGroupName = process.env.AWS_LAMBDA_LOG_GROUP_NAME;
 const logStreamName = process.env.AWS_LAMBDA_LOG_STREAM_NAME;
 
+const { now } = Date; // the function may replace it
+
 const HANDLER_RECEIVER = {}; // `this` in a handler is an object on Lambda
 
 function parseJSON(text) {
@@ -37,6 +39,7 @@ class Invocation {
   #isSettled = false;
   #resultAtDrain = null;
   #cancelWait;
+  #enteredMs = 0;
 
   /** reply carries the event. onSettled receives the request that posts the result. */
   constructor(reply, onSettled) {
@@ -57,7 +60,9 @@ class Invocation {
       }
       const context = this.#createContext(complete);
       const callback = (error, value) => complete(error, value, context.callbackWaitsForEmptyEventLoop);
-      const result = handler.call(HANDLER_RECEIVER, body === "" ? {} : parseJSON(body), context, callback);
+      const event = body === "" ? {} : parseJSON(body);
+      this.#enteredMs = now();
+      const result = handler.call(HANDLER_RECEIVER, event, context, callback);
       if (typeof result?.then === "function") {
         result.then(context.succeed, HAS_NODE_24_RULES ? (error) => this.#throw(error) : context.fail);
       } else if (handler.length < 3 && !isHandle(result) && (result !== undefined || HAS_NODE_24_RULES)) {
@@ -135,7 +140,7 @@ class Invocation {
     if (!this.#isSettled) {
       this.#isSettled = this.#hasOutcome = true;
       this.#cancelWait?.();
-      this.#onSettled(formatPost(`/invocation/${this.#id}/${action}`, body));
+      this.#onSettled(formatPost(`/invocation/${this.#id}/${action}`, body, `Burst-Entered-Unix-Us: ${this.#enteredMs}000\r\n`));
     }
   }
 

@@ -65,7 +65,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		t.outcomes.WithLabelValues("restore").Inc()
 	}
 	offset := t.config.Clock.Offset()
-	r.startedUnixNs.CompareAndSwap(0, result.DeliveredAt.Add(offset).UnixNano())
+	r.startedUnixNs.Store(result.EnteredAt.Add(offset).UnixNano())
 	outcome.Result = &wire.Result{
 		Body: result.Body, FunctionError: result.FunctionError, LogTail: result.LogTail,
 		Host: t.config.Name, Attempt: request.Attempt, Reused: isReused,

@@ -53,7 +53,7 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	invocation.OnDelivered(deliveredAt)
 	select {
 	case <-time.After(handlerTime):
-		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, Reusable: true}, nil
+		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true}, nil
 	case <-s.exited.Done():
 		return runtimeapi.Result{}, errors.New("sandbox was killed")
 	}

@@ -9,13 +9,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 )
 
 const (
 	pathPrefix = "/2018-06-01/runtime"
 
 	errorTypeHeader  = "Lambda-Runtime-Function-Error-Type"
+	enteredHeader    = "Burst-Entered-Unix-Us"
 	errorBodyTrailer = "Lambda-Runtime-Function-Error-Body"
 
 	// maxHeaderBytes admits the 1 MiB X-Ray header that aws-lambda-go may send.
@@ -164,7 +167,10 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 	case isTooLarge:
 		return s.acceptResult(id, newErrorResult(ErrorTypeResponseTooLarge, "%s", tooLargeMessage), replyTooLarge)
 	default:
-		return s.acceptResult(id, parseResult(request, action == "error", body), replyAccepted)
+		result := parseResult(request, action == "error", body)
+		enteredUnixMicro, _ := strconv.ParseInt(request.Header.Get(enteredHeader), 10, 64)
+		result.EnteredAt = time.UnixMicro(enteredUnixMicro)
+		return s.acceptResult(id, result, replyAccepted)
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -31,6 +34,7 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	if posted, ok := errors.AsType[*startError](err); ok {
 		result := newErrorResult(posted.Type, "%s", posted.Message)
 		result.DeliveredAt, result.LogTail = time.Now(), s.log.take()
+		result.EnteredAt = result.DeliveredAt
 		return result, nil
 	} else if err != nil {
 		return Result{}, fmt.Errorf("deliver invocation %q: %w", invocation.ID, err)
@@ -44,8 +48,10 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 
 	deliveredAt := time.Now()
 	poll.answer(formatEventHeader(invocation, deliveredAt), invocation.Event)
+	waitUntilRead(poll.Conn)
+	readAt := time.Now()
 	if invocation.OnDelivered != nil {
-		invocation.OnDelivered(deliveredAt)
+		invocation.OnDelivered(readAt)
 	}
 	cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
 
@@ -54,7 +60,25 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 		return Result{}, fmt.Errorf("run invocation %q: %w", invocation.ID, err)
 	}
 	result.DeliveredAt, result.LogTail = deliveredAt, s.log.take()
+	// A bootstrap's clock may count whole milliseconds, and a function may send anything.
+	if result.EnteredAt.Before(deliveredAt.Add(-time.Millisecond)) || result.EnteredAt.After(time.Now()) {
+		result.EnteredAt = readAt
+	}
 	return result, nil
+}
+
+// waitUntilRead returns when the peer of a Unix socket has read what was sent, or either end is closed. A
+// copy's first event can be sent before its restore has finished. TCP reports no such moment.
+func waitUntilRead(conn net.Conn) {
+	local, isLocal := conn.(*net.UnixConn)
+	if !isLocal {
+		return
+	}
+	raw, _ := local.SyscallConn() // fails only for a nil connection
+	_ = raw.Write(func(fd uintptr) bool {
+		queuedBytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		return queuedBytes <= 1 // the kernel subtracts the last byte after it has woken the writer
+	})
 }
 
 // beginRun waits for a poll and claims it.

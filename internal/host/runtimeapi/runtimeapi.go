@@ -56,8 +56,8 @@ type Invocation struct {
 	// invocation is added to Timeout.
 	StallTime func() time.Duration
 
-	// OnDelivered, if set, is called with Result.DeliveredAt once the event has
-	// been sent. It must not block.
+	// OnDelivered, if set, is called once the process has read the event, or cannot
+	// any more. It must not block.
 	OnDelivered func(time.Time)
 }
 
@@ -69,6 +69,9 @@ type Result struct {
 	FunctionError string
 	// DeliveredAt is when the event was sent to the waiting process.
 	DeliveredAt time.Time
+	// EnteredAt is when the handler was called, as our own bootstraps report it. For any other client
+	// it is when the process read the event.
+	EnteredAt time.Time
 	// LogTail is the end of the output since the previous invocation ended.
 	LogTail []byte
 	// Reusable reports that the process waits for another event.

@@ -124,7 +124,7 @@ func TestRestoredCopyRunsHooksThenServesEvents(t *testing.T) {
 
 		result, err := wait()
 		require.NoError(t, err)
-		assert.Equal(t, Result{Body: []byte("answer"), DeliveredAt: result.DeliveredAt, Reusable: true}, result)
+		assert.Equal(t, Result{Body: []byte("answer"), DeliveredAt: result.DeliveredAt, EnteredAt: result.EnteredAt, Reusable: true}, result)
 	}
 }
 
