@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifestpb"
@@ -75,7 +76,7 @@ type Manifest struct {
 // tableSegment is one chunk of the chunk table. Its mutex lets concurrent readers share a fetch.
 type tableSegment struct {
 	mutex  sync.Mutex
-	hashes []chunk.Hash
+	hashes atomic.Pointer[[]chunk.Hash]
 }
 
 // LoadRoot reads the root chunk of the manifest with the given hash.
@@ -153,6 +154,14 @@ func (m *Manifest) GetChunkHash(ctx context.Context, chunkIndex int) (chunk.Hash
 	return segment[chunkIndex%hashesPerSegment], nil
 }
 
+// PeekChunkHash is GetChunkHash without a fetch or a wait.
+func (m *Manifest) PeekChunkHash(chunkIndex int) (hash chunk.Hash, isKnown bool) {
+	if hashes := m.segments[chunkIndex/hashesPerSegment].hashes.Load(); hashes != nil {
+		return (*hashes)[chunkIndex%hashesPerSegment], true
+	}
+	return hash, false
+}
+
 // LoadTable reads the whole chunk table, so that ReadChunk needs only one fetch from then on.
 func (m *Manifest) LoadTable(ctx context.Context) error {
 	return forEachParallel(ctx, len(m.segments), fetchConcurrency, func(ctx context.Context, index int) error {
@@ -170,15 +179,15 @@ func (m *Manifest) getSegment(ctx context.Context, index int) ([]chunk.Hash, err
 	segment := &m.segments[index]
 	segment.mutex.Lock()
 	defer segment.mutex.Unlock()
-	if segment.hashes != nil {
-		return segment.hashes, nil
+	if hashes := segment.hashes.Load(); hashes != nil {
+		return *hashes, nil
 	}
 	expectedCount := min(hashesPerSegment, m.dataChunkCount-index*hashesPerSegment)
 	hashes, err := readHashes(ctx, m.source, m.TableChunks[index:index+1], expectedCount)
 	if err != nil {
 		return nil, fmt.Errorf("read chunk table segment %d: %w", index, err)
 	}
-	segment.hashes = hashes
+	segment.hashes.Store(&hashes)
 	return hashes, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,24 +19,41 @@ const (
 	// messageBufferSize is the kernel's minimum, and holds a reply of one page.
 	messageBufferSize = 8192
 	maxIdleWorkers    = 8
+	opcodeRead        = 15
 	opcodeInterrupt   = 36
 	outHeaderSize     = 16
+	// The watchdog replaces a reader that it finds in the same request twice.
+	watchdogInterval = 10 * time.Millisecond
 )
 
 // connection carries requests from the FUSE device to a file system. It waits in the runtime's poller.
 // go-fuse's own loop blocks a thread in read(2), which costs a scheduler hand-off for every fault.
+//
+// One worker at a time is the reader. It serves a request itself if that needs no other host and no other
+// request is waiting, because waking a second worker costs more than such a request. Otherwise it first
+// promotes another worker.
 type connection struct {
 	device   *os.File
 	protocol *fuse.ProtocolServer
-	logger   *slog.Logger
-	workers  sync.WaitGroup
-	// idleCount counts the workers that wait for a request.
-	idleCount atomic.Int32
+	// isLocal predicts that a read of one page will not wait for the network.
+	isLocal func(inode uint64, offset int64) bool
+	logger  *slog.Logger
+	workers sync.WaitGroup
+	// promotions is received from by idleCount workers, until closed is closed.
+	promotions, closed chan struct{}
+	idleCount          atomic.Int32
+
+	// inlineID is the request that the reader is serving, or zero. Whoever clears it provides the next reader.
+	inlineID  atomic.Uint64
+	isWatched atomic.Bool
 }
 
 // startConnection takes ownership of device, which must be mounted and non-blocking.
-func startConnection(device int, fileSystem fuse.RawFileSystem, logger *slog.Logger) *connection {
-	c := &connection{device: os.NewFile(uintptr(device), devicePath), logger: logger}
+func startConnection(device int, fileSystem fuse.RawFileSystem, isLocal func(uint64, int64) bool, logger *slog.Logger) *connection {
+	c := &connection{
+		device: os.NewFile(uintptr(device), devicePath), isLocal: isLocal, logger: logger,
+		promotions: make(chan struct{}), closed: make(chan struct{}),
+	}
 	c.protocol = fuse.NewProtocolServer(fileSystem, &fuse.MountOptions{
 		MaxWrite: manifest.PageSize,
 		// Less than one page turns kernel readahead off.
@@ -49,34 +67,100 @@ func startConnection(device int, fileSystem fuse.RawFileSystem, logger *slog.Log
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
 		Logger:                   slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	})
-	c.startWorker()
+	c.promoteWorker()
 	return c
 }
 
-func (c *connection) startWorker() {
-	c.idleCount.Add(1)
-	c.workers.Go(c.serveRequests)
+func (c *connection) promoteWorker() {
+	select {
+	case c.promotions <- struct{}{}:
+	default:
+		c.workers.Go(c.runWorker)
+	}
 }
 
-// serveRequests makes sure that another worker reads while it handles a request.
-func (c *connection) serveRequests() {
+func (c *connection) runWorker() {
 	request, reply := make([]byte, messageBufferSize), make([]byte, messageBufferSize)
+	for c.serveAsReader(request, reply) && c.waitPromotion() {
+	}
+}
+
+func (c *connection) waitPromotion() (isPromoted bool) {
+	defer c.idleCount.Add(-1)
+	if c.idleCount.Add(1) > maxIdleWorkers {
+		return false
+	}
+	select {
+	case <-c.promotions:
+		return true
+	case <-c.closed:
+		return false
+	}
+}
+
+// serveAsReader returns when another worker has become the reader, or the connection has ended.
+func (c *connection) serveAsReader(buffer, reply []byte) (isOpen bool) {
 	for {
-		length, err := c.device.Read(request)
-		if errors.Is(err, os.ErrClosed) || errors.Is(err, unix.ENODEV) {
-			return
+		request, wasQueued, err := c.readRequest(buffer)
+		if errors.Is(err, os.ErrClosed) {
+			return false
 		} else if err != nil {
 			c.logger.Debug("FUSE request not read", "error", err)
 			continue
 		}
-		if c.idleCount.Add(-1) == 0 {
-			c.startWorker()
+		if wasQueued || c.mayWait(request) {
+			c.promoteWorker()
+			c.handleRequest(request, reply)
+			return true
 		}
-		c.handleRequest(request[:length], reply)
-		if c.idleCount.Load() >= maxIdleWorkers {
-			return
+		id := binary.LittleEndian.Uint64(request[8:])
+		c.inlineID.Store(id)
+		if !c.isWatched.Swap(true) {
+			c.workers.Go(c.watchReader)
 		}
-		c.idleCount.Add(1)
+		c.handleRequest(request, reply)
+		if !c.inlineID.CompareAndSwap(id, 0) {
+			return true
+		}
+	}
+}
+
+// readRequest returns os.ErrClosed once the device is closed or unmounted.
+func (c *connection) readRequest(buffer []byte) (request []byte, wasQueued bool, err error) {
+	length, tryCount := 0, 0
+	raw, _ := c.device.SyscallConn() // fails only for a nil file
+	pollErr := raw.Read(func(descriptor uintptr) bool {
+		length, err = unix.Read(int(descriptor), buffer)
+		tryCount++
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	if pollErr != nil || errors.Is(err, unix.ENODEV) {
+		return nil, false, os.ErrClosed
+	}
+	return buffer[:max(0, length)], tryCount == 1, err
+}
+
+func (c *connection) mayWait(request []byte) bool {
+	// The offsets are those of fuse_in_header's opcode and nodeid, and of fuse_read_in's offset.
+	return binary.LittleEndian.Uint32(request[4:]) == opcodeRead &&
+		!c.isLocal(binary.LittleEndian.Uint64(request[16:]), int64(binary.LittleEndian.Uint64(request[48:])))
+}
+
+// watchReader covers a wrong prediction, such as a slow disk or a chunk that has just been evicted. It
+// runs until it finds the reader idle.
+func (c *connection) watchReader() {
+	for previousID := uint64(0); ; {
+		time.Sleep(watchdogInterval)
+		id := c.inlineID.Load()
+		if id != 0 && id == previousID && c.inlineID.CompareAndSwap(id, 0) {
+			c.promoteWorker()
+		}
+		if previousID = id; id == 0 {
+			// A request that began after the load has not started another watchdog.
+			if c.isWatched.Store(false); c.inlineID.Load() == 0 || c.isWatched.Swap(true) {
+				return
+			}
+		}
 	}
 }
 
@@ -101,5 +185,6 @@ func (c *connection) handleRequest(request, reply []byte) {
 // close waits for the requests in progress.
 func (c *connection) close() error {
 	defer c.workers.Wait()
+	close(c.closed)
 	return c.device.Close()
 }

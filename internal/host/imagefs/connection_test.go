@@ -16,7 +16,7 @@ func TestEveryRequestGetsAReply(t *testing.T) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK, 0)
 	require.NoError(t, err)
 	defer unix.Close(descriptors[1])
-	c := startConnection(descriptors[0], newServer(&FileSystem{metrics: newMetrics(nil)}), slog.New(slog.DiscardHandler))
+	c := startConnection(descriptors[0], newServer(&FileSystem{metrics: newMetrics(nil)}), nil, slog.New(slog.DiscardHandler))
 	defer c.close()
 	hasReply := func(opcode uint32) bool {
 		return !slices.Contains([]uint32{opcodeForget, opcodeInit, opcodeNotifyReply, opcodeBatchForget, opcodeInterrupt}, opcode)

@@ -84,7 +84,7 @@ func Mount(config Config) (*FileSystem, error) {
 		return nil, err
 	}
 	f.device = device
-	f.connection = startConnection(device, newServer(f), f.logger)
+	f.connection = startConnection(device, newServer(f), f.isLocal, f.logger)
 	if f.notifier, err = startNotifier(device); err != nil {
 		return nil, errors.Join(err, unmount(directory), f.connection.close())
 	}
@@ -122,6 +122,18 @@ func (f *FileSystem) Close() error {
 	}
 	f.notifier.stop()
 	return f.connection.close()
+}
+
+// findVolume returns nil if the inode's volume is closed.
+func (f *FileSystem) findVolume(inode uint64) *Volume {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.volumesByID[uint32(inode>>32)]
+}
+
+func (f *FileSystem) isLocal(inode uint64, offset int64) bool {
+	volume := f.findVolume(inode)
+	return volume == nil || volume.isLocal(manifest.Page{Node: manifest.NodeID(inode), Index: uint32(offset / manifest.PageSize)})
 }
 
 func (f *FileSystem) addVolume(volume *Volume) {

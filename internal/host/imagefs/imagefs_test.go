@@ -83,6 +83,7 @@ func (f *fixture) openVolume(config imagefs.VolumeConfig) *imagefs.Volume {
 	if config.Source == nil {
 		config.Source = f
 	}
+	config.HasChunk = func(chunk.Hash) bool { return true }
 	if config.OnReadError == nil {
 		config.OnReadError = func(error) {}
 	}
@@ -262,6 +263,29 @@ func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
 	close(proceed)
 	require.Error(t, <-exited)
 	require.GreaterOrEqual(t, volume.StallTime(), 100*time.Millisecond)
+}
+
+func TestFaultThatWaitsUnexpectedlyDoesNotBlockOthers(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	dataChunks, err := f.ListDataChunks(t.Context(), f.Store)
+	require.NoError(t, err)
+	waiting, proceed := make(chan struct{}), make(chan struct{})
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if hash == dataChunks[0] {
+				close(waiting)
+				<-proceed
+			}
+			return f.Store.Get(ctx, hash)
+		}),
+	})
+	f.readPages(volume, 500)
+	var reader sync.WaitGroup
+	reader.Go(func() { f.readPages(volume, 1) })
+	<-waiting
+	f.readPages(volume, 900)
+	close(proceed)
+	reader.Wait()
 }
 
 func TestTransientFetchErrorsAreInvisible(t *testing.T) {

@@ -34,6 +34,24 @@ func (v *Volume) readFile(id manifest.NodeID, buffer []byte, offset int64, isFau
 	return len(buffer), nil
 }
 
+// isLocal predicts that readPage will not wait for the network.
+func (v *Volume) isLocal(page manifest.Page) bool {
+	select {
+	case <-v.indexed:
+	default:
+		return false
+	}
+	if _, isPending := v.findPack(page); isPending || v.config.HasChunk == nil {
+		return false
+	}
+	chunkIndex, isData := v.manifest.FindChunk(page)
+	if !isData {
+		return true
+	}
+	hash, isKnown := v.manifest.PeekChunkHash(chunkIndex)
+	return isKnown && v.config.HasChunk(hash)
+}
+
 // readPage never waits for the notifier, which may itself be waiting for this page.
 func (v *Volume) readPage(page manifest.Page, buffer []byte, pageOffset int, isFault bool) error {
 	if key, found := v.findPack(page); found {

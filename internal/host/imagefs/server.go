@@ -32,9 +32,7 @@ func getSerialNumber(id manifest.NodeID) uint64 { return uint64(id) + fuse.FUSE_
 // resolveInode counts a request and returns a nil volume if the inode's volume is closed.
 func (s *server) resolveInode(inode uint64) (*Volume, manifest.NodeID) {
 	s.fileSystem.metrics.requests.Inc()
-	s.fileSystem.mutex.RLock()
-	volume := s.fileSystem.volumesByID[uint32(inode>>32)]
-	s.fileSystem.mutex.RUnlock()
+	volume := s.fileSystem.findVolume(inode)
 	if volume != nil {
 		// A request for a name or attributes is answered at once, but its round trip is a stall too.
 		volume.stall.begin()

@@ -24,6 +24,8 @@ type VolumeConfig struct {
 	WorkingSets []chunk.Hash
 	// Source serves faults.
 	Source chunk.Source
+	// HasChunk, if set, predicts that Source will not wait for the network.
+	HasChunk func(chunk.Hash) bool
 	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc

@@ -59,7 +59,7 @@ type Config struct {
 	FileSystem *imagefs.FileSystem
 	Sandboxes  ImageOpener
 	Delivery   Delivery
-	// Processors, if set, is boosted while a version opens.
+	// Processors, if set, is boosted while a version opens, or a fill fetches it.
 	Processors *parallelism.Controller
 	// Directory holds a small file for each filled version.
 	Directory string

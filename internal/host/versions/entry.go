@@ -84,6 +84,7 @@ func (e *entry) open() (err error) {
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
 			return config.Delivery.Subscribe(ctx, e.manifest, hashes, deliver)
 		},
+		HasChunk:    config.Delivery.HasChunk,
 		OnReadError: e.fail,
 		OnScan:      e.requestFill,
 	})

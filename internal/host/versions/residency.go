@@ -117,6 +117,7 @@ func (e *entry) fill() (*probeSet, error) {
 	group, ctx := errgroup.WithContext(e.ctx)
 	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
 	group.Go(func() error {
+		defer e.cache.config.Processors.Boost()()
 		err := e.storeRanges(ctx, ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
 		if err == nil {
 			e.cache.observeStage("fill_disk", startedAt)
