@@ -68,7 +68,7 @@ func (h schedulerInterface) GetLoad() session.Load {
 	return session.Load{
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
-		CoreCount: runtime.NumCPU(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
+		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
 	}
 }
 

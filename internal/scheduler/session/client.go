@@ -33,6 +33,8 @@ type Load struct {
 	CoreCount int
 	// ResidencyBytes is the memory that the host offers for the pages of filled versions.
 	ResidencyBytes uint64
+	// EvictedOwnedBytes is the total size of the chunks that the host owned and had to evict.
+	EvictedOwnedBytes uint64
 }
 
 // VersionState is what a host holds of one version. The zero value means nothing.

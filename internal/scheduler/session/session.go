@@ -124,13 +124,14 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 	load := host.GetLoad()
 	report := &wire.HostReport{
 		Load: &wire.HostLoad{
-			BusyCount:      uint32(load.BusyCount),
-			RestoringCount: uint32(load.RestoringCount),
-			StartCapacity:  uint32(load.StartCapacity),
-			PeerBytes:      load.PeerBytes,
-			CoreCount:      uint32(load.CoreCount),
-			ResidencyBytes: load.ResidencyBytes,
-			Exhausted:      load.Exhausted || !s.client.getLease().Valid,
+			BusyCount:         uint32(load.BusyCount),
+			RestoringCount:    uint32(load.RestoringCount),
+			StartCapacity:     uint32(load.StartCapacity),
+			PeerBytes:         load.PeerBytes,
+			CoreCount:         uint32(load.CoreCount),
+			ResidencyBytes:    load.ResidencyBytes,
+			EvictedOwnedBytes: load.EvictedOwnedBytes,
+			Exhausted:         load.Exhausted || !s.client.getLease().Valid,
 		},
 		Acks:            pending.acks,
 		PrefetchResults: pending.results,
