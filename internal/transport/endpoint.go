@@ -1,12 +1,14 @@
-// Package transport connects nodes: gRPC over mutual TLS, on the node's link.
+// Package transport connects nodes: gRPC, or plain frames for chunks, over mutual TLS on the node's link.
 //
 // Traffic has three classes, each on its own TCP connection, so that a control message never waits
 // in a socket buffer behind chunks. The link itself is first in, first out; priority comes from
-// senders of fault and bulk payloads calling WaitToSend, which keeps the link's queue short.
+// senders keeping the link's queue short. Those of gRPC payloads call WaitToSend, and those of frames
+// observe the RoundTrip.
 package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -77,6 +79,12 @@ type Endpoint struct {
 	dialOptions []grpc.DialOption
 	isolation   link.Gate
 
+	frameTLSConfig *tls.Config
+	frameServices  map[string]func(*FrameConn)
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
 	connsMu sync.RWMutex
 	conns   map[connKey]*grpc.ClientConn
 	closed  bool
@@ -101,10 +109,13 @@ func Listen(config Config) (*Endpoint, error) {
 	e := &Endpoint{pacer: newPacer(config.PaceBitsPerSecond), config: config, conns: map[connKey]*grpc.ClientConn{}}
 	e.listener = config.Link.WrapListener(listener, &e.isolation)
 
+	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	e.frameServices, e.frameTLSConfig = map[string]func(*FrameConn){}, config.Credentials.NewTLSConfig()
+	e.frameTLSConfig.NextProtos = []string{frameProtocol, "h2"}
+
 	// The read buffer size is zero because the TLS layer below already buffers.
-	tlsCredentials := coalescingCredentials{credentials.NewTLS(config.Credentials.NewTLSConfig())}
 	e.server = grpc.NewServer(
-		grpc.Creds(tlsCredentials),
+		grpc.Creds(dispatchingCredentials{coalescingCredentials{credentials.NewTLS(e.frameTLSConfig)}, e}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
@@ -113,7 +124,7 @@ func Listen(config Config) (*Endpoint, error) {
 		grpc.NumStreamWorkers(streamWorkerCount),
 	)
 	e.dialOptions = []grpc.DialOption{
-		grpc.WithTransportCredentials(tlsCredentials),
+		grpc.WithTransportCredentials(coalescingCredentials{credentials.NewTLS(config.Credentials.NewTLSConfig())}),
 		grpc.WithConnectParams(connectParameters),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
@@ -158,6 +169,7 @@ func (e *Endpoint) Serve(ctx context.Context) error {
 
 // Close closes the listener and every connection.
 func (e *Endpoint) Close() {
+	e.endLifetime()
 	e.SetIsolated(false) // Stop waits for handshakes, which may be blocked at the gate.
 	e.server.Stop()
 	_ = e.listener.Close() // Stop has closed it already if Serve was called.

@@ -34,7 +34,7 @@ const (
 	ChunkStatus_CHUNK_STATUS_SEARCH ChunkStatus = 4
 	// The server failed to find out whether it has the chunk.
 	ChunkStatus_CHUNK_STATUS_UNAVAILABLE ChunkStatus = 5
-	// The answer to a probe.
+	// gRPC only: the answer to a probe.
 	ChunkStatus_CHUNK_STATUS_ALIVE ChunkStatus = 6
 )
 
@@ -92,11 +92,11 @@ type ChunkRequests struct {
 	// The sender's address, in the first message of a stream.
 	Reader   string          `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
 	Requests []*ChunkRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
-	// Requested chunks that a fault now waits for.
+	// gRPC only: requested chunks that a fault now waits for.
 	PromotedHashes []byte `protobuf:"bytes,3,opt,name=promoted_hashes,json=promotedHashes,proto3" json:"promoted_hashes,omitempty"`
 	// Requested chunks that are no longer needed.
 	CancelledHashes []byte `protobuf:"bytes,4,opt,name=cancelled_hashes,json=cancelledHashes,proto3" json:"cancelled_hashes,omitempty"`
-	// Additional bytes of bulk chunks that the server may send.
+	// gRPC only: additional bytes of bulk chunks that the server may send.
 	BulkCredit int64 `protobuf:"varint,5,opt,name=bulk_credit,json=bulkCredit,proto3" json:"bulk_credit,omitempty"`
 	// Asks for an immediate reply with CHUNK_STATUS_ALIVE.
 	Probe         bool `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -359,7 +359,7 @@ type ChunkReply struct {
 	Status ChunkStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ChunkStatus" json:"status,omitempty"`
 	Hash   []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Stored []byte                 `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
-	// The reply consumed bulk credit.
+	// gRPC only: the reply consumed bulk credit.
 	Bulk          bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Holders       []string `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -431,6 +431,60 @@ func (x *ChunkReply) GetHolders() []string {
 	return nil
 }
 
+// ChunkReplies is one frame from a server. One without replies answers a probe.
+type ChunkReplies struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*ChunkReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// Asks for a frame in return, even an empty one.
+	NeedsAcknowledgement bool `protobuf:"varint,2,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ChunkReplies) Reset() {
+	*x = ChunkReplies{}
+	mi := &file_delivery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkReplies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkReplies) ProtoMessage() {}
+
+func (x *ChunkReplies) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkReplies.ProtoReflect.Descriptor instead.
+func (*ChunkReplies) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChunkReplies) GetReplies() []*ChunkReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+func (x *ChunkReplies) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
 type ChunkClaim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -445,7 +499,7 @@ type ChunkClaim struct {
 
 func (x *ChunkClaim) Reset() {
 	*x = ChunkClaim{}
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +511,7 @@ func (x *ChunkClaim) String() string {
 func (*ChunkClaim) ProtoMessage() {}
 
 func (x *ChunkClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +524,7 @@ func (x *ChunkClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkClaim.ProtoReflect.Descriptor instead.
 func (*ChunkClaim) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{4}
+	return file_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChunkClaim) GetHash() []byte {
@@ -519,7 +573,7 @@ type ClaimVerdict struct {
 
 func (x *ClaimVerdict) Reset() {
 	*x = ClaimVerdict{}
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +585,7 @@ func (x *ClaimVerdict) String() string {
 func (*ClaimVerdict) ProtoMessage() {}
 
 func (x *ClaimVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +598,7 @@ func (x *ClaimVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimVerdict.ProtoReflect.Descriptor instead.
 func (*ClaimVerdict) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{5}
+	return file_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimVerdict) GetVerdict() uint32 {
@@ -570,7 +624,7 @@ type HashList struct {
 
 func (x *HashList) Reset() {
 	*x = HashList{}
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +636,7 @@ func (x *HashList) String() string {
 func (*HashList) ProtoMessage() {}
 
 func (x *HashList) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +649,7 @@ func (x *HashList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashList.ProtoReflect.Descriptor instead.
 func (*HashList) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{6}
+	return file_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HashList) GetHashes() []byte {
@@ -616,7 +670,7 @@ type FindMissingRequest struct {
 
 func (x *FindMissingRequest) Reset() {
 	*x = FindMissingRequest{}
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +682,7 @@ func (x *FindMissingRequest) String() string {
 func (*FindMissingRequest) ProtoMessage() {}
 
 func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +695,7 @@ func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingRequest.ProtoReflect.Descriptor instead.
 func (*FindMissingRequest) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{7}
+	return file_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindMissingRequest) GetHashes() []byte {
@@ -668,7 +722,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +734,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +747,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{8}
+	return file_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkBatch) GetHashes() []byte {
@@ -722,7 +776,7 @@ type ReadCount struct {
 
 func (x *ReadCount) Reset() {
 	*x = ReadCount{}
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +788,7 @@ func (x *ReadCount) String() string {
 func (*ReadCount) ProtoMessage() {}
 
 func (x *ReadCount) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +801,7 @@ func (x *ReadCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCount.ProtoReflect.Descriptor instead.
 func (*ReadCount) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{9}
+	return file_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadCount) GetVersion() []byte {
@@ -783,7 +837,7 @@ type ReadCounts struct {
 
 func (x *ReadCounts) Reset() {
 	*x = ReadCounts{}
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +849,7 @@ func (x *ReadCounts) String() string {
 func (*ReadCounts) ProtoMessage() {}
 
 func (x *ReadCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +862,7 @@ func (x *ReadCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCounts.ProtoReflect.Descriptor instead.
 func (*ReadCounts) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{10}
+	return file_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadCounts) GetCounts() []*ReadCount {
@@ -847,7 +901,7 @@ type OriginReplicationStatus struct {
 
 func (x *OriginReplicationStatus) Reset() {
 	*x = OriginReplicationStatus{}
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +913,7 @@ func (x *OriginReplicationStatus) String() string {
 func (*OriginReplicationStatus) ProtoMessage() {}
 
 func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +926,7 @@ func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginReplicationStatus.ProtoReflect.Descriptor instead.
 func (*OriginReplicationStatus) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{11}
+	return file_delivery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OriginReplicationStatus) GetGeneration() uint64 {
@@ -931,7 +985,10 @@ const file_delivery_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\xb4\x01\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\"s\n" +
+	"\fChunkReplies\x12.\n" +
+	"\areplies\x18\x01 \x03(\v2\x14.burst.v1.ChunkReplyR\areplies\x123\n" +
+	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\"\xb4\x01\n" +
 	"\n" +
 	"ChunkClaim\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
@@ -1005,57 +1062,59 @@ func file_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_delivery_proto_goTypes = []any{
 	(ChunkStatus)(0),                // 0: burst.v1.ChunkStatus
 	(*ChunkRequests)(nil),           // 1: burst.v1.ChunkRequests
 	(*ChunkRequest)(nil),            // 2: burst.v1.ChunkRequest
 	(*ReaderReport)(nil),            // 3: burst.v1.ReaderReport
 	(*ChunkReply)(nil),              // 4: burst.v1.ChunkReply
-	(*ChunkClaim)(nil),              // 5: burst.v1.ChunkClaim
-	(*ClaimVerdict)(nil),            // 6: burst.v1.ClaimVerdict
-	(*HashList)(nil),                // 7: burst.v1.HashList
-	(*FindMissingRequest)(nil),      // 8: burst.v1.FindMissingRequest
-	(*ChunkBatch)(nil),              // 9: burst.v1.ChunkBatch
-	(*ReadCount)(nil),               // 10: burst.v1.ReadCount
-	(*ReadCounts)(nil),              // 11: burst.v1.ReadCounts
-	(*OriginReplicationStatus)(nil), // 12: burst.v1.OriginReplicationStatus
-	nil,                             // 13: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	(*Empty)(nil),                   // 14: burst.v1.Empty
+	(*ChunkReplies)(nil),            // 5: burst.v1.ChunkReplies
+	(*ChunkClaim)(nil),              // 6: burst.v1.ChunkClaim
+	(*ClaimVerdict)(nil),            // 7: burst.v1.ClaimVerdict
+	(*HashList)(nil),                // 8: burst.v1.HashList
+	(*FindMissingRequest)(nil),      // 9: burst.v1.FindMissingRequest
+	(*ChunkBatch)(nil),              // 10: burst.v1.ChunkBatch
+	(*ReadCount)(nil),               // 11: burst.v1.ReadCount
+	(*ReadCounts)(nil),              // 12: burst.v1.ReadCounts
+	(*OriginReplicationStatus)(nil), // 13: burst.v1.OriginReplicationStatus
+	nil,                             // 14: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	(*Empty)(nil),                   // 15: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
 	2,  // 0: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
 	3,  // 1: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
 	0,  // 2: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
-	3,  // 3: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
-	6,  // 4: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
-	10, // 5: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	13, // 6: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	1,  // 7: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
-	1,  // 8: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
-	5,  // 9: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
-	7,  // 10: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
-	9,  // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
-	8,  // 12: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	9,  // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
-	7,  // 14: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
-	11, // 15: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	14, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	4,  // 17: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
-	4,  // 18: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
-	6,  // 19: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	7,  // 20: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	14, // 21: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	7,  // 22: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	14, // 23: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	9,  // 24: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	11, // 25: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	12, // 26: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	17, // [17:27] is the sub-list for method output_type
-	7,  // [7:17] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 3: burst.v1.ChunkReplies.replies:type_name -> burst.v1.ChunkReply
+	3,  // 4: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
+	7,  // 5: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
+	11, // 6: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
+	14, // 7: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	1,  // 8: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
+	1,  // 9: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
+	6,  // 10: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
+	8,  // 11: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
+	10, // 12: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	9,  // 13: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
+	10, // 14: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	8,  // 15: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
+	12, // 16: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	15, // 17: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	4,  // 18: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
+	4,  // 19: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
+	7,  // 20: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	8,  // 21: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	15, // 22: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	8,  // 23: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	15, // 24: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	10, // 25: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	12, // 26: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	13, // 27: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_delivery_proto_init() }
@@ -1070,7 +1129,7 @@ func file_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_delivery_proto_rawDesc), len(file_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,7 +28,8 @@ const (
 //
 // Swarm serves chunks from one host to another.
 type SwarmClient interface {
-	// Exchange is a long-lived stream of requests and replies. Replies come in any order.
+	// Exchange is a long-lived stream of requests and replies. Replies come in any order. It serves nodes of
+	// cluster version 1; others send ChunkRequests and ChunkReplies as frames.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error)
 }
 
@@ -59,7 +60,8 @@ type Swarm_ExchangeClient = grpc.BidiStreamingClient[ChunkRequests, ChunkReply]
 //
 // Swarm serves chunks from one host to another.
 type SwarmServer interface {
-	// Exchange is a long-lived stream of requests and replies. Replies come in any order.
+	// Exchange is a long-lived stream of requests and replies. Replies come in any order. It serves nodes of
+	// cluster version 1; others send ChunkRequests and ChunkReplies as frames.
 	Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error
 	mustEmbedUnimplementedSwarmServer()
 }

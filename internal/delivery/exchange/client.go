@@ -1,34 +1,21 @@
 package exchange
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// bulkWindowBytes is divided among the servers that are sending bulk chunks. It is 25 ms of a
-	// 1 Gbit/s link, which bounds the delay that bulk chunks add to other traffic.
-	bulkWindowBytes    = 3 << 20
-	minPeerWindowBytes = 64 << 10
-	maxPeerWindowBytes = 512 << 10
-)
-
-// ClientStream is the reader's end of an exchange.
-type ClientStream = grpc.BidiStreamingClient[wire.ChunkRequests, wire.ChunkReply]
-
 // Listener receives the outcomes of requests. Its methods are called with no lock of this package held.
 type Listener interface {
-	// HandleReply ends a request. The stored bytes of a reply with CHUNK_STATUS_OK are verified.
-	HandleReply(peer *Peer, hash chunk.Hash, reply *wire.ChunkReply)
+	// HandleReplies ends requests. Each reply has a valid hash, and the stored bytes of one with
+	// CHUNK_STATUS_OK are verified.
+	HandleReplies(peer *Peer, replies []*wire.ChunkReply)
 	// HandleSilence reports that the peer missed a probe. Its requests, for hashes, stay open.
 	HandleSilence(peer *Peer, hashes []chunk.Hash)
 	// HandleRecovery reports that a silent peer, whose requests for hashes are open, has answered.
@@ -38,8 +25,7 @@ type Listener interface {
 // ClientConfig configures a Client.
 type ClientConfig struct {
 	Endpoint *transport.Endpoint
-	// Open starts an exchange with the service that the client reads from.
-	Open     func(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (ClientStream, error)
+	Service  Service
 	Listener Listener
 	// MinProbeTimeout is the shortest wait for the answer to a probe.
 	MinProbeTimeout time.Duration
@@ -51,8 +37,13 @@ type ClientConfig struct {
 
 // Client keeps one Peer for each server. It is safe for concurrent use.
 type Client struct {
-	config        ClientConfig
-	bulkPeerCount atomic.Int64
+	config ClientConfig
+
+	// mu guards the state of every Peer too.
+	mu     sync.Mutex
+	window receiveWindow
+	// unflushed lists the lanes that have a message and no writer yet.
+	unflushed []*lane
 
 	peersMu  sync.Mutex
 	peers    map[string]*Peer
@@ -61,7 +52,7 @@ type Client struct {
 
 // NewClient returns a client with no peers.
 func NewClient(config ClientConfig) *Client {
-	return &Client{config: config, peers: map[string]*Peer{}}
+	return &Client{config: config, peers: map[string]*Peer{}, window: receiveWindow{window: newWindow(), meanChunkBytes: initialChunkBytes}}
 }
 
 // GetPeer returns the peer at address. A new one starts connecting at once.
@@ -114,6 +105,28 @@ func (c *Client) Close() {
 	}
 }
 
-func (c *Client) getPeerWindow() int64 {
-	return min(max(bulkWindowBytes/max(c.bulkPeerCount.Load(), 1), minPeerWindowBytes), maxPeerWindowBytes)
+// Flush sends what the Peer methods have queued, and the bulk requests that the window has room for.
+// The caller writes a fault's message itself if that cannot block, and should therefore hold no lock.
+func (c *Client) Flush() {
+	c.mu.Lock()
+	c.flushAndUnlock()
+}
+
+func (c *Client) flushAndUnlock() {
+	defer c.mu.Unlock()
+	if len(c.window.flows) > 0 {
+		if delay := c.window.releaseBatches(time.Now()); delay > 0 {
+			resetTimer(&c.window.timer, delay, c.Flush)
+		}
+	}
+	lanes := c.unflushed
+	c.unflushed = nil
+	for _, flushed := range lanes {
+		if flushed.outbox != nil && flushed.canWriteInlineLocked() {
+			flushed.writeMessageLocked()
+		}
+		if flushed.hasWriter = flushed.outbox != nil; flushed.hasWriter {
+			go flushed.writeMessages()
+		}
+	}
 }

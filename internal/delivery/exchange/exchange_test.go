@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,7 +25,7 @@ type testService struct {
 	server Server
 }
 
-func (s *testService) Exchange(stream ServerStream) error { return s.server.Serve(stream) }
+func (s *testService) Exchange(stream ServerStream) error { return s.server.ServeGRPC(stream) }
 
 // startServer serves the stored bytes of chunks under their hashes, and leaves other requests open.
 func startServer(t *testing.T, chunks chunktest.Set) *transport.Endpoint {
@@ -35,25 +34,25 @@ func startServer(t *testing.T, chunks chunktest.Set) *transport.Endpoint {
 		storedByHash[hash] = chunks.Stored[index]
 	}
 	endpoint := transporttest.NewEndpoint(t, "server")
-	wire.RegisterSwarmServer(endpoint, &testService{server: Server{Endpoint: endpoint, Handle: func(request Request) {
-		if stored, found := storedByHash[request.Hash]; found {
-			request.Enqueue(func(context.Context) *wire.ChunkReply {
-				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
-			})
+	service := &testService{server: Server{Handle: func(requests []Request) {
+		for _, request := range requests {
+			if stored, found := storedByHash[request.Hash]; found {
+				request.Enqueue(func(context.Context) *wire.ChunkReply {
+					return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+				})
+			}
 		}
-	}}})
+	}}}
+	service.server.Register(endpoint, HostService)
+	wire.RegisterSwarmServer(endpoint, service)
 	transporttest.Start(t, endpoint.Serve)
 	return endpoint
 }
 
-func openExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (ClientStream, error) {
-	return wire.NewSwarmClient(conn).Exchange(ctx, options...)
-}
-
-func openRawStream(t *testing.T, server *transport.Endpoint) ClientStream {
+func openRawStream(t *testing.T, server *transport.Endpoint) wire.Swarm_ExchangeClient {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
-	stream, err := openExchange(ctx, transporttest.NewEndpoint(t, "reader").Conn(server.Address(), transport.ClassFault))
+	stream, err := wire.NewSwarmClient(transporttest.NewEndpoint(t, "reader").Conn(server.Address(), transport.ClassFault)).Exchange(ctx)
 	require.NoError(t, err)
 	return stream
 }
@@ -92,14 +91,18 @@ func TestMalformedRequestEndsTheStream(t *testing.T) {
 // recorder is a Listener that queues the status of each reply.
 type recorder chan wire.ChunkStatus
 
-func (r recorder) HandleReply(_ *Peer, _ chunk.Hash, reply *wire.ChunkReply) { r <- reply.Status }
-func (r recorder) HandleRecovery(*Peer, []chunk.Hash)                        {}
-func (r recorder) HandleSilence(*Peer, []chunk.Hash)                         {}
+func (r recorder) HandleReplies(_ *Peer, replies []*wire.ChunkReply) {
+	for _, reply := range replies {
+		r <- reply.Status
+	}
+}
+func (r recorder) HandleRecovery(*Peer, []chunk.Hash) {}
+func (r recorder) HandleSilence(*Peer, []chunk.Hash)  {}
 
 func startClient(t *testing.T) (*Client, recorder, prometheus.Counter) {
 	statuses, hashFailures := make(recorder, 16), RegisterHashFailures(nil)
 	client := NewClient(ClientConfig{
-		Endpoint: transporttest.NewEndpoint(t, "reader"), Open: openExchange, Listener: statuses,
+		Endpoint: transporttest.NewEndpoint(t, "reader"), Service: HostService, Listener: statuses,
 		MinProbeTimeout: 10 * time.Millisecond, Congestion: new(Congestion), HashFailures: hashFailures,
 	})
 	t.Cleanup(client.Close)
@@ -111,6 +114,7 @@ func TestCorruptReplyBecomesAMiss(t *testing.T) {
 	server := startServer(t, chunktest.Set{Hashes: chunks.Hashes[:1], Stored: chunks.Stored[1:]})
 	client, statuses, hashFailures := startClient(t)
 	require.True(t, client.GetPeer(server.Address()).Send(Query{Hash: chunks.Hashes[0]}))
+	client.Flush()
 	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_MISS, <-statuses)
 	require.EqualValues(t, 1, testutil.ToFloat64(hashFailures))
 }
@@ -126,6 +130,7 @@ func TestHealthFollowsTheServer(t *testing.T) {
 		}, waitTimeout, time.Millisecond)
 	}
 	require.True(t, peer.Send(Query{}))
+	client.Flush()
 	server.SetIsolated(true)
 	waitForHealth(Silent)
 	server.SetIsolated(false)

@@ -2,19 +2,24 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"google.golang.org/grpc"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const reconnectDelay = 50 * time.Millisecond
+// The delay between attempts to connect doubles while they fail.
+const (
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+)
 
 // Health is what a reader knows about a server.
 type Health int
@@ -24,7 +29,7 @@ const (
 	Healthy Health = iota
 	// Silent is a server that missed a probe and has sent nothing since.
 	Silent
-	// Disconnected is a server whose stream failed and has not been replaced.
+	// Disconnected is a server whose connection failed and has not been replaced.
 	Disconnected
 )
 
@@ -35,39 +40,31 @@ type Query struct {
 	IsBulk        bool
 	IsDirect      bool
 	Report        *wire.ReaderReport
-}
-
-type openQuery struct {
-	Query
-	isSent bool
+	// Flow names a group of bulk requests. Groups take turns, and those of one group are sent in order.
+	Flow uint64
 }
 
 // Peer is the reader's side of the exchange with one server. It reconnects until it is stopped.
-// No method blocks, and all are safe for concurrent use.
+// No method blocks, and all are safe for concurrent use. Messages are sent by Client.Flush.
 type Peer struct {
 	client  *Client
 	address string
 	stop    context.CancelFunc
 	wasUsed bool // guarded by Client.peersMu
 
-	mu           sync.Mutex
-	health       Health
-	stream       ClientStream       // nil while connecting
-	cancelStream context.CancelFunc // nil before the first attempt to connect
-	queries      map[chunk.Hash]*openQuery
-	bulkCount    int
-	bulkCredit   int64 // granted, less what has arrived
-	lastChunk    time.Time
-	// The next message consists of unsent and outbox.
-	unsent    []*openQuery
-	outbox    *wire.ChunkRequests // nil when there is nothing to send
-	isWriting bool
-	watchdog  watchdog
+	// Client.mu guards the rest.
+	health        Health
+	fault, bulk   lane
+	cancelStreams context.CancelFunc // nil before the first attempt to connect
+	// progressTime is the later of the last chunk and the start of the wait.
+	progressTime time.Time
+	watchdog     watchdog
 }
 
 func startPeer(client *Client, address string) *Peer {
 	ctx, stop := context.WithCancel(context.Background())
-	peer := &Peer{client: client, address: address, stop: stop, queries: map[chunk.Hash]*openQuery{}}
+	peer := &Peer{client: client, address: address, stop: stop}
+	peer.fault, peer.bulk = lane{peer: peer}, lane{peer: peer, isBulk: true}
 	go peer.run(ctx)
 	return peer
 }
@@ -78,8 +75,8 @@ func (p *Peer) Address() string { return p.address }
 // GetHealth returns the server's health and, if it is Silent, for how long. That time is divided by the
 // factor by which congestion has raised the probe timeout, so it is equally strong evidence at any load.
 func (p *Peer) GetHealth() (Health, time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
 	if p.health != Silent {
 		return p.health, 0
 	}
@@ -88,221 +85,190 @@ func (p *Peer) GetHealth() (Health, time.Duration) {
 	return Silent, time.Duration(float64(now.Sub(p.watchdog.quietSince)) / slowdown)
 }
 
-// GetLastChunkTime returns when the server last delivered a chunk.
-func (p *Peer) GetLastChunkTime() time.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.lastChunk
+// GetStallDuration returns how long the reader has waited for the server without receiving any chunk.
+// Requests that the window holds back do not count.
+func (p *Peer) GetStallDuration(now time.Time) time.Duration {
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	if !p.isWaitingLocked() {
+		return 0
+	}
+	return now.Sub(p.progressTime)
 }
+
+func (p *Peer) isWaitingLocked() bool { return p.fault.releasedCount+p.bulk.releasedCount > 0 }
 
 func (p *Peer) hasRequests() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.queries) > 0
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	return len(p.fault.queries)+len(p.bulk.queries) > 0
 }
 
-// Send requests a chunk, replacing any open request for it. It returns false if the server is
-// Disconnected. Requests made in quick succession share a message.
+func (p *Peer) listHashesLocked() []chunk.Hash {
+	return slices.AppendSeq(slices.Collect(maps.Keys(p.fault.queries)), maps.Keys(p.bulk.queries))
+}
+
+// Send requests a chunk, replacing any open request for it. It returns false if the server is Disconnected.
 func (p *Peer) Send(query Query) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
 	if p.health == Disconnected {
 		return false
 	}
-	if len(p.queries) == 0 {
-		defer p.startWatchdogLocked()
-	}
-	p.removeQueryLocked(query.Hash)
-	opened := &openQuery{Query: query}
-	p.queries[query.Hash] = opened
+	target, other := &p.fault, &p.bulk
 	if query.IsBulk {
-		p.addBulkCountLocked(1)
-		p.grantCreditLocked()
+		target, other = other, target
 	}
-	p.unsent = append(p.unsent, opened)
-	p.getOutboxLocked()
+	other.cancelLocked(query.Hash)
+	target.removeLocked(query.Hash)
+	target.addLocked(query)
 	return true
 }
 
-// Promote gives an open bulk request the priority of a fault.
-func (p *Peer) Promote(hash chunk.Hash) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if query := p.queries[hash]; query != nil && query.IsBulk {
-		query.IsBulk = false
-		p.addBulkCountLocked(-1)
-		if query.isSent {
-			outbox := p.getOutboxLocked()
-			outbox.PromotedHashes = append(outbox.PromotedHashes, hash[:]...)
-		}
+// RepeatAsFault sends an open bulk request on the fault connection. If the server already has the first
+// request, both stay open until one produces the chunk or both have failed.
+func (p *Peer) RepeatAsFault(hash chunk.Hash) {
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	first := p.bulk.queries[hash]
+	if first == nil || p.fault.queries[hash] != nil {
+		return
 	}
+	repeated := first.Query
+	switch {
+	case !first.isSent:
+		p.bulk.removeLocked(hash)
+	case first.Report.GetSearched():
+		return // The origin could grant both requests.
+	case p.client.config.Service == StoreService:
+		repeated.Report = &wire.ReaderReport{Hedge: true}
+		proto.Merge(repeated.Report, first.Report)
+	}
+	p.fault.addLocked(repeated)
 }
 
 // Cancel ends an open request without a reply.
 func (p *Peer) Cancel(hash chunk.Hash) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if query := p.removeQueryLocked(hash); query != nil && query.isSent {
-		outbox := p.getOutboxLocked()
-		outbox.CancelledHashes = append(outbox.CancelledHashes, hash[:]...)
-	}
-}
-
-func (p *Peer) removeQueryLocked(hash chunk.Hash) *openQuery {
-	query := p.queries[hash]
-	delete(p.queries, hash)
-	if query != nil && query.IsBulk {
-		p.addBulkCountLocked(-1)
-	}
-	return query
-}
-
-func (p *Peer) addBulkCountLocked(delta int) {
-	p.client.bulkPeerCount.Add(int64(min(p.bulkCount+delta, 1) - min(p.bulkCount, 1)))
-	p.bulkCount += delta
-}
-
-// grantCreditLocked refills the server's credit once half of its window is used.
-func (p *Peer) grantCreditLocked() {
-	if window := p.client.getPeerWindow(); p.bulkCount > 0 && p.bulkCredit <= window/2 {
-		p.getOutboxLocked().BulkCredit += window - p.bulkCredit
-		p.bulkCredit = window
-	}
-}
-
-// getOutboxLocked returns the next message, which is sent after the caller releases the lock.
-func (p *Peer) getOutboxLocked() *wire.ChunkRequests {
-	if p.outbox == nil {
-		p.outbox = &wire.ChunkRequests{}
-	}
-	if !p.isWriting && p.stream != nil {
-		p.isWriting = true
-		go p.writeMessages()
-	}
-	return p.outbox
-}
-
-func (p *Peer) writeMessages() {
-	for {
-		stream, message := p.takeMessage()
-		if message == nil {
-			return
-		}
-		_ = stream.Send(message) // A failed stream also fails Recv, which handles it.
-	}
-}
-
-// takeMessage returns the next message. When there is none, the calling writer must exit.
-func (p *Peer) takeMessage() (ClientStream, *wire.ChunkRequests) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	message := p.outbox
-	if message == nil || p.stream == nil {
-		p.isWriting = false
-		return nil, nil
-	}
-	var group *wire.ChunkRequest
-	var groupOptions Query
-	for _, query := range p.unsent {
-		if p.queries[query.Hash] != query {
-			continue
-		}
-		options := query.Query
-		if options.Hash = (chunk.Hash{}); group == nil || options != groupOptions {
-			groupOptions = options
-			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Bulk: query.IsBulk, Direct: query.IsDirect, Report: query.Report}
-			message.Requests = append(message.Requests, group)
-		}
-		group.Hashes = append(group.Hashes, query.Hash[:]...)
-		query.isSent = true
-	}
-	p.unsent, p.outbox = nil, nil
-	return p.stream, message
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	p.fault.cancelLocked(hash)
+	p.bulk.cancelLocked(hash)
 }
 
 func (p *Peer) run(ctx context.Context) {
-	// The first attempt fails at once if the server is down. Later ones wait for it to return.
-	for isReconnect := false; ; isReconnect = true {
-		p.receiveReplies(ctx, isReconnect)
-		for _, hash := range p.disconnect() {
-			p.client.config.Listener.HandleReply(p, hash, &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE})
+	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+		lanes, lanesCtx := errgroup.WithContext(ctx)
+		lanesCtx, cancel := context.WithCancel(lanesCtx)
+		p.client.mu.Lock()
+		p.cancelStreams = cancel
+		p.client.mu.Unlock()
+		lanes.Go(func() error { return p.receiveReplies(lanesCtx, &p.fault) })
+		lanes.Go(func() error { return p.receiveReplies(lanesCtx, &p.bulk) })
+		_ = lanes.Wait() // The listener treats every cause alike.
+		cancel()
+		if p.disconnect() {
+			delay = minReconnectDelay
 		}
 		select {
-		case <-time.After(reconnectDelay):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// receiveReplies opens a stream and returns when it fails.
-func (p *Peer) receiveReplies(ctx context.Context, isReconnect bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// receiveReplies opens a lane's connection and returns when it fails.
+func (p *Peer) receiveReplies(ctx context.Context, from *lane) error {
 	config := p.client.config
-	p.mu.Lock()
-	p.cancelStream = cancel
-	p.mu.Unlock()
-	stream, err := config.Open(ctx, config.Endpoint.Conn(p.address, transport.ClassFault), grpc.WaitForReady(isReconnect))
-	if err != nil {
-		return
+	stream, err := openFrameStream(ctx, config.Endpoint, p.address, config.Service.getLaneName(from.isBulk))
+	if errors.Is(err, transport.ErrNoFrames) {
+		stream, err = openGRPCStream(ctx, config.Endpoint.Conn(p.address, transport.ClassFault), config.Service)
 	}
-	p.mu.Lock()
-	p.stream = stream
-	outbox := p.getOutboxLocked()
+	if err != nil {
+		return err
+	}
+	p.client.mu.Lock()
+	from.stream = stream
+	outbox := from.getOutboxLocked()
 	outbox.Reader, outbox.Probe = config.Endpoint.Address(), true
-	p.mu.Unlock()
+	p.client.flushAndUnlock()
 	for {
-		reply, err := stream.Recv()
-		if err != nil || p.handleReply(reply) != nil {
-			return
+		message, roundTrip, err := stream.receive()
+		if err != nil {
+			return err
 		}
+		if err := p.verifyReplies(message.Replies); err != nil {
+			return err
+		}
+		p.handleMessage(from, message, roundTrip)
 	}
 }
 
-func (p *Peer) handleReply(reply *wire.ChunkReply) error {
-	p.mu.Lock()
-	if p.health == Silent {
-		defer p.client.config.Listener.HandleRecovery(p, slices.Collect(maps.Keys(p.queries)))
+// verifyReplies turns a chunk that does not match its hash into a miss.
+func (p *Peer) verifyReplies(replies []*wire.ChunkReply) error {
+	for _, reply := range replies {
+		hash, err := chunk.HashFromBytes(reply.Hash)
+		if err != nil {
+			return err
+		}
+		if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK && chunk.Verify(hash, reply.Stored) != nil {
+			p.client.config.HashFailures.Inc()
+			reply.Status, reply.Stored = wire.ChunkStatus_CHUNK_STATUS_MISS, nil
+		}
 	}
-	p.observeReplyLocked(reply.Status == wire.ChunkStatus_CHUNK_STATUS_ALIVE)
-	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_ALIVE {
-		p.mu.Unlock()
-		return nil
-	}
-	hash, err := chunk.HashFromBytes(reply.Hash)
-	query := p.removeQueryLocked(hash)
-	if len(reply.Stored) > 0 {
-		p.lastChunk = p.watchdog.quietSince
-	}
-	if reply.Bulk {
-		p.bulkCredit -= int64(len(reply.Stored))
-		p.grantCreditLocked()
-	}
-	if len(p.queries) == 0 {
-		p.stopWatchdogLocked()
-	}
-	p.mu.Unlock()
-	if query == nil {
-		return err
-	}
-	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK && chunk.Verify(hash, reply.Stored) != nil {
-		p.client.config.HashFailures.Inc()
-		reply = &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_MISS}
-	}
-	p.client.config.Listener.HandleReply(p, hash, reply)
 	return nil
 }
 
-// disconnect forgets the failed stream and returns the hashes of its open requests.
-func (p *Peer) disconnect() []chunk.Hash {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	hashes := slices.Collect(maps.Keys(p.queries))
-	clear(p.queries)
-	p.addBulkCountLocked(-p.bulkCount)
-	p.health, p.stream, p.bulkCredit, p.unsent, p.outbox = Disconnected, nil, 0, nil, nil
+func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip transport.RoundTrip) {
+	now, listener, other := time.Now(), p.client.config.Listener, &p.bulk
+	p.client.mu.Lock()
+	if p.health == Silent {
+		defer listener.HandleRecovery(p, p.listHashesLocked())
+	}
+	p.observeReplyLocked(now, !from.isBulk && len(message.Replies) == 0)
+	if from.isBulk {
+		other = &p.fault
+		p.client.window.observeReplies(now, message.Replies, roundTrip)
+	}
+	if message.NeedsAcknowledgement {
+		from.getOutboxLocked()
+	}
+	replies := slices.DeleteFunc(message.Replies, func(reply *wire.ChunkReply) bool {
+		hash := chunk.Hash(reply.Hash)
+		wasOpen := from.removeLocked(hash) != nil
+		if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
+			p.progressTime, wasOpen = now, wasOpen || other.queries[hash] != nil
+			other.cancelLocked(hash)
+		}
+		return !wasOpen || other.queries[hash] != nil
+	})
+	if !p.isWaitingLocked() {
+		p.stopWatchdogLocked()
+	}
+	p.client.flushAndUnlock()
+	if len(replies) > 0 {
+		listener.HandleReplies(p, replies)
+	}
+}
+
+// disconnect fails the open requests, and reports whether the server had answered on the failed connections.
+func (p *Peer) disconnect() (hadAnswered bool) {
+	p.client.mu.Lock()
+	var replies []*wire.ChunkReply
+	for _, hash := range p.listHashesLocked() {
+		p.fault.removeLocked(hash)
+		p.bulk.removeLocked(hash)
+		replies = append(replies, &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, Hash: hash[:]})
+	}
+	for _, failed := range []*lane{&p.fault, &p.bulk} {
+		failed.stream, failed.unsent, failed.outbox = nil, nil, nil
+	}
+	p.health, hadAnswered = Disconnected, p.watchdog.hasAnswered
 	p.stopWatchdogLocked()
 	p.watchdog.probeTime, p.watchdog.hasAnswered = time.Time{}, false
-	return hashes
+	p.client.flushAndUnlock()
+	if len(replies) > 0 {
+		p.client.config.Listener.HandleReplies(p, replies)
+	}
+	return hadAnswered
 }

@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,10 +8,12 @@ import (
 )
 
 const (
-	// slowPathFactor extends the probe timeout where replies take longer and matter less: during the
-	// TLS handshake, and when only bulk chunks, which queue on the reader's link, are awaited.
-	slowPathFactor = 3
-	// maxSilence ends a silent stream, which bounds the requests queued for it.
+	// handshakeFactor extends the probe timeout until the server's first message.
+	handshakeFactor = 3
+	// minBulkProbeTimeout applies while no fault waits. A hedge would repeat all of the server's bulk
+	// requests, and the probes of a host that reads from a whole cell would cost more than its chunks.
+	minBulkProbeTimeout = 300 * time.Millisecond
+	// maxSilence ends the connections of a silent server, which bounds the requests queued for it.
 	maxSilence = 10 * time.Second
 	// maxGraceCount is how often one timeout is extended because this process itself ran late.
 	maxGraceCount = 2
@@ -27,15 +28,15 @@ type watchdog struct {
 	// quietSince is the later of the last message and the start of the wait.
 	quietSince  time.Time
 	probeTime   time.Time // zero unless a probe is unanswered
-	hasAnswered bool      // on the current stream
+	hasAnswered bool      // on the current connections
 	// isChecking keeps the timer running without requests, from CheckHealth until the next message.
 	isChecking bool
 }
 
 // CheckHealth makes a Healthy server Silent unless it answers, even if no request is open.
 func (p *Peer) CheckHealth() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
 	p.watchdog.isChecking = true
 	if p.watchdog.deadline.IsZero() {
 		p.startWatchdogLocked()
@@ -44,10 +45,24 @@ func (p *Peer) CheckHealth() {
 
 func (p *Peer) getTimeoutLocked(now time.Time) time.Duration {
 	timeout := p.client.config.Congestion.getTimeout(now, p.client.config.MinProbeTimeout)
-	if !p.watchdog.hasAnswered || p.bulkCount == len(p.queries) {
-		return max(timeout, slowPathFactor*p.client.config.MinProbeTimeout)
+	switch {
+	case p.fault.releasedCount == 0:
+		return max(timeout, minBulkProbeTimeout)
+	case !p.watchdog.hasAnswered:
+		return max(timeout, handshakeFactor*p.client.config.MinProbeTimeout)
 	}
 	return timeout
+}
+
+// startWaitLocked is called for the first request of a lane. A fault also shortens a wait for bulk chunks.
+func (p *Peer) startWaitLocked(on *lane) {
+	isFirst := p.fault.releasedCount+p.bulk.releasedCount == 1
+	if isFirst {
+		p.progressTime = time.Now()
+	}
+	if isFirst || !on.isBulk {
+		p.startWatchdogLocked()
+	}
 }
 
 func (p *Peer) startWatchdogLocked() {
@@ -67,15 +82,11 @@ func (p *Peer) stopWatchdogLocked() {
 
 func (p *Peer) setDeadlineLocked(now, deadline time.Time) {
 	p.watchdog.deadline = deadline
-	if p.watchdog.timer == nil {
-		p.watchdog.timer = time.AfterFunc(deadline.Sub(now), p.checkSilence)
-	} else {
-		p.watchdog.timer.Reset(deadline.Sub(now))
-	}
+	resetTimer(&p.watchdog.timer, deadline.Sub(now), p.checkSilence)
 }
 
-func (p *Peer) observeReplyLocked(isProbeReply bool) {
-	w, now := &p.watchdog, time.Now()
+func (p *Peer) observeReplyLocked(now time.Time, isProbeReply bool) {
+	w := &p.watchdog
 	if isProbeReply && !w.probeTime.IsZero() {
 		if w.hasAnswered {
 			p.client.config.Congestion.observeRoundTrip(now, now.Sub(w.probeTime))
@@ -90,12 +101,12 @@ func (p *Peer) observeReplyLocked(isProbeReply bool) {
 }
 
 func (p *Peer) checkSilence() {
-	p.mu.Lock()
+	p.client.mu.Lock()
 	var hashes []chunk.Hash
 	if p.advanceWatchdogLocked(time.Now()) {
-		hashes = slices.Collect(maps.Keys(p.queries))
+		hashes = p.listHashesLocked()
 	}
-	p.mu.Unlock()
+	p.client.flushAndUnlock()
 	if hashes != nil {
 		p.client.config.Listener.HandleSilence(p, hashes)
 	}
@@ -111,17 +122,17 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 	probeDue := w.quietSince.Add(timeout / 2)
 	silenceDue := slices.MaxFunc([]time.Time{w.quietSince, w.probeTime}, time.Time.Compare).Add(timeout)
 	switch {
-	case p.health == Silent && p.cancelStream == nil:
+	case p.health == Silent && p.cancelStreams == nil:
 		p.setDeadlineLocked(now, now.Add(maxSilence)) // The peer's goroutine has not run yet.
 	case p.health == Silent:
-		p.cancelStream()
-	case len(p.queries) == 0 && !w.isChecking:
+		p.cancelStreams()
+	case !p.isWaitingLocked() && !w.isChecking:
 		p.stopWatchdogLocked()
 	case w.probeTime.IsZero() && now.Before(probeDue):
 		p.setDeadlineLocked(now, probeDue)
 	case w.probeTime.IsZero():
 		w.probeTime = now
-		p.getOutboxLocked().Probe = true
+		p.fault.getOutboxLocked().Probe = true
 		p.setDeadlineLocked(now, now.Add(timeout))
 	case now.Before(silenceDue):
 		p.setDeadlineLocked(now, silenceDue)

@@ -10,8 +10,8 @@ import (
 func TestWatchdogWaitsForAPeerThatHasNotStarted(t *testing.T) {
 	now := time.Now()
 	peer := &Peer{client: NewClient(ClientConfig{Congestion: new(Congestion)}), health: Silent}
-	peer.mu.Lock()
-	defer peer.mu.Unlock()
+	peer.client.mu.Lock()
+	defer peer.client.mu.Unlock()
 	defer peer.stopWatchdogLocked()
 	peer.watchdog.deadline = now
 	require.False(t, peer.advanceWatchdogLocked(now))

@@ -39,14 +39,14 @@ type server struct {
 func newServer(service *Service) *server {
 	return &server{
 		service:     service,
-		exchange:    exchange.Server{Endpoint: service.config.Endpoint, Handle: service.handleRequest},
+		exchange:    exchange.Server{Handle: service.handleRequests},
 		retainSlots: semaphore.NewWeighted(maxCoordinatedRetains),
 		uploadSlots: semaphore.NewWeighted(maxCoordinatedUploads),
 	}
 }
 
 func (s *server) Exchange(stream exchange.ServerStream) error {
-	return s.exchange.Serve(stream)
+	return s.exchange.ServeGRPC(stream)
 }
 
 func (s *server) DecideClaim(_ context.Context, request *wire.ChunkClaim) (*wire.ClaimVerdict, error) {

@@ -100,6 +100,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
+	handler.exchange.Register(config.Endpoint, exchange.StoreService)
 	wire.RegisterOriginServer(config.Endpoint, handler)
 	return s, nil
 }
@@ -113,12 +114,14 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.backend.run(ctx)
 }
 
-// handleRequest defers the decision until the reply can be sent, so that a reader which dies in the
+// handleRequests defers the decision until the reply can be sent, so that a reader which dies in the
 // middle of a subscription is charged only for what it was sent.
-func (s *Service) handleRequest(request exchange.Request) {
-	request.Enqueue(func(ctx context.Context) *wire.ChunkReply {
-		return s.answerClaim(ctx, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})
-	})
+func (s *Service) handleRequests(requests []exchange.Request) {
+	for _, request := range requests {
+		request.Enqueue(func(ctx context.Context) *wire.ChunkReply {
+			return s.answerClaim(ctx, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})
+		})
+	}
 }
 
 func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {

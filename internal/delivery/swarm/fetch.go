@@ -20,13 +20,13 @@ const (
 // mode selects the priority and the route of a fetch.
 type mode struct {
 	isBulk, isDirect bool
+	// isFill marks a chunk that is fetched only into the cache.
+	isFill bool
+	// flow identifies a subscription, for its share of the bulk window. It is zero for other hosts' requests.
+	flow uint64
 }
 
-var (
-	faultMode      = mode{isDirect: true}
-	directBulkMode = mode{isBulk: true, isDirect: true}
-	treeBulkMode   = mode{isBulk: true}
-)
+var faultMode = mode{isDirect: true}
 
 // waiter is a local read or another host's request.
 type waiter struct {
@@ -48,7 +48,8 @@ type fetch struct {
 	// route lists the parents that have not been tried.
 	route  []tree.Source
 	origin originPhase
-	timer  *time.Timer
+	// retryTimer is nil until the fetch has had to wait between two requests.
+	retryTimer *time.Timer
 	// workingTime is when the fetch was last seen to wait for a working source.
 	workingTime time.Time
 }
@@ -71,7 +72,7 @@ func (a attempt) isStalled(now time.Time) bool {
 	if a.level == tree.OriginLevel {
 		timeout = originStallTimeout
 	}
-	return now.Sub(a.startTime) > timeout && now.Sub(a.peer.GetLastChunkTime()) > timeout
+	return now.Sub(a.startTime) > timeout && a.peer.GetStallDuration(now) > timeout
 }
 
 func (c *fetch) isReadingOrigin() bool {
@@ -84,7 +85,7 @@ func (c *fetch) hasWorkingSource(now time.Time) bool {
 
 // send opens a request, which replaces any other to the same peer.
 func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
-	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Report: report}
+	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Report: report, Flow: c.flow}
 	if !opened.peer.Send(query) {
 		return false
 	}

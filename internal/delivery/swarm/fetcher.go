@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// reviewInterval is how often a fetch that has no event checks its sources and its waiters.
+	// reviewInterval is how often all fetches check their sources and their waiters.
 	reviewInterval = 500 * time.Millisecond
 	// fetchTimeout fails a fetch that has had no working source for this long.
 	fetchTimeout = 20 * time.Second
@@ -26,7 +26,7 @@ var errClosed = errors.New("chunk delivery has stopped")
 // fetcher keeps one fetch in flight for each chunk that is missing from the cache.
 //
 // Its mutex guards every fetch, and is taken before the locks of the cache and the exchange. Nothing
-// blocks while it is held.
+// blocks while it is held. The requests made under it are sent by unlock.
 type fetcher struct {
 	self          string
 	cache         *cache.Cache
@@ -38,14 +38,27 @@ type fetcher struct {
 	mu       sync.Mutex
 	topology *topology
 	fetches  map[chunk.Hash]*fetch
-	isClosed bool
+	// reviewTimer is nil while there is no fetch to review.
+	reviewTimer *time.Timer
+	isClosed    bool
+}
+
+// unlock releases the mutex, and sends the requests that were made under it in as few messages as possible.
+func (f *fetcher) unlock() {
+	f.mu.Unlock()
+	f.hosts.Flush()
+	f.stores.Flush()
 }
 
 // join adds a waiter to the fetch of a chunk, starting it if necessary. It returns false instead if the
 // chunk is in the cache. Checking that under the mutex keeps a finished fetch from being repeated.
 func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
+	return f.joinLocked(version, hash, joining)
+}
+
+func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
 	current := f.fetches[hash]
 	switch {
 	case f.isClosed:
@@ -70,7 +83,7 @@ func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
 	if current.isBulk && !joining.isBulk {
 		current.isBulk = false
 		for _, open := range current.attempts {
-			open.peer.Promote(hash)
+			open.peer.RepeatAsFault(hash)
 		}
 	}
 	f.advanceLocked(current)
@@ -83,7 +96,9 @@ func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetc
 	if first.isDirect {
 		started.route = stripe.DirectRoute
 	}
-	started.timer = time.AfterFunc(reviewInterval, func() { f.reviewFetch(started) })
+	if f.reviewTimer == nil {
+		f.reviewTimer = time.AfterFunc(reviewInterval, f.reviewFetches)
+	}
 	f.fetches[hash] = started
 	return started
 }
@@ -113,10 +128,16 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 	return false
 }
 
-// HandleReply implements exchange.Listener.
-func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.ChunkReply) {
+// HandleReplies implements exchange.Listener.
+func (f *fetcher) HandleReplies(peer *exchange.Peer, replies []*wire.ChunkReply) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
+	for _, reply := range replies {
+		f.handleReplyLocked(peer, chunk.Hash(reply.Hash), reply)
+	}
+}
+
+func (f *fetcher) handleReplyLocked(peer *exchange.Peer, hash chunk.Hash, reply *wire.ChunkReply) {
 	current := f.fetches[hash]
 	if current == nil {
 		return
@@ -146,7 +167,7 @@ func (f *fetcher) HandleReply(peer *exchange.Peer, hash chunk.Hash, reply *wire.
 func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 	f.metrics.silentPeers.Inc()
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
 	for _, hash := range hashes {
 		if current := f.fetches[hash]; current != nil {
 			f.advanceLocked(current)
@@ -158,7 +179,7 @@ func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 // slow. Otherwise the rest of its stripe would also be sent by a root, whose link is already in use.
 func (f *fetcher) HandleRecovery(peer *exchange.Peer, hashes []chunk.Hash) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
 	now := time.Now()
 	for _, hash := range hashes {
 		if current := f.fetches[hash]; current != nil {
@@ -167,14 +188,37 @@ func (f *fetcher) HandleRecovery(peer *exchange.Peer, hashes []chunk.Hash) {
 	}
 }
 
-// reviewFetch handles a fetch's timer.
-func (f *fetcher) reviewFetch(current *fetch) {
+// reviewFetches handles the fetcher's timer.
+func (f *fetcher) reviewFetches() {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.fetches[current.hash] != current {
+	defer f.unlock()
+	now := time.Now()
+	for _, current := range f.fetches {
+		f.reviewFetchLocked(current, now)
+	}
+	if len(f.fetches) == 0 {
+		f.reviewTimer = nil
+	} else {
+		f.reviewTimer.Reset(reviewInterval)
+	}
+}
+
+// scheduleRetryLocked reviews a fetch after delay, instead of at any time scheduled before.
+func (f *fetcher) scheduleRetryLocked(current *fetch, delay time.Duration) {
+	if current.retryTimer != nil {
+		current.retryTimer.Reset(delay)
 		return
 	}
-	now := time.Now()
+	current.retryTimer = time.AfterFunc(delay, func() {
+		f.mu.Lock()
+		defer f.unlock()
+		if f.fetches[current.hash] == current {
+			f.reviewFetchLocked(current, time.Now())
+		}
+	})
+}
+
+func (f *fetcher) reviewFetchLocked(current *fetch, now time.Time) {
 	if current.hasWorkingSource(now) {
 		current.workingTime = now
 	}
@@ -185,13 +229,14 @@ func (f *fetcher) reviewFetch(current *fetch) {
 		f.finishLocked(current, nil, fmt.Errorf("no host or store has answered for %s", fetchTimeout))
 		return
 	}
-	current.timer.Reset(reviewInterval)
 	f.advanceLocked(current)
 }
 
 func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
 	delete(f.fetches, current.hash)
-	current.timer.Stop()
+	if current.retryTimer != nil {
+		current.retryTimer.Stop()
+	}
 	for _, open := range current.attempts {
 		open.peer.Cancel(current.hash)
 	}

@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	servedBytes, peerBytes, originBytes, silentPeers, refusals prometheus.Counter
+	forwardedFaults                                            prometheus.Counter
 	faultSeconds                                               prometheus.Histogram
 	// peerByteCount equals peerBytes, which cannot be read cheaply.
 	peerByteCount atomic.Uint64
@@ -30,6 +31,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_refused_requests_total", Help: "Requests of other hosts that this host refused because it reached no store.",
+		}),
+		forwardedFaults: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_forwarded_faults_total", Help: "Faults of other hosts that this host passed on because it lacked the chunk.",
 		}),
 		faultSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "burst_chunk_fault_seconds", Help: "Time to fetch a faulted chunk that was not in the cache.",

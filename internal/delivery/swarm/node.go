@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -55,8 +54,8 @@ type Node struct {
 	cache   *cache.Cache
 	fetcher *fetcher
 	metrics *metrics
-	// subscriptionCount is the number of Subscribe calls in progress.
-	subscriptionCount atomic.Int64
+	// subscriptionCount is the number of Subscribe calls so far.
+	subscriptionCount atomic.Uint64
 }
 
 // New opens the cache and registers the Swarm service.
@@ -79,25 +78,18 @@ func New(config Config) (*Node, error) {
 		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
 	}
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
-	clientConfig.Open, clientConfig.MinProbeTimeout = openHostExchange, minHostProbeTimeout
+	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
-	clientConfig.Open, clientConfig.MinProbeTimeout = openStoreExchange, minStoreProbeTimeout
+	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
 	n.fetcher.stores = exchange.NewClient(clientConfig)
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}
-	service.exchange = exchange.Server{Endpoint: config.Endpoint, Handle: service.handleRequest}
+	service.exchange = exchange.Server{Handle: service.handleRequests, LoadsFaultsInline: true}
+	service.exchange.Register(config.Endpoint, exchange.HostService)
 	wire.RegisterSwarmServer(config.Endpoint, service)
 	wire.RegisterRetentionServer(config.Endpoint, retentionServer{node: n})
 	return n, nil
-}
-
-func openHostExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (exchange.ClientStream, error) {
-	return wire.NewSwarmClient(conn).Exchange(ctx, options...)
-}
-
-func openStoreExchange(ctx context.Context, conn grpc.ClientConnInterface, options ...grpc.CallOption) (exchange.ClientStream, error) {
-	return wire.NewOriginClient(conn).Exchange(ctx, options...)
 }
 
 // Run follows the membership and writes the cache until ctx ends. Reads fail from then on.

@@ -67,7 +67,7 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		phase.isSearching, phase.searchTime = false, now
 	}
 	if now.Before(phase.notBefore) {
-		current.timer.Reset(phase.notBefore.Sub(now))
+		f.scheduleRetryLocked(current, phase.notBefore.Sub(now))
 		return
 	}
 	stores := f.listStores()
@@ -79,7 +79,7 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		// A store that has missed the chunk may be repaired while another one is down.
 		phase.failedStores, phase.missedStores = nil, nil
 		phase.notBefore = now.Add(maxOriginDelay)
-		current.timer.Reset(maxOriginDelay)
+		f.scheduleRetryLocked(current, maxOriginDelay)
 		if f.isOriginUnreachableLocked() {
 			f.bypassOriginLocked(current, now)
 		}

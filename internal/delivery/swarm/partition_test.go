@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -106,31 +107,26 @@ func TestReadsResumeAfterAllStoresWereSilent(t *testing.T) {
 }
 
 // slowOrigin is one store that answers probes at once, and requests after a delay.
-type slowOrigin struct {
-	wire.UnimplementedOriginServer
-	server exchange.Server
-}
+type slowOrigin struct{ endpoint *transport.Endpoint }
 
-func (s *slowOrigin) Exchange(stream exchange.ServerStream) error { return s.server.Serve(stream) }
-
-func (s *slowOrigin) Stores() []*wire.Store {
-	return []*wire.Store{{Name: s.server.Endpoint.Name(), Address: s.server.Endpoint.Address()}}
+func (s slowOrigin) Stores() []*wire.Store {
+	return []*wire.Store{{Name: s.endpoint.Name(), Address: s.endpoint.Address()}}
 }
 
 func TestSlowOriginIsNotUnreachable(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 1})
 	deployed, host := f.deploy(1, 1, 4<<10), f.hosts[0]
 	endpoint := transporttest.NewEndpoint(t, "slow-store")
-	slow := &slowOrigin{server: exchange.Server{Endpoint: endpoint, Handle: func(request exchange.Request) {
+	slow := &exchange.Server{Handle: func(requests []exchange.Request) {
 		time.AfterFunc(10*unreachableSilence, func() {
-			request.Enqueue(func(context.Context) *wire.ChunkReply {
+			requests[0].Enqueue(func(context.Context) *wire.ChunkReply {
 				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: deployed.Stored[0]}
 			})
 		})
-	}}}
-	wire.RegisterOriginServer(endpoint, slow)
+	}}
+	slow.Register(endpoint, exchange.StoreService)
 	transporttest.Start(t, endpoint.Serve)
-	f.restartWithStores(host, slow)
+	f.restartWithStores(host, slowOrigin{endpoint})
 
 	require.Equal(t, arrival{stored: deployed.Stored[0]}, <-requestAtLevel(host, deployed.id, tree.TopLevel))
 	require.Zero(t, f.getMetric(host, refusalsMetric))

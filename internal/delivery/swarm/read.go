@@ -14,8 +14,9 @@ const (
 	// maxDirectCount is the most uncached chunks, about 2 MB, that a subscription takes straight from the roots.
 	// Its time is mostly round trips, and a tree would draw it through every host on the way from the root.
 	maxDirectCount = 96
-	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered.
-	maxSubscribedCount = 8192
+	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered. It requests
+	// half as many at once, which is a full message for each host of a cell.
+	maxSubscribedCount = 2048
 )
 
 // arrival is the outcome of the fetch for one index of a request.
@@ -75,53 +76,87 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 	}
 }
 
-// Subscribe fetches a working set, down the striped trees unless it is small. It requests the chunks in
-// the given order, and calls deliver on the caller's goroutine, once for each index, in the order of
-// arrival. The bytes are verified and must not be modified. A slow deliver does not delay forwarding to
-// other hosts.
+// Subscribe fetches chunks in bulk. It requests them in the given order, a bounded number ahead of deliver,
+// and takes turns with other subscriptions. It calls deliver on the caller's goroutine, once for each index,
+// in the order of arrival. The bytes are verified and must not be modified. A slow deliver does not delay
+// forwarding to other hosts, and a nil one fetches only into the cache.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n.subscriptionCount.Add(1)
-	defer n.subscriptionCount.Add(-1)
-	for start := 0; start < len(hashes); start += maxSubscribedCount {
-		batch := hashes[start:min(len(hashes), start+maxSubscribedCount)]
-		if err := n.subscribeBatch(ctx, version, batch, func(index int, stored []byte) { deliver(start+index, stored) }); err != nil {
+	current := &subscription{
+		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
+		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), isFill: deliver == nil, flow: n.subscriptionCount.Add(1)},
+	}
+	for current.nextIndex < len(hashes) || current.pendingCount > 0 {
+		step := current.receiveChunk
+		if current.nextIndex < len(hashes) && current.pendingCount <= maxSubscribedCount/2 {
+			step = current.requestChunks
+		}
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (n *Node) subscribeBatch(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
-	arrivals := make(chan arrival, len(hashes))
-	fetchMode := treeBulkMode
-	if len(slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)) <= maxDirectCount {
-		fetchMode = directBulkMode
+func (n *Node) hasFewUncached(hashes []chunk.Hash) bool {
+	uncachedCount := 0
+	return !slices.ContainsFunc(hashes, func(hash chunk.Hash) bool {
+		if !n.cache.Has(hash) {
+			uncachedCount++
+		}
+		return uncachedCount > maxDirectCount
+	})
+}
+
+// subscription is the state of one call of Subscribe.
+type subscription struct {
+	node     *Node
+	version  chunk.Hash
+	hashes   []chunk.Hash
+	deliver  func(index int, stored []byte)
+	mode     mode
+	arrivals chan arrival
+	// nextIndex is the first index that has not been requested, and pendingCount of those before it are awaited.
+	nextIndex, pendingCount int
+}
+
+// requestChunks requests as many further chunks as the limit allows, and delivers the cached ones among them.
+func (s *subscription) requestChunks(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("fetch chunks of version %s: %w", s.version, context.Cause(ctx))
 	}
 	var cachedIndexes []int
-	for index, hash := range hashes {
-		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, fetchMode, index, arrivals)) {
-			cachedIndexes = append(cachedIndexes, index)
+	s.node.fetcher.mu.Lock()
+	for end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount); s.nextIndex < end; s.nextIndex++ {
+		if s.node.fetcher.joinLocked(s.version, s.hashes[s.nextIndex], newLocalWaiter(ctx, s.mode, s.nextIndex, s.arrivals)) {
+			s.pendingCount++
+		} else if s.deliver != nil {
+			cachedIndexes = append(cachedIndexes, s.nextIndex)
 		}
 	}
+	s.node.fetcher.unlock()
 	for _, index := range cachedIndexes {
-		stored, err := n.getChunk(ctx, version, hashes[index], fetchMode)
+		stored, err := s.node.getChunk(ctx, s.version, s.hashes[index], s.mode)
 		if err != nil {
 			return err
 		}
-		deliver(index, stored)
-	}
-	for range len(hashes) - len(cachedIndexes) {
-		select {
-		case arrived := <-arrivals:
-			if arrived.err != nil {
-				return fmt.Errorf("fetch chunk %s: %w", hashes[arrived.index], arrived.err)
-			}
-			deliver(arrived.index, arrived.stored)
-		case <-ctx.Done():
-			return fmt.Errorf("fetch working set of version %s: %w", version, context.Cause(ctx))
-		}
+		s.deliver(index, stored)
 	}
 	return nil
+}
+
+func (s *subscription) receiveChunk(ctx context.Context) error {
+	select {
+	case arrived := <-s.arrivals:
+		if arrived.err != nil {
+			return fmt.Errorf("fetch chunk %s: %w", s.hashes[arrived.index], arrived.err)
+		}
+		if s.pendingCount--; s.deliver != nil {
+			s.deliver(arrived.index, arrived.stored)
+		}
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("fetch chunks of version %s: %w", s.version, context.Cause(ctx))
+	}
 }

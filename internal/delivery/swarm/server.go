@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -17,10 +18,18 @@ type server struct {
 
 // Exchange implements wire.SwarmServer.
 func (s *server) Exchange(stream exchange.ServerStream) error {
-	return s.exchange.Serve(stream)
+	return s.exchange.ServeGRPC(stream)
 }
 
-func (s *server) handleRequest(request exchange.Request) {
+func (s *server) handleRequests(requests []exchange.Request) {
+	s.fetcher.mu.Lock()
+	defer s.fetcher.unlock()
+	for _, request := range requests {
+		s.handleRequestLocked(request)
+	}
+}
+
+func (s *server) handleRequestLocked(request exchange.Request) {
 	finish := func(stored []byte, err error) {
 		request.Enqueue(func(context.Context) *wire.ChunkReply {
 			if errors.Is(err, errOriginUnreachable) {
@@ -30,14 +39,17 @@ func (s *server) handleRequest(request exchange.Request) {
 		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect}, isPending: request.IsPending, finish: finish}
-	if s.fetcher.join(request.Version, request.Hash, joining) {
+	if s.fetcher.joinLocked(request.Version, request.Hash, joining) {
+		if !request.IsBulk && request.Level != tree.OriginLevel {
+			s.fetcher.metrics.forwardedFaults.Inc()
+		}
 		return
 	}
 	// The chunk is read only when its turn comes, so a queued reply holds no memory.
 	request.Enqueue(func(context.Context) *wire.ChunkReply {
 		stored, found := s.fetcher.cache.Get(request.Hash)
 		if !found {
-			s.handleRequest(request)
+			s.handleRequests([]exchange.Request{request})
 			return nil
 		}
 		return s.buildReply(stored)

@@ -56,12 +56,25 @@ func NewLimiter(bytesPerSecond float64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), SegmentSize+int(bytesPerSecond*timerResolution.Seconds()))
 }
 
-func (d *direction) transfer(ctx context.Context, byteCount int) error {
+// transfer waits until byteCount bytes have passed, and returns the delay that the cap imposed on them.
+func (d *direction) transfer(ctx context.Context, byteCount int) (time.Duration, error) {
 	d.byteCount.Add(float64(byteCount))
 	if d.limiter == nil {
-		return nil
+		return 0, nil
 	}
-	return d.limiter.WaitN(ctx, byteCount)
+	now := time.Now()
+	reservation := d.limiter.ReserveN(now, byteCount)
+	delay := reservation.DelayFrom(now)
+	if delay == 0 {
+		return 0, nil
+	}
+	select {
+	case <-time.After(delay):
+		return delay, nil
+	case <-ctx.Done():
+		reservation.Cancel()
+		return 0, ctx.Err()
+	}
 }
 
 // Gate blocks the traffic of the connections that share it while it is closed. As with dropped
@@ -133,18 +146,31 @@ type conn struct {
 
 func (c *conn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), SegmentSize)])
-	if c.gate.Wait(c.ctx) != nil || c.link.receive.transfer(c.ctx, byteCount) != nil {
-		return 0, net.ErrClosed
+	if _, passErr := c.pass(&c.link.receive, byteCount); passErr != nil {
+		return 0, passErr
 	}
 	return byteCount, err
+}
+
+// pass waits for the gate and the cap, and returns the delay that the cap imposed.
+func (c *conn) pass(through *direction, byteCount int) (time.Duration, error) {
+	if c.gate.Wait(c.ctx) == nil {
+		if delay, err := through.transfer(c.ctx, byteCount); err == nil {
+			return delay, nil
+		}
+	}
+	return 0, net.ErrClosed
 }
 
 func (c *conn) Write(data []byte) (int, error) {
 	total := 0
 	for total < len(data) {
-		segment := data[total:min(len(data), total+SegmentSize)]
-		if c.gate.Wait(c.ctx) != nil || c.link.send.transfer(c.ctx, len(segment)) != nil {
-			return total, net.ErrClosed
+		segment := data[total:]
+		if c.link.send.limiter != nil {
+			segment = segment[:min(len(segment), SegmentSize)]
+		}
+		if _, err := c.pass(&c.link.send, len(segment)); err != nil {
+			return total, err
 		}
 		written, err := c.Conn.Write(segment)
 		total += written

@@ -1,0 +1,160 @@
+package exchange
+
+import (
+	"context"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// maxInlineCount is the most open faults with which a write is certain to fit the socket's buffer.
+const maxInlineCount = 16
+
+// clientStream is the reader's end of one connection.
+type clientStream interface {
+	// send leaves it to receive to report a failure.
+	send(message *wire.ChunkRequests)
+	receive() (*wire.ChunkReplies, transport.RoundTrip, error)
+	// isWritable reports whether send would return at once for a small message.
+	isWritable() bool
+}
+
+type frameClientStream struct{ conn *transport.FrameConn }
+
+func openFrameStream(ctx context.Context, endpoint *transport.Endpoint, address, service string) (clientStream, error) {
+	conn, err := endpoint.DialFrames(ctx, address, service)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, conn.Close)
+	return frameClientStream{conn}, nil
+}
+
+func (s frameClientStream) send(message *wire.ChunkRequests) { _ = s.conn.Send(message) }
+
+func (s frameClientStream) isWritable() bool { return s.conn.IsWritable() }
+
+func (s frameClientStream) receive() (*wire.ChunkReplies, transport.RoundTrip, error) {
+	message := &wire.ChunkReplies{}
+	roundTrip, err := s.conn.Receive(message)
+	return message, roundTrip, err
+}
+
+type openQuery struct {
+	Query
+	// A bulk query is released by the window, under a lease, before it is sent.
+	isReleased, isSent bool
+	lease              *receiveLease
+}
+
+// lane is the reader's side of the fault connection or the bulk connection to a server. Client.mu guards it.
+type lane struct {
+	peer          *Peer
+	isBulk        bool
+	stream        clientStream // nil while connecting
+	queries       map[chunk.Hash]*openQuery
+	releasedCount int
+	// The next message consists of unsent and outbox.
+	unsent []*openQuery
+	outbox *wire.ChunkRequests // nil when there is nothing to send
+	// hasWriter is set while the lane is in Client.unflushed or a goroutine writes its messages.
+	hasWriter bool
+}
+
+func (l *lane) addLocked(query Query) {
+	opened := &openQuery{Query: query}
+	if l.queries == nil {
+		l.queries = map[chunk.Hash]*openQuery{}
+	}
+	l.queries[query.Hash] = opened
+	if l.isBulk {
+		l.peer.client.window.enqueue(l.peer, opened)
+	} else {
+		l.releaseLocked(opened)
+	}
+}
+
+// releaseLocked adds a query to the next message.
+func (l *lane) releaseLocked(query *openQuery) {
+	query.isReleased = true
+	if l.releasedCount++; l.releasedCount == 1 {
+		l.peer.startWaitLocked(l)
+	}
+	l.unsent = append(l.unsent, query)
+	l.getOutboxLocked()
+}
+
+// removeLocked returns nil if no query for hash is open.
+func (l *lane) removeLocked(hash chunk.Hash) *openQuery {
+	query := l.queries[hash]
+	if query == nil {
+		return nil
+	}
+	delete(l.queries, hash)
+	if query.isReleased {
+		l.releasedCount--
+	}
+	if query.lease != nil {
+		query.lease.openCount--
+	}
+	return query
+}
+
+func (l *lane) cancelLocked(hash chunk.Hash) {
+	if query := l.removeLocked(hash); query != nil && query.isSent {
+		outbox := l.getOutboxLocked()
+		outbox.CancelledHashes = append(outbox.CancelledHashes, hash[:]...)
+	}
+}
+
+// getOutboxLocked returns the next message, which the next Client.Flush sends.
+func (l *lane) getOutboxLocked() *wire.ChunkRequests {
+	if l.outbox == nil {
+		l.outbox = &wire.ChunkRequests{}
+	}
+	if !l.hasWriter && l.stream != nil {
+		l.hasWriter = true
+		l.peer.client.unflushed = append(l.peer.client.unflushed, l)
+	}
+	return l.outbox
+}
+
+// canWriteInlineLocked reports whether the next message is urgent and can be written without blocking.
+func (l *lane) canWriteInlineLocked() bool {
+	return !l.isBulk && l.peer.health == Healthy && len(l.queries) <= maxInlineCount && l.stream != nil && l.stream.isWritable()
+}
+
+func (l *lane) writeMessages() {
+	client := l.peer.client
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	for l.outbox != nil && l.stream != nil {
+		l.writeMessageLocked()
+	}
+	l.hasWriter = false
+}
+
+// writeMessageLocked releases the lock during the write.
+func (l *lane) writeMessageLocked() {
+	message, stream := l.outbox, l.stream
+	var group *wire.ChunkRequest
+	var groupOptions Query
+	for _, query := range l.unsent {
+		if l.queries[query.Hash] != query {
+			continue
+		}
+		options := query.Query
+		if options.Hash = (chunk.Hash{}); group == nil || options != groupOptions {
+			groupOptions = options
+			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Bulk: l.isBulk, Direct: query.IsDirect, Report: query.Report}
+			message.Requests = append(message.Requests, group)
+		}
+		group.Hashes = append(group.Hashes, query.Hash[:]...)
+		query.isSent = true
+	}
+	l.unsent, l.outbox = nil, nil
+	l.peer.client.mu.Unlock()
+	defer l.peer.client.mu.Lock()
+	stream.send(message)
+}

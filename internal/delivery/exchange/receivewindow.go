@@ -1,0 +1,127 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	initialChunkBytes = 8 << 10
+	// chunkSizeMemory is the number of recent chunks whose mean size is expected of the next.
+	chunkSizeMemory = 64
+)
+
+// receiveWindow releases a client's bulk requests, a batch for one server at a time, as fast as the
+// client's link carries the replies. Client.mu guards it.
+//
+// A server that lacks a chunk requests it at a lower level, so a request waits only for those of its own
+// and lower levels. Otherwise two hosts could fill their windows with requests that wait for each other.
+type receiveWindow struct {
+	window
+	meanChunkBytes float64
+	// flows take turns, and so do the servers of a flow.
+	flows  []*flow
+	leases []*receiveLease // oldest first
+	timer  *time.Timer
+}
+
+// flow holds the queued requests that share a Query.Flow and a level.
+type flow struct {
+	id     uint64
+	level  uint32
+	peers  []*Peer
+	queues map[*Peer][]*openQuery
+}
+
+// receiveLease is the share of the window of one batch.
+type receiveLease struct {
+	startTime time.Time
+	level     uint32
+	openCount int
+}
+
+func (w *receiveWindow) enqueue(peer *Peer, query *openQuery) {
+	index := slices.IndexFunc(w.flows, func(queued *flow) bool { return queued.id == query.Flow && queued.level == query.Level })
+	if index < 0 {
+		index = 0
+		w.flows = slices.Insert(w.flows, 0, &flow{id: query.Flow, level: query.Level, queues: map[*Peer][]*openQuery{}})
+	}
+	target := w.flows[index]
+	if target.queues[peer] == nil {
+		target.peers = append(target.peers, peer)
+	}
+	target.queues[peer] = append(target.queues[peer], query)
+}
+
+// releaseBatches passes queued requests to their connections while there is room. It returns how long
+// until an expiring lease may make more, or zero if no request is left.
+func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
+	leaseDuration := w.getLeaseDuration()
+	w.leases = slices.DeleteFunc(w.leases, func(lease *receiveLease) bool {
+		return lease.openCount == 0 || now.Sub(lease.startTime) >= leaseDuration
+	})
+	for len(w.flows) > 0 {
+		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.level) })
+		if index < 0 {
+			w.wasFull = true
+			return w.leases[0].startTime.Add(leaseDuration).Sub(now)
+		}
+		next := w.flows[index]
+		w.releaseBatch(next, now)
+		if w.flows = slices.Delete(w.flows, index, index+1); len(next.peers) > 0 {
+			w.flows = append(w.flows, next)
+		}
+	}
+	return 0
+}
+
+func (w *receiveWindow) hasRoom(level uint32) bool {
+	openCount := 0
+	for _, lease := range w.leases {
+		if lease.level <= level {
+			openCount += lease.openCount
+		}
+	}
+	return float64(openCount)*w.meanChunkBytes < float64(w.limitBytes)
+}
+
+func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
+	peer := from.peers[0]
+	queue, lease := from.queues[peer], &receiveLease{startTime: now, level: from.level}
+	// A remainder of up to half a batch is not worth a message of its own.
+	count := min(int(float64(w.getBatchBytes())/w.meanChunkBytes), maxBatchCount) + 1
+	if len(queue) <= count+count/2 {
+		count = len(queue)
+	}
+	for _, query := range queue[:count] {
+		if peer.bulk.queries[query.Hash] == query {
+			query.lease = lease
+			lease.openCount++
+			peer.bulk.releaseLocked(query)
+		}
+	}
+	if lease.openCount > 0 && peer.health == Healthy {
+		w.leases = append(w.leases, lease)
+	}
+	if from.peers = from.peers[1:]; count < len(queue) {
+		from.peers, from.queues[peer] = append(from.peers, peer), queue[count:]
+	} else {
+		delete(from.queues, peer)
+	}
+}
+
+func (w *receiveWindow) observeReplies(now time.Time, replies []*wire.ChunkReply, sample transport.RoundTrip) {
+	byteCount := 0
+	for _, reply := range replies {
+		if len(reply.Stored) > 0 {
+			byteCount += len(reply.Stored)
+			w.meanChunkBytes += (float64(len(reply.Stored)) - w.meanChunkBytes) / chunkSizeMemory
+		}
+	}
+	if byteCount > 0 {
+		w.observeDelivery(now, byteCount, sample)
+	}
+}

@@ -1,0 +1,112 @@
+package exchange
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/transport"
+)
+
+// sendWindow admits a server's bulk messages, in order of arrival, as fast as its link carries them.
+//
+// The link is first in, first out, so a frame from any reader acknowledges all messages that were sent,
+// to any reader, before the one that it echoes. Few messages need an acknowledgement of their own, and a
+// dead reader holds nothing up.
+type sendWindow struct {
+	mu sync.Mutex
+	window
+	leases  []*sendLease // oldest first
+	waiters []chan *sendLease
+	timer   *time.Timer
+	// unmarkedBytes were sent after the last message that asked for an acknowledgement.
+	unmarkedBytes int
+}
+
+// sendLease is the share of the window of one message.
+type sendLease struct {
+	startTime time.Time
+	sendTime  time.Time // zero while the message is being loaded
+	byteCount int
+}
+
+// acquire waits for room, and returns the size that the message should have.
+func (w *sendWindow) acquire() (lease *sendLease, batchBytes int) {
+	granted := make(chan *sendLease, 1)
+	w.mu.Lock()
+	w.waiters = append(w.waiters, granted)
+	w.admitLocked(time.Now())
+	w.mu.Unlock()
+	lease = <-granted
+	return lease, lease.byteCount
+}
+
+// commit records a message that is about to be sent, and reports whether it needs an acknowledgement.
+func (w *sendWindow) commit(lease *sendLease, byteCount int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lease.sendTime, lease.byteCount = time.Now(), byteCount
+	w.admitLocked(lease.sendTime)
+	if w.unmarkedBytes += byteCount; w.unmarkedBytes < w.limitBytes/batchesPerWindow {
+		return false
+	}
+	w.unmarkedBytes = 0
+	return true
+}
+
+// acknowledge releases the messages that were sent until sample.SendTime.
+func (w *sendWindow) acknowledge(sample transport.RoundTrip) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	byteCount := 0
+	w.leases = slices.DeleteFunc(w.leases, func(lease *sendLease) bool {
+		isAcknowledged := !lease.sendTime.IsZero() && !lease.sendTime.After(sample.SendTime)
+		if isAcknowledged {
+			byteCount += lease.byteCount
+		}
+		return isAcknowledged
+	})
+	if byteCount > 0 {
+		now := time.Now()
+		w.observeDelivery(now, byteCount, sample)
+		w.admitLocked(now)
+	}
+}
+
+func (w *sendWindow) admitLocked(now time.Time) {
+	leaseDuration, usedBytes := w.getLeaseDuration(), 0
+	w.leases = slices.DeleteFunc(w.leases, func(lease *sendLease) bool { return now.Sub(lease.startTime) >= maxSilence })
+	oldestTime := now
+	for _, lease := range w.leases {
+		if now.Sub(lease.startTime) < leaseDuration {
+			if usedBytes += lease.byteCount; lease.startTime.Before(oldestTime) {
+				oldestTime = lease.startTime
+			}
+		}
+	}
+	for ; len(w.waiters) > 0 && usedBytes < w.limitBytes; w.waiters = w.waiters[1:] {
+		lease := &sendLease{startTime: now, byteCount: w.getBatchBytes()}
+		w.leases = append(w.leases, lease)
+		usedBytes += lease.byteCount
+		w.waiters[0] <- lease
+	}
+	if len(w.waiters) > 0 {
+		w.wasFull = true
+		resetTimer(&w.timer, oldestTime.Add(leaseDuration).Sub(now), w.expireLeases)
+	}
+}
+
+func (w *sendWindow) expireLeases() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.admitLocked(time.Now())
+}
+
+// resetTimer creates *timer if it is nil.
+func resetTimer(timer **time.Timer, delay time.Duration, expire func()) {
+	if *timer == nil {
+		*timer = time.AfterFunc(delay, expire)
+	} else {
+		(*timer).Reset(delay)
+	}
+}

@@ -1,0 +1,224 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// maxPendingCount bounds the unanswered requests of one connection.
+	maxPendingCount = 1 << 17
+	// maxBatchCount bounds the requests or replies of one message, however small their chunks are.
+	maxBatchCount = 256
+	// While other bulk requests still wait for their chunks, fewer than minBatchCount replies, about 80 kB,
+	// wait up to lingerDelay for them.
+	minBatchCount = 16
+	lingerDelay   = 10 * time.Millisecond
+)
+
+// session is the server's state of one connection.
+type session struct {
+	server           *Server
+	isBulk, isInline bool
+	// sendNext sends the replies of one call of loadReplies.
+	sendNext func()
+	ctx      context.Context
+	cancel   context.CancelFunc
+	reader   string
+
+	mu      sync.Mutex
+	pending map[chunk.Hash]*pendingRequest
+	// ready may include requests that were cancelled since.
+	ready       []*pendingRequest
+	senderCount int
+	// isHandling holds replies back until the server has seen all requests of a message.
+	isHandling  bool
+	lingerTimer *time.Timer
+	// lingerDeadline is zero unless replies are waiting for others.
+	lingerDeadline time.Time
+}
+
+type pendingRequest struct {
+	Request
+	load      Load // nil unless the request is ready
+	isLoading bool
+}
+
+func (s *Server) newSession(isBulk bool) *session {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &session{server: s, isBulk: isBulk, ctx: ctx, cancel: cancel, pending: map[chunk.Hash]*pendingRequest{}}
+}
+
+func (s *session) close() {
+	s.cancel()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.pending)
+	s.ready = nil
+}
+
+// Enqueue schedules the reply. It does nothing if the request has been answered or cancelled.
+func (r Request) Enqueue(load Load) {
+	s := r.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if pending := s.pending[r.Hash]; pending != nil {
+		pending.load = load
+		s.ready = append(s.ready, pending)
+		s.startSendersLocked()
+	}
+}
+
+// IsPending reports whether the reader still waits for the reply.
+func (r Request) IsPending() bool {
+	s := r.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending[r.Hash] != nil
+}
+
+func (s *session) handleMessage(message *wire.ChunkRequests) error {
+	if message.Reader != "" {
+		s.reader = message.Reader
+	}
+	requests, err := s.applyMessage(message)
+	if err != nil {
+		return err
+	}
+	if len(requests) > 0 {
+		s.server.Handle(requests)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isInline && len(s.ready) == 1 {
+		s.mu.Unlock()
+		s.sendNext()
+		s.mu.Lock()
+	}
+	s.isHandling = false
+	s.startSendersLocked()
+	return nil
+}
+
+// applyMessage updates the pending requests and returns the new ones.
+func (s *session) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
+	cancelled, err := chunk.SplitHashes(message.CancelledHashes)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isHandling = true
+	for _, hash := range cancelled {
+		delete(s.pending, hash)
+	}
+	var requests []Request
+	for _, group := range message.Requests {
+		version, versionErr := chunk.HashFromBytes(group.Version)
+		hashes, hashesErr := chunk.SplitHashes(group.Hashes)
+		if err := errors.Join(versionErr, hashesErr); err != nil {
+			return nil, err
+		}
+		if len(s.pending)+len(hashes) > maxPendingCount {
+			return nil, errors.New("too many unanswered requests")
+		}
+		requests = slices.Grow(requests, len(hashes))
+		for _, hash := range hashes {
+			request := Request{
+				Hash: hash, Version: version, Reader: s.reader, Level: group.Level,
+				IsBulk: s.isBulk, IsDirect: group.Direct, Report: group.Report, session: s,
+			}
+			s.pending[hash] = &pendingRequest{Request: request}
+			requests = append(requests, request)
+		}
+	}
+	return requests, nil
+}
+
+// withdrawRequest removes a request unless its reply is being loaded or has been sent.
+func (s *session) withdrawRequest(hash chunk.Hash) (Request, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pending := s.pending[hash]
+	if pending == nil || pending.isLoading {
+		return Request{}, false
+	}
+	delete(s.pending, hash)
+	return pending.Request, true
+}
+
+// startSendersLocked starts goroutines on demand, so that an idle connection has none but its receiver.
+func (s *session) startSendersLocked() {
+	for !s.isHandling && s.senderCount < min(len(s.ready), max(s.server.LoadConcurrency, 1)) && s.isMessageDueLocked() {
+		s.senderCount++
+		go s.sendReady()
+	}
+}
+
+// isMessageDueLocked starts the linger timer if the ready replies should wait for more.
+func (s *session) isMessageDueLocked() bool {
+	switch {
+	case len(s.ready) == 0:
+		return false
+	case !s.isBulk || s.server.LoadConcurrency > 1 || len(s.ready) >= min(minBatchCount, len(s.pending)):
+		return true
+	case s.lingerDeadline.IsZero():
+		s.lingerDeadline = time.Now().Add(lingerDelay)
+		resetTimer(&s.lingerTimer, lingerDelay, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.startSendersLocked()
+		})
+	}
+	return !time.Now().Before(s.lingerDeadline)
+}
+
+func (s *session) sendReady() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.isMessageDueLocked() {
+		s.mu.Unlock()
+		s.sendNext()
+		s.mu.Lock()
+	}
+	s.senderCount--
+}
+
+// loadReplies loads ready replies until they hold more than byteLimit bytes, or one if that is zero.
+func (s *session) loadReplies(byteLimit int) (replies []*wire.ChunkReply) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for byteCount := 0; len(s.ready) > 0 && len(replies) < maxBatchCount; {
+		pending := s.ready[0]
+		s.ready[0], s.ready = nil, s.ready[1:]
+		load := pending.load
+		if load == nil || s.pending[pending.Hash] != pending {
+			continue
+		}
+		pending.load, pending.isLoading = nil, true
+		s.mu.Unlock()
+		reply := load(s.ctx)
+		s.mu.Lock()
+		if pending.isLoading = false; reply == nil {
+			continue
+		}
+		delete(s.pending, pending.Hash)
+		reply.Hash = pending.Hash[:]
+		replies = append(replies, reply)
+		// A remainder of up to half a message is not worth a message of its own.
+		if byteCount += len(reply.Stored); byteCount >= byteLimit && byteCount+len(s.ready)*byteCount/len(replies) >= byteLimit*3/2 {
+			break
+		}
+	}
+	if len(s.ready) == 0 && !s.lingerDeadline.IsZero() {
+		s.lingerDeadline = time.Time{}
+		s.lingerTimer.Stop()
+	}
+	return replies
+}

@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/burst-runtime/burst/internal/transport/link"
+)
+
+const (
+	// frameProtocol is the ALPN name, and the version, of connections that carry frames instead of gRPC.
+	frameProtocol = "burst-frames/1"
+	// A frame's header holds the length of its message and the three times of roundTripMeter.encodeTimes.
+	frameHeaderSize = 4 + 3*8
+	maxFrameSize    = 8 << 20
+)
+
+// ErrNoFrames reports a node that speaks only gRPC.
+var ErrNoFrames = errors.New("the node does not support " + frameProtocol)
+
+var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// FrameConn carries length-prefixed protobuf messages over mutual TLS. Unlike a gRPC stream it has no
+// goroutine and no buffer of its own: the caller of Send or Receive makes the system call. It also
+// measures the delay of the path. Send is safe for concurrent use; one goroutine at a time may call Receive.
+type FrameConn struct {
+	secure net.Conn
+	socket *link.TimedConn
+	// stopWatching releases the callback that closes the connection with its endpoint.
+	stopWatching func() bool
+	meter        roundTripMeter
+	sendMu       sync.Mutex
+	header       [frameHeaderSize]byte
+}
+
+// RegisterFrames makes serve handle the connections that DialFrames opens for service. The connection
+// is closed when serve returns. It must precede Serve.
+func (e *Endpoint) RegisterFrames(service string, serve func(*FrameConn)) {
+	e.frameServices[service] = serve
+}
+
+// DialFrames opens a new connection to a service at address. It returns ErrNoFrames if that node speaks only gRPC.
+func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*FrameConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectParameters.MinConnectTimeout)
+	defer cancel()
+	raw, err := e.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn, err := e.openFrames(raw, service)
+	if err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	stopClosing()
+	return conn, nil
+}
+
+func (e *Endpoint) openFrames(raw net.Conn, service string) (*FrameConn, error) {
+	records := &recordConn{Conn: raw}
+	secure := tls.Client(records, e.frameTLSConfig)
+	if err := secure.Handshake(); err != nil {
+		return nil, err
+	}
+	if secure.ConnectionState().NegotiatedProtocol != frameProtocol {
+		return nil, ErrNoFrames
+	}
+	conn, err := e.newFrameConn(&plaintextConn{Conn: secure, records: records})
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.Send(wrapperspb.String(service)); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (e *Endpoint) newFrameConn(secure *plaintextConn) (*FrameConn, error) {
+	socket, err := link.NewTimedConn(secure.records.Conn)
+	if err != nil {
+		return nil, err
+	}
+	secure.records.Conn = socket
+	return &FrameConn{secure: secure, socket: socket, stopWatching: context.AfterFunc(e.lifetime, func() { _ = socket.Close() })}, nil
+}
+
+// dispatchingCredentials takes the connections that negotiate frameProtocol away from the gRPC server.
+type dispatchingCredentials struct {
+	coalescingCredentials
+	endpoint *Endpoint
+}
+
+func (c dispatchingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secure, info, err := c.coalescingCredentials.ServerHandshake(raw)
+	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != frameProtocol {
+		return secure, info, err
+	}
+	conn, err := c.endpoint.newFrameConn(secure.(*plaintextConn))
+	if err != nil {
+		return nil, nil, err
+	}
+	go func() {
+		defer conn.Close()
+		var service wrapperspb.StringValue
+		if _, err := conn.Receive(&service); err == nil && c.endpoint.frameServices[service.Value] != nil {
+			c.endpoint.frameServices[service.Value](conn)
+		}
+	}()
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+// Close ends the connection at once, and any call in progress.
+func (c *FrameConn) Close() {
+	c.stopWatching()
+	_ = c.socket.Close() // fails only when already closed
+}
+
+// IsWritable reports whether the node's link would pass a small message without a wait.
+func (c *FrameConn) IsWritable() bool { return c.socket.IsWritable() }
+
+// Send writes one message.
+func (c *FrameConn) Send(message proto.Message) error {
+	buffer := frameBufferPool.Get().(*[]byte)
+	defer frameBufferPool.Put(buffer)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(append((*buffer)[:0], make([]byte, frameHeaderSize)...), message)
+	if err != nil {
+		return err
+	}
+	*buffer = frame
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	c.sendMu.Lock()
+	defer c.sendMu.Unlock()
+	c.meter.encodeTimes(frame[4:], time.Now())
+	if _, err = c.secure.Write(frame); err != nil {
+		c.Close() // Receive fails too, so that the caller can handle all failures there.
+	}
+	return err
+}
+
+// Receive reads the next message, which does not alias any buffer of the connection.
+func (c *FrameConn) Receive(message proto.Message) (RoundTrip, error) {
+	if _, err := io.ReadFull(c.secure, c.header[:]); err != nil {
+		return RoundTrip{}, err
+	}
+	roundTrip := c.meter.decodeTimes(c.header[4:], c.socket.GetArrivalTime())
+	length := int(binary.LittleEndian.Uint32(c.header[:]))
+	if length > maxFrameSize {
+		return RoundTrip{}, fmt.Errorf("frame has %d bytes, the limit is %d", length, maxFrameSize)
+	}
+	buffer := frameBufferPool.Get().(*[]byte)
+	defer frameBufferPool.Put(buffer)
+	if cap(*buffer) < length {
+		*buffer = make([]byte, length+length/4)
+	}
+	if _, err := io.ReadFull(c.secure, (*buffer)[:length]); err != nil {
+		return RoundTrip{}, err
+	}
+	return roundTrip, proto.Unmarshal((*buffer)[:length], message)
+}
