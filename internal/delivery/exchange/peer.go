@@ -21,6 +21,9 @@ const (
 	maxReconnectDelay = time.Second
 )
 
+// maxSlowdown bounds the discount of a silence, and with it the time for which a dead server stalls a read.
+const maxSlowdown = 5
+
 // Health is what a reader knows about a server.
 type Health int
 
@@ -81,7 +84,7 @@ func (p *Peer) GetHealth() (Health, time.Duration) {
 		return p.health, 0
 	}
 	now, minimum := time.Now(), p.client.config.MinProbeTimeout
-	slowdown := float64(p.client.config.Congestion.getTimeout(now, minimum)) / float64(minimum)
+	slowdown := min(float64(p.client.config.Congestion.getTimeout(now, minimum))/float64(minimum), maxSlowdown)
 	return Silent, time.Duration(float64(now.Sub(p.watchdog.quietSince)) / slowdown)
 }
 

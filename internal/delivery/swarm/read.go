@@ -17,6 +17,8 @@ const (
 	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered. It requests
 	// half as many at once, which is a full message for each host of a cell.
 	maxSubscribedCount = 2048
+	// cachedBatchCount is the number of cached chunks that a subscription reads from the disk at once.
+	cachedBatchCount = 64
 )
 
 // arrival is the outcome of the fetch for one index of a request.
@@ -126,6 +128,11 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("fetch chunks of version %s: %w", s.version, context.Cause(ctx))
 	}
+	if s.nextIndex > 0 {
+		if err := s.node.cache.WaitForRoom(ctx); err != nil {
+			return fmt.Errorf("fetch chunks of version %s: %w", s.version, err)
+		}
+	}
 	var cachedIndexes []int
 	s.node.fetcher.mu.Lock()
 	for end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount); s.nextIndex < end; s.nextIndex++ {
@@ -136,12 +143,26 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 		}
 	}
 	s.node.fetcher.unlock()
-	for _, index := range cachedIndexes {
-		stored, err := s.node.getChunk(ctx, s.version, s.hashes[index], s.mode)
-		if err != nil {
+	for indexes := range slices.Chunk(cachedIndexes, cachedBatchCount) {
+		if err := s.deliverCached(ctx, indexes); err != nil {
 			return err
 		}
-		s.deliver(index, stored)
+	}
+	return nil
+}
+
+func (s *subscription) deliverCached(ctx context.Context, indexes []int) (err error) {
+	hashes := make([]chunk.Hash, len(indexes))
+	for position, index := range indexes {
+		hashes[position] = s.hashes[index]
+	}
+	for position, stored := range s.node.cache.GetBatch(hashes) {
+		if stored == nil {
+			if stored, err = s.node.getChunk(ctx, s.version, hashes[position], s.mode); err != nil {
+				return err
+			}
+		}
+		s.deliver(indexes[position], stored)
 	}
 	return nil
 }

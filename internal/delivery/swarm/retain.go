@@ -99,7 +99,7 @@ func (f *fetcher) getCacheClassLocked(current *fetch, isFromStore bool) cache.Cl
 	switch {
 	case isFromStore, current.level != tree.LocalLevel, f.topology.plan.GetStripe(current.hash).Root == f.self:
 		return cache.ClassOwned
-	case current.isBulk && !current.isDirect:
+	case current.isFill:
 		return cache.ClassFilled
 	default:
 		return cache.ClassRead
