@@ -66,7 +66,10 @@ The price of one witness: if it is the store that fails while the restarted one 
 before. With four or more stores the proof has a gap: a run does start without a witness that has left the directory,
 or that is one of four voters. The second case was overlooked at first, and matters once the group shrinks to three.
 The restarted store therefore also requires the directory version of its shutdown, on itself and on every other member
-but the silent one. Only a change that the silent store alone has applied escapes that.
+but the silent one. A change that the silent store alone had applied escaped that, with three stores too. Each of those
+members, and the store itself at its shutdown, must therefore also have no unapplied command in the directory's log.
+The first change after the shutdown needs the witness if there are three members, and otherwise a quorum of three, so
+one of them has it. `TestOrderlyShutdownIsNotTrustedDuringADirectoryChange` fails without that condition.
 
 Writing the proof down found a bug before any test did: the term that recovery adopts is saved only with the next
 entry, so the shutdown now saves it. With the comparison of run IDs removed,

@@ -1072,8 +1072,10 @@ type PeerHeartbeat struct {
 	Report *StoreReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// The last two runs of the receiver that have connected to this run of the sender, in order.
 	ReceiverRunIds []uint64 `protobuf:"fixed64,6,rep,packed,name=receiver_run_ids,json=receiverRunIds,proto3" json:"receiver_run_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender has acknowledged no change of the directory, or of its voters, that it has not applied.
+	IsDirectorySettled bool `protobuf:"varint,7,opt,name=is_directory_settled,json=isDirectorySettled,proto3" json:"is_directory_settled,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -1146,6 +1148,13 @@ func (x *PeerHeartbeat) GetReceiverRunIds() []uint64 {
 		return x.ReceiverRunIds
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetIsDirectorySettled() bool {
+	if x != nil {
+		return x.IsDirectorySettled
+	}
+	return false
 }
 
 type StoreReport struct {
@@ -2088,7 +2097,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x87\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb9\x02\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
@@ -2096,7 +2105,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
-	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\"B\n" +
+	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
+	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\"B\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\x8d\x02\n" +
 	"\rReplicaReport\x12\x14\n" +

@@ -122,12 +122,13 @@ func (p *peer) tick(report *wire.StoreReport) {
 		p.link.reconnectNow()
 	}
 	frame := &wire.PeerFrame{Heartbeat: &wire.PeerHeartbeat{
-		DirectoryVersion: e.directory.Version,
-		IsReceiverSilent: p.silentTicks > p.getTimeoutTicks()+1,
-		StalledTicks:     uint32(e.stalledTicks),
-		IsJoining:        e.isJoining,
-		ReceiverRunIds:   p.listLastRunIDs(),
-		Report:           report,
+		DirectoryVersion:   e.directory.Version,
+		IsReceiverSilent:   p.silentTicks > p.getTimeoutTicks()+1,
+		StalledTicks:       uint32(e.stalledTicks),
+		IsJoining:          e.isJoining,
+		ReceiverRunIds:     p.listLastRunIDs(),
+		IsDirectorySettled: e.isDirectorySettled(),
+		Report:             report,
 	}}
 	if p.isLive() && p.heartbeat.DirectoryVersion < e.directory.Version {
 		frame.Directory = e.directory

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -214,4 +215,31 @@ func TestStoreThatBootstrappedASecondClusterStops(t *testing.T) {
 	c.waitForGroup(1)
 	c.Restart(1)
 	require.ErrorContains(t, c.WaitForExit(0), "empty its data directory, and start it with --stores store-1="+c.Addresses()[1])
+}
+
+// The witness holds a change of the directory that it has not applied. The silent store may have committed the
+// change, and a later run of the restarted store may have started under it without the witness.
+func TestOrderlyShutdownIsNotTrustedDuringADirectoryChange(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+	c.writeAll(1, savedValue)
+	leader := c.Leader(router.DirectoryGroup)
+	witness, restarted := (leader+1)%3, (leader+2)%3
+	c.network.setLoss(leader, restarted, 1)
+	c.network.setLoss(restarted, leader, 1)
+	time.Sleep(100 * time.Millisecond) // the witness is the peer that was heard last
+	c.Stop(restarted)
+	c.network.heal()
+	c.network.setLoss(witness, leader, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), unavailableTime)
+	defer cancel()
+	require.Error(t, replication.RemoveStore(ctx, c.routes, getStoreName(leader)))
+	c.Kill(leader)
+	c.network.heal()
+	c.Restart(restarted)
+
+	_, err := c.execute(unavailableTime, 1, operationRead, 1, nil)
+	require.Error(t, err, "the shutdown record was trusted")
+	c.Restart(leader)
+	c.requireAll(1, savedValue)
 }

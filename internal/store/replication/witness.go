@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -36,7 +38,7 @@ func (e *engine) recordShutdown() {
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
 			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
-		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 {
+		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 && e.isDirectorySettled() {
 			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].silentTicks - e.peers[b].silentTicks })
 			// The term that recovery adopted is otherwise saved only with the next entry.
 			writes = append(writes, &logWrite{replica: r, hardState: &raftpb.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote}})
@@ -52,11 +54,34 @@ func (r *replica) isDiskProven(silentID uint64) bool {
 		return false
 	}
 	// A run does start without a witness that has left the directory, or that is one of four voters. Both
-	// matter only after a change of the directory, which the witness may have missed, but not all members.
+	// matter only after a change of the directory. Its quorum includes a member that answers here, unless the
+	// change was in this store's log at the shutdown.
 	for _, entry := range e.directory.Entries {
-		if id := getStoreID(entry.Name); isMember(entry) && id != e.storeID && id != silentID && !e.peers[id].hasCurrentDirectory() {
+		if id := getStoreID(entry.Name); isMember(entry) && id != e.storeID && id != silentID &&
+			(!e.peers[id].hasCurrentDirectory() || !e.peers[id].heartbeat.GetIsDirectorySettled()) {
 			return false
 		}
 	}
 	return slices.Equal(e.peers[witnessID].heartbeat.GetReceiverRunIds(), []uint64{e.lastShutdown.RunId, e.hello.RunId})
+}
+
+// isDirectorySettled reports whether this store has applied every change of the directory that it has
+// acknowledged, and the next change needs the witness or a quorum of three.
+func (e *engine) isDirectorySettled() bool {
+	r := e.replicas[router.DirectoryGroup]
+	if !r.isHeld() {
+		return true
+	}
+	memberCount := 0
+	for _, entry := range e.directory.Entries {
+		if isMember(entry) {
+			memberCount++
+		}
+	}
+	if !r.isRecovered() || r.pendingInstallCount > 0 || len(r.replicas.GetVoters()) < min(memberCount, replicaCount+1) {
+		return false
+	}
+	// An entry that is being written has not been acknowledged. A leader's first entry is empty.
+	entries, err := r.Entries(min(r.appliedIndex, r.getLast().index)+1, r.getLast().index+1, math.MaxUint64)
+	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
 }
