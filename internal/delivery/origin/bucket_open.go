@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,7 +25,10 @@ import (
 // bucketCheckTimeout bounds the search for credentials and the requests at start.
 const bucketCheckTimeout = 20 * time.Second
 
-// openBucket fails unless the bucket allows every kind of request that the origin makes.
+// checkedBucketFile, in the data directory, names the last bucket that passed checkAccess.
+const checkedBucketFile = "checked-bucket"
+
+// openBucket fails if the settings are wrong or the bucket refuses a kind of request that the origin makes.
 func openBucket(config Config, metrics *metrics) (*bucket, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), bucketCheckTimeout)
 	defer cancel()
@@ -40,7 +45,7 @@ func openBucket(config Config, metrics *metrics) (*bucket, error) {
 		name: location.Host, prefix: path.Join(strings.Trim(location.Path, "/"), bucketLayout),
 	}
 	b.config.Logger = cmp.Or(config.Logger, slog.Default())
-	if err := b.checkAccess(ctx); err != nil {
+	if err := b.checkSettings(ctx); err != nil {
 		return nil, fmt.Errorf("check access to the bucket at %s: %w", client.EndpointURL(), err)
 	}
 	return b, nil
@@ -82,6 +87,28 @@ func newBucketClient(ctx context.Context, query url.Values) (*minio.Client, erro
 		return nil, fmt.Errorf("create S3 client for %s: %w", endpointURL, err)
 	}
 	return client, nil
+}
+
+// checkSettings tolerates an outage, because saved results and cached versions do not need the bucket. No response
+// is an outage only for a bucket that has worked before; otherwise the endpoint is probably wrong.
+func (b *bucket) checkSettings(ctx context.Context) error {
+	recordPath := filepath.Join(b.config.DataDirectory, checkedBucketFile)
+	location := fmt.Sprintf("%s/%s/%s\n", b.client.EndpointURL(), b.name, b.prefix)
+	recorded, _ := os.ReadFile(recordPath) // may be absent
+	err := b.checkAccess(ctx)
+	if err == nil {
+		if b.config.DataDirectory != "" {
+			_ = os.WriteFile(recordPath, []byte(location), 0o600) // Without it, the next start is only stricter.
+		}
+		return nil
+	}
+	response, hasResponse := errors.AsType[minio.ErrorResponse](err)
+	isOverloaded := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests
+	if isOverloaded || !hasResponse && string(recorded) == location {
+		b.config.Logger.Error("the bucket is unavailable; deploys and uncached versions fail until it returns", "error", err)
+		return nil
+	}
+	return err
 }
 
 // checkAccess puts, gets, lists and deletes an object. S3 reports a missing object as 403 to a caller that

@@ -23,6 +23,8 @@ import (
 // mockBucket is an S3 server that keeps no object.
 type mockBucket struct {
 	url           string
+	server        *httptest.Server
+	isUnavailable atomic.Bool
 	deniedMethod  atomic.Value
 	authorization atomic.Value
 }
@@ -33,6 +35,8 @@ func startMockBucket(t *testing.T) *mockBucket {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		bucket.authorization.Store(r.Header.Get("Authorization"))
 		switch {
+		case bucket.isUnavailable.Load():
+			w.WriteHeader(http.StatusServiceUnavailable)
 		case r.Method == bucket.deniedMethod.Load():
 			w.WriteHeader(http.StatusForbidden)
 		case strings.HasPrefix(r.URL.Path, "/absent/"):
@@ -47,6 +51,7 @@ func startMockBucket(t *testing.T) *mockBucket {
 		}
 	}))
 	t.Cleanup(server.Close)
+	bucket.server = server
 	bucket.url = "s3://bucket?region=us-east-1&endpoint=" + server.URL
 	for _, entry := range os.Environ() {
 		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "AWS_") {
@@ -126,4 +131,24 @@ func TestDeniedUploadIsNotRetriedUntilItsTimeout(t *testing.T) {
 	defer cancel()
 	_, err := origintest.UploadSets(ctx, origin.NewUploader(cluster.Client, cluster), chunktest.GenerateSet(1, 1, 100))
 	require.ErrorContains(t, err, "Access Denied")
+}
+
+func TestOutageDoesNotFailTheStart(t *testing.T) {
+	bucket := startMockBucket(t)
+	setDummyKeys(t)
+	directory := t.TempDir()
+	restart := func(url string) error {
+		_, err := origin.New(origin.Config{Endpoint: transporttest.NewEndpoint(t, "store"), DataDirectory: directory, URL: url})
+		return err
+	}
+	bucket.isUnavailable.Store(true)
+	require.NoError(t, restart(bucket.url))
+	bucket.isUnavailable.Store(false)
+	require.NoError(t, restart(bucket.url))
+	bucket.deniedMethod.Store(http.MethodPut)
+	require.ErrorContains(t, restart(bucket.url), "Access Denied")
+
+	bucket.server.Close()
+	require.NoError(t, restart(bucket.url))
+	require.ErrorContains(t, restart(strings.Replace(bucket.url, "bucket", "other", 1)), "connection refused", "this URL has never worked")
 }

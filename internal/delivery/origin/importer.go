@@ -22,6 +22,7 @@ func NewImporter(config Config) (i *Importer, err error) {
 	if config.URL == "" {
 		i.replica, err = openReplica(filepath.Join(config.DataDirectory, replicaDirectoryName), i.metrics)
 	} else {
+		config.DataDirectory = "" // It must stay empty if the import fails.
 		i.bucket, err = openBucket(config, i.metrics)
 	}
 	if err != nil {
