@@ -460,3 +460,4 @@ components:
               slots: {type: integer}
               busy_count: {type: integer}
               idle_count: {type: integer}
+              has_session: {type: boolean, description: A scheduler has reported this host's counts.}

@@ -41,7 +41,12 @@ type Node struct {
 	Slots     uint32 `json:"slots,omitempty"`
 	BusyCount uint32 `json:"busy_count,omitempty"`
 	IdleCount uint32 `json:"idle_count,omitempty"`
+	// HasSession is set if a scheduler has reported the counts.
+	HasSession bool `json:"has_session,omitempty"`
 }
+
+// SpaceProblemPrefix begins the problem that reports a shortage of space for results.
+const SpaceProblemPrefix = "new invocations are refused: "
 
 // DrainRequest starts or stops draining a node.
 type DrainRequest struct {

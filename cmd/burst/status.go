@@ -95,12 +95,15 @@ func drainNode(ctx context.Context, c *client.Client, name string, undo bool) er
 	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
 		return err
 	}
-	return waitDrained(ctx, c, name)
+	isOnlyHost := slices.ContainsFunc(status.Nodes, func(node api.Node) bool {
+		return node.Name == name && slices.Equal(node.Roles, []string{api.RoleHost})
+	})
+	return waitDrained(ctx, c, name, isOnlyHost)
 }
 
 // waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and
-// its data is on three others.
-func waitDrained(ctx context.Context, c *client.Client, name string) error {
+// its data is on three others. If isOnlyHost is set, the cluster's problems matter only while the node's counts are unknown.
+func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost bool) error {
 	hasWork := func(node api.Node) bool {
 		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
 	}
@@ -115,6 +118,10 @@ func waitDrained(ctx context.Context, c *client.Client, name string) error {
 		if err != nil {
 			return err
 		}
+		hasCounts := isOnlyHost && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Name == name && node.HasSession })
+		status.Problems = slices.DeleteFunc(status.Problems, func(problem string) bool {
+			return hasCounts || strings.HasPrefix(problem, api.SpaceProblemPrefix)
+		})
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
 			printNotice("%s can be stopped.", name)
 			return nil

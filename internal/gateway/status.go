@@ -186,7 +186,7 @@ func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Me
 	s.update(func() {
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
-				node.BusyCount, node.IdleCount = host.BusyCount, host.IdleCount
+				node.BusyCount, node.IdleCount, node.HasSession = host.BusyCount, host.IdleCount, true
 				s.scheduledHosts[host.Name] = true
 			}
 		}
@@ -199,7 +199,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) error {
 	s.update(func() {
 		s.status.UnfinishedCount += backlog.GetUnfinishedCount()
 		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
-		if line := "new invocations are refused: " + backlog.GetSpaceShortage(); backlog.GetSpaceShortage() != "" && !slices.Contains(s.status.Problems, line) {
+		if line := api.SpaceProblemPrefix + backlog.GetSpaceShortage(); backlog.GetSpaceShortage() != "" && !slices.Contains(s.status.Problems, line) {
 			s.status.Problems = append(s.status.Problems, line)
 		}
 	})

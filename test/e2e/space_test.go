@@ -142,3 +142,12 @@ func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {
 		require.Equal(t, http.StatusTooManyRequests, response.StatusCode, "request %d: %s", index, body)
 	}
 }
+
+func TestHostDrainsDespiteProblemsOfTheStores(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-quota", "8MiB"}})
+	c.deployPython(t, "padding", paddingSource)
+	c.fillResultSpace(t, `{"bytes": 1000000}`, "--result-quota")
+	require.NoError(t, c.Kill(t.Context(), "store-2"))
+	c.waitForStatus(t, hasProblem("store-2"))
+	runCommand(t, c.newCommand(t, "drain", "host-0", "--timeout", "30s"))
+}
