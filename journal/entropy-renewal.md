@@ -65,7 +65,8 @@ V8's startup snapshot callbacks were considered, since `bson` 7 registers one. N
 | `PTRACE_SYSCALL` | Two stops for each system call of initialization, and blind to the vDSO. |
 | Hardware breakpoints (adopted) | The boot is traced already. They write no memory and are not inherited. There are only four. |
 
-None of the first three was built. Go's function table gives the addresses in stripped programs. A source's memory may have
+The first two were not built. `PTRACE_SYSCALL` was added later for the first 10,000 calls, because no breakpoint sees a
+read of `/dev/urandom` or a direct `getrandom`. Go's function table gives the addresses in stripped programs. A source's memory may have
 been freed, so it is renewed only if all 607 words continue its seed's sequence.
 
 - "A large seed after a draw in the same function is that draw" renewed a constant seed in the first test. Reading the
@@ -75,5 +76,5 @@ been freed, so it is renewed only if all 607 words continue its seed's sequence.
 - Ruby reseeds a generator whose `next` pointer is null, so clearing that word costs a copy nothing. Debian's build calls
   `getentropy`, not `getrandom`, which was the first guess.
 
-Java and .NET keep their default generators in a managed heap, seeded from the clock or `/dev/urandom`. They are neither
-renewed nor named.
+Java and .NET keep their default generators in a managed heap, seeded from the clock or `/dev/urandom`. They are not
+renewed, so every deploy that maps either virtual machine names them.

@@ -182,3 +182,30 @@ def handler(event, context): pass`).listEntropyCallSites()
 	require.Len(t, callSites, 1)
 	require.Contains(t, callSites[0], "(libffi.so")
 }
+
+func TestDeployNamesEntropyThatBypassesTheCLibrary(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes
+SYS_GETRANDOM = 318
+ctypes.CDLL(None).syscall(SYS_GETRANDOM, ctypes.create_string_buffer(16), 16, 0)
+with open("/dev/urandom", "rb") as device:
+    KEY = device.read(16)
+def handler(event, context): pass`).listEntropyCallSites()
+	require.Len(t, callSites, 2)
+	require.Contains(t, callSites[0], "(libffi.so")
+	require.Equal(t, "a read of /dev/urandom", callSites[1])
+}
+
+func TestNodeCopiesRenewTheGeneratorsOfContexts(t *testing.T) {
+	t.Parallel()
+	requireUniqueDraws(t, node.newInlineFunction(t, ".mjs", `
+import { compileFunction, createContext, runInContext, runInNewContext, Script } from "node:vm";
+const kept = createContext({}), script = new Script("Math.random()");
+const compiled = compileFunction("return Math.random()", [], { parsingContext: createContext() });
+if (runInNewContext("Math.random()", { Math: { random: () => 7 } }) !== 7) throw new Error("the context's own Math was replaced");
+export const handler = async () => ({
+  kept: runInContext("Math.random()", kept), created: runInNewContext("Math.random()"), script: script.runInNewContext(), compiled: compiled(),
+});
+await handler();`))
+}

@@ -5,6 +5,7 @@ package corpus
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,11 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 	f := dotnet.newFunction(t, "large_objects")
 	f.spec.MemoryMB = 200
 	require.Equal(t, "100", f.boot().call("1"))
+}
+
+func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
+	t.Parallel()
+	for generator, language := range map[string]*suite{"ThreadLocalRandom": java, "Random.Shared": dotnet} {
+		require.Contains(t, strings.Join(language.newFunction(t, "threads").listEntropyCallSites(), "\n"), generator)
+	}
 }

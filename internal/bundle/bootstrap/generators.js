@@ -3,6 +3,7 @@
 "use strict";
 
 const crypto = require("node:crypto");
+const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
 
 // Node.js draws this many values for crypto.randomInt at a time.
@@ -42,6 +43,30 @@ Math.random = function random() {
   }
   observer.onDraw?.();
   return ((generateInt32() >>> 5) * 2 ** 26 + (generateInt32() >>> 6)) / 2 ** 53;
+};
+
+// V8 seeds a context's generator from the isolate's, so even a context that a copy creates would repeat.
+const { random } = Math;
+const { createContext, Script } = vm;
+const { runInContext } = Script.prototype;
+const preparedContexts = new WeakSet();
+const INSTALL_RANDOM = "(draw) => { Math.random = function random() { return draw(); }; }";
+
+/** Leaves a context whose object supplies its own Math unchanged. */
+function prepareContext(context) {
+  if (vm.isContext(context) && !preparedContexts.has(context)) {
+    preparedContexts.add(context);
+    if (context.Math === undefined) {
+      runInContext.call(new Script(INSTALL_RANDOM), context)(random);
+    }
+  }
+  return context;
+}
+
+vm.createContext = (...args) => prepareContext(createContext(...args));
+// vm.runInNewContext creates its context without the export, and then calls this method.
+Script.prototype.runInContext = function (context, options) {
+  return runInContext.call(this, prepareContext(context), options);
 };
 
 crypto.randomUUID = () => randomUUID(UNCACHED);

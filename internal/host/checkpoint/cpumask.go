@@ -71,6 +71,7 @@ func (m *CPUMask) Run(ctx context.Context) error {
 
 func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	thread := stop.Thread
+	thread.StopsAtSyscalls = m.Entropy.NeedsSyscalls() && unix.Tgkill(m.pid, thread.ID, 0) == nil
 	switch {
 	case stop.Event == unix.PTRACE_EVENT_EXEC && thread.ID == m.pid: // execve has enabled CPUID again
 		if err := thread.StepToSyscallStop(); err != nil {
@@ -79,6 +80,9 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), m.Entropy.Reset(thread)); err != nil {
 			return err
 		}
+		thread.StopsAtSyscalls = true
+	case stop.Event == 0 && stop.Signal == tracee.SyscallStopSignal:
+		m.Entropy.ObserveSyscall(thread)
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):
 		// A subprocess is not part of the checkpoint. It stays traced so that its interrupted calls are restarted.
 		if stop.Signal != unix.SIGTRAP {

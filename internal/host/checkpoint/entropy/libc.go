@@ -20,15 +20,22 @@ const entryBreakpoint, getrandomBreakpoint, getentropyBreakpoint, srandomBreakpo
 var (
 	libcFunctions = map[string]int{"getrandom": getrandomBreakpoint, "getentropy": getentropyBreakpoint, "srandom": srandomBreakpoint}
 	// The bootstraps report their interpreters' draws, and OpenSSL reseeds when the process ID changes.
-	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
+	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
+	// managedGenerators has, by the file of a virtual machine, the generators whose use cannot be observed.
+	managedGenerators = map[string]string{
+		"libjvm.so":     "Java's Math.random, ThreadLocalRandom and kept Random objects, if initialization has used them (SecureRandom and UUID are safe)",
+		"libcoreclr.so": ".NET's Random.Shared and kept Random objects, if initialization has used them (RandomNumberGenerator and Guid are safe)",
+	}
 )
 
-// libcObserver follows a program that is not written in Go. It sees no draw that bypasses the C library's functions.
+// libcObserver follows a program that is not written in Go.
 type libcObserver struct {
 	pid         int
 	breakpoints breakpoints
 	// returnAddresses are distinct.
 	returnAddresses []uint64
+	// syscallFunction is the C library's syscall(3).
+	syscallFunction elf.Symbol
 	ruby            rubySeeds
 }
 
@@ -47,10 +54,22 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		result := map[int]uint64{getrandomBreakpoint: rubySeedBytes, getentropyBreakpoint: 0}[index]
 		return o.ruby.supplySeed(thread, result, registers)
 	}
+	o.recordCall(returnAddress)
+	return nil
+}
+
+// recordSyscall records the code that makes a system call itself or through syscall(3), which has no stack frame.
+func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.PtraceRegs) {
+	if registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size {
+		registers.Rip = readWord(threadMemory(thread.ID), registers.Rsp)
+	}
+	o.recordCall(registers.Rip)
+}
+
+func (o *libcObserver) recordCall(returnAddress uint64) {
 	if len(o.returnAddresses) < maxCallSiteCount && !slices.Contains(o.returnAddresses, returnAddress) {
 		o.returnAddresses = append(o.returnAddresses, returnAddress)
 	}
-	return nil
 }
 
 // findFunctions runs at the program's entry point, when the dynamic linker has loaded its libraries.
@@ -66,6 +85,8 @@ func (o *libcObserver) findFunctions() {
 			for _, symbol := range readFunctions(o.pid, mapping) {
 				if index, isTracked := libcFunctions[symbol.Name]; isTracked {
 					o.breakpoints[index] = symbol.Value
+				} else if symbol.Name == "syscall" {
+					o.syscallFunction = symbol
 				}
 			}
 		}
@@ -76,6 +97,9 @@ func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []stri
 	for _, mapping := range o.listMappings() {
 		if mapping.Pathname == "[heap]" {
 			o.ruby.resetGenerators(memory, mapping)
+		}
+		if warning, isManaged := managedGenerators[path.Base(mapping.Pathname)]; isManaged && !slices.Contains(callSites, warning) {
+			callSites = append(callSites, warning)
 		}
 		calls := slices.DeleteFunc(slices.Clone(o.returnAddresses), func(address uint64) bool { return !contains(mapping, address) })
 		if len(calls) == 0 || unreportedFile.MatchString(mapping.Pathname) {

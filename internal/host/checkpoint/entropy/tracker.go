@@ -43,8 +43,10 @@ type observer interface {
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
 type Tracker struct {
-	observer  observer // nil until the process executes a program
-	hitCounts [tracee.BreakpointCount]int
+	observer         observer // nil until the process executes a program
+	hitCounts        [tracee.BreakpointCount]int
+	syscallStopCount int
+	readsDevice      bool // /dev/urandom or /dev/random
 }
 
 // Reset starts over, for a thread that has just executed a program.
@@ -108,7 +110,11 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 // Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
 // The process must be stopped. memory is its /proc/PID/mem, which Finish may write to.
 func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []string) {
-	return t.observer.finish(memory)
+	renewed, callSites = t.observer.finish(memory)
+	if t.readsDevice {
+		callSites = append(callSites, "a read of /dev/urandom")
+	}
+	return renewed, callSites
 }
 
 // supplyBytes completes a call that fills a buffer with entropy in place of the function, to learn the

@@ -16,7 +16,8 @@ import (
 // ErrExited reports that the traced process or thread has exited.
 var ErrExited = errors.New("traced process exited")
 
-const syscallStopSignal = unix.SIGTRAP | 0x80
+// SyscallStopSignal is the Signal of a stop at the entry to or the exit from a system call.
+const SyscallStopSignal = unix.SIGTRAP | 0x80
 
 // Tracer traces a child process and its descendants. It is valid only inside Trace.
 type Tracer struct {
@@ -31,7 +32,7 @@ type Stop struct {
 	Event  int // a PTRACE_EVENT constant, or 0
 }
 
-func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != syscallStopSignal }
+func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != SyscallStopSignal }
 
 // Trace calls function with a Tracer, and then detaches from
 // every thread. It never reaps childPID, whose status belongs to its parent.
@@ -112,8 +113,10 @@ func (t *Tracer) wait(options int) (stop Stop, hasExited bool, err error) {
 // Thread is a traced thread. Except for Interrupt and WaitInterrupted, its
 // methods need it to be stopped.
 type Thread struct {
-	ID          int
-	waitForStop func(tid int) (Stop, error)
+	ID int
+	// StopsAtSyscalls makes Continue run the thread only to its next entry to or exit from a system call.
+	StopsAtSyscalls bool
+	waitForStop     func(tid int) (Stop, error)
 }
 
 func (t *Thread) seize(options int) error {
@@ -131,7 +134,7 @@ func (t *Thread) WaitInterrupted() error {
 		if err != nil || stop.Event == unix.PTRACE_EVENT_STOP {
 			return err
 		}
-		if stop.Event != 0 || FaultSignals&(1<<stop.Signal>>1) != 0 {
+		if !stop.isSignalDelivery() || FaultSignals&(1<<stop.Signal>>1) != 0 {
 			stop.Signal = 0
 		}
 		if err := errors.Join(t.Interrupt(), t.Continue(stop.Signal)); err != nil {
@@ -166,6 +169,9 @@ func (t *Tracer) waitForStop(tid int) (Stop, error) {
 
 // Continue resumes the thread and delivers signal, unless that is 0.
 func (t *Thread) Continue(signal syscall.Signal) error {
+	if t.StopsAtSyscalls {
+		return t.request(unix.PTRACE_SYSCALL, 0, uintptr(signal))
+	}
 	return t.request(unix.PTRACE_CONT, 0, uintptr(signal))
 }
 
@@ -261,7 +267,7 @@ func (t *Thread) StepToSyscallStop() error {
 		}
 		stop, err := t.waitForStop(t.ID)
 		switch {
-		case err != nil || stop.Signal == syscallStopSignal:
+		case err != nil || stop.Signal == SyscallStopSignal:
 			return err
 		case stop.Event != 0:
 			signal = 0

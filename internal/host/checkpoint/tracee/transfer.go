@@ -77,7 +77,7 @@ func (t *supervisedThread) advanceTransfer(stop Stop) (isResumed bool) {
 	if current == nil {
 		return false
 	}
-	if stop.Signal == syscallStopSignal && !current.isEntered {
+	if stop.Signal == SyscallStopSignal && !current.isEntered {
 		current.isEntered = true
 		_ = thread.request(unix.PTRACE_SYSCALL, 0, 0)
 		return true

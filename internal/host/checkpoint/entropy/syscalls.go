@@ -1,0 +1,40 @@
+package entropy
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+)
+
+// maxSyscallStopCount bounds the time that tracing adds to initialization. Each call stops twice.
+const maxSyscallStopCount = 20_000
+
+// The numbers of /dev/random and /dev/urandom.
+const memoryDeviceMajor, randomMinor, urandomMinor = 1, 8, 9
+
+// NeedsSyscalls reports whether ObserveSyscall must be called for the process's next system calls.
+func (t *Tracker) NeedsSyscalls() bool {
+	return t.observer != nil && t.syscallStopCount < maxSyscallStopCount
+}
+
+// ObserveSyscall finds the draws that pass no breakpoint. thread is at the entry to or the exit from a system call.
+func (t *Tracker) ObserveSyscall(thread *tracee.Thread) {
+	t.syscallStopCount++
+	registers, err := thread.GetRegisters()
+	if isEntry := int64(registers.Rax) == -int64(unix.ENOSYS); err != nil || !isEntry {
+		return
+	}
+	switch registers.Orig_rax {
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64:
+		var stat unix.Stat_t
+		if !t.readsDevice && unix.Stat(fmt.Sprintf("/proc/%d/fd/%d", thread.ID, int32(registers.Rdi)), &stat) == nil {
+			t.readsDevice = stat.Rdev == unix.Mkdev(memoryDeviceMajor, randomMinor) || stat.Rdev == unix.Mkdev(memoryDeviceMajor, urandomMinor)
+		}
+	case unix.SYS_GETRANDOM:
+		if libc, isLibc := t.observer.(*libcObserver); isLibc && registers.Rsi > 0 {
+			libc.recordSyscall(thread, registers)
+		}
+	}
+}
