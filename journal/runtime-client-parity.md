@@ -40,6 +40,10 @@ that was promoted. They are skipped when the value is a timer, server or stream,
 A handler whose source shows a simple signature, no `arguments`, and only reads of the context's data needs none of
 this, and its value counts at once. The test is a regular expression that errs towards waiting.
 
+That rule broke a handler that worked before: a plain value, a context kept for logging, and a connection pool. The
+deploy now searches the package for uses of `succeed`, `fail` and `done`. Without one, only the callback must become
+unreachable. Taking the value just before the deadline was rejected: it saves an incidental value in place of a timeout.
+
 `BenchmarkReuse` before that test existed, two runs on a 32-core AMD EPYC virtual machine at a load average of 36: an async handler takes 0.43 and
 0.53 ms (0.43 and 0.48 before), a plain value 0.51 and 0.61 ms, and a plain value with a busy loop 2.2 and 2.7 ms.
 

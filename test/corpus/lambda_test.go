@@ -55,7 +55,15 @@ def handler(event, context):
 			exports.handler = () => [process.env.AWS_EXECUTION_ENV === "AWS_Lambda_nodejs" + parseInt(process.versions.node) + ".x", locale, timeZone];`,
 			`[true, "en-US", "UTC"]`},
 		"node value with a busy event loop": {".js", `setInterval(() => {}, 1000); const getName = (c) => c.functionName; exports.handler = (e, c) => getName(c);`, `"corpus"`},
-		"node returns a timer":              {".js", `exports.handler = (e, c) => setTimeout(() => c.succeed("real"), 10);`, `"real"`},
+		"node value with a stored context":  {".js", `setInterval(() => {}, 1000); let current; exports.handler = (e, c) => { current = c; return "value"; };`, `"value"`},
+		"node wrapped value with a stored context": {".js", `setInterval(() => {}, 1000); let current;
+			const wrap = (handler) => (...args) => handler(...args); exports.handler = wrap((e, c) => { current = c; return [1].values().next().done; });`, `false`},
+		"node queues done": {".js", `const queue = []; setInterval(() => queue.shift()?.(null, "real"), 200); exports.handler = (e, c) => queue.push(c.done);`, `"real"`},
+		"node aliases done": {".js", `const queue = []; const finish = (x) => { const f = x.done; f(null, "real"); };
+			setInterval(() => queue.splice(0).forEach(finish), 200); exports.handler = (e, x) => queue.push(x);`, `"real"`},
+		"node destructures done": {".js", `const queue = []; const finish = ({ done }) => done(null, "real");
+			setInterval(() => queue.splice(0).forEach(finish), 200); exports.handler = (e, c) => queue.push(c);`, `"real"`},
+		"node returns a timer": {".js", `exports.handler = (e, c) => setTimeout(() => c.succeed("real"), 10);`, `"real"`},
 		"node returns a queue length": {".js", `const contexts = []; setInterval(() => contexts.shift()?.succeed("real"), 200);
 			exports.handler = (...args) => contexts.push(args[1]);`, `"real"`},
 		"python none":            {".py", "\uFEFFdef handler(e, c):\r\n    pass\r\n", `null`},

@@ -13,7 +13,7 @@ const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./err
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
-const { onlyReadsContext } = require("./reachability.js");
+const { findLateCompletion } = require("./reachability.js");
 const { prepareSnapshot, reportDraws, reseed, startTracking } = require("./reseed.js");
 const hooks = require("./snapshot-restore.js");
 
@@ -26,7 +26,7 @@ const WARM_UP_REPLY =
 let client;
 let dryHandler;
 let invocation;
-let returnsAtOnce = false;
+let lateCompletion = "context";
 let mayHavePendingCallbacks = true;
 let startErrorPath = "/init/error";
 
@@ -77,7 +77,7 @@ async function startInvocation(connection, handler, onSettled) {
     await runPendingCallbacks();
   }
   mayHavePendingCallbacks = true;
-  invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, returnsAtOnce);
+  invocation.start(reply.head.includes("\r\nBurst-Dry-Run: ") ? dryHandler : handler, lateCompletion);
 }
 
 /**
@@ -183,7 +183,7 @@ async function main() {
   await warmUp();
   startTracking();
   const handler = await loadHandler(process.env.LAMBDA_TASK_ROOT, process.env._HANDLER);
-  returnsAtOnce = onlyReadsContext(handler);
+  lateCompletion = findLateCompletion(handler, process.env.LAMBDA_TASK_ROOT);
   // Node.js loads fetch at its first use, which would cost each copy 100 ms.
   // It is loaded after the function, which may install its own dispatcher.
   void globalThis.Headers;

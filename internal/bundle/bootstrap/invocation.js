@@ -49,8 +49,8 @@ class Invocation {
     globalThis[REQUEST_ID] = this.#id;
   }
 
-  /** returnsAtOnce is set if handler has no other way to complete than to return. */
-  start(handler, returnsAtOnce) {
+  /** lateCompletion is the result of findLateCompletion for handler. */
+  start(handler, lateCompletion) {
     // The callback and the context's methods all refer to this function, and nothing else may.
     const complete = (error, value, waitsForDrain) => this.#complete(error, value, waitsForDrain);
     try {
@@ -66,10 +66,10 @@ class Invocation {
       if (typeof result?.then === "function") {
         result.then(context.succeed, HAS_NODE_24_RULES ? (error) => this.#throw(error) : context.fail);
       } else if (handler.length < 3 && !isHandle(result) && (result !== undefined || HAS_NODE_24_RULES)) {
-        if (returnsAtOnce) {
+        if (lateCompletion === "nothing") {
           this.#succeed(result);
         } else {
-          this.#acceptReturnValue(result, new WeakSet().add(complete));
+          this.#acceptReturnValue(result, new WeakSet().add(lateCompletion === "callback" ? callback : complete));
         }
       }
     } catch (error) {

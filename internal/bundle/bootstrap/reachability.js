@@ -1,7 +1,8 @@
 // Tells when a handler's callback and context can no longer complete its invocation.
 "use strict";
 
-const { inspect } = require("node:util");
+const { readdirSync, readFileSync } = require("node:fs");
+const { inspect, types } = require("node:util");
 
 const { clearTimeout, gc, setTimeout } = globalThis; // the function may replace them
 
@@ -20,6 +21,37 @@ function onlyReadsContext(handler) {
   }
   const otherUse = new RegExp(`\\b${contextName}\\b(?!\\.(?!succeed|fail|done)\\w)`);
   return contextName === undefined || !otherUse.test(source.slice(signature.length));
+}
+
+// The ways to use succeed, fail or done. An iterator's done is excluded where it is assigned or is a condition.
+const CONTEXT_METHOD_USE = new RegExp(
+  [
+    /\.succeed\b|["'`]succeed["'`]|\[["'`](?:done|fail)["'`]\]/,
+    /\.(?:done|fail)\s*\(|\]\??\.(?:done|fail)\b/,
+    /\.(?:done|fail)\b(?!\s*(?:\?[^.?]|&&|=[^=>]))(?<=\w\??\.\w{4})(?<!(?:!|(?:if|while)\s*\()[\w.]+)/,
+    /[{,]\s*(?:succeed|done|fail)(?:\s*:\s*\w+)?\s*(?:,[\w\s,:]{0,200})?\}\s*(?:=[^=>]|\)\s*(?:=>|\{))/,
+  ]
+    .map(({ source }) => source)
+    .join("|"),
+  "i",
+);
+
+/** Reports whether any JavaScript file under directory may complete an invocation through its context. */
+function mayUseContextMethods(directory) {
+  return readdirSync(directory, { withFileTypes: true }).some((entry) => {
+    const path = `${directory}/${entry.name}`;
+    return entry.isDirectory()
+      ? mayUseContextMethods(path)
+      : entry.isFile() && /\.[cm]?[jt]s$/.test(path) && CONTEXT_METHOD_USE.test(readFileSync(path, "latin1"));
+  });
+}
+
+/** Returns what can complete an invocation of handler after it has returned: "nothing", "callback" or "context". */
+function findLateCompletion(handler, taskRoot) {
+  if (onlyReadsContext(handler) || types.isAsyncFunction(handler)) {
+    return "nothing";
+  }
+  return mayUseContextMethods(taskRoot) ? "context" : "callback";
 }
 
 /**
@@ -45,4 +77,4 @@ function waitUntilUnreachable(weakSet, onUnreachable) {
   return () => clearTimeout(timer);
 }
 
-module.exports = { onlyReadsContext, waitUntilUnreachable };
+module.exports = { findLateCompletion, waitUntilUnreachable };
