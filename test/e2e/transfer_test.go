@@ -90,26 +90,43 @@ func (c *testCluster) readResidentBytes(t *testing.T, name string) int {
 	return stat.ResidentMemory()
 }
 
-func TestManyRetriesGetALargeResultOnACappedLink(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Hosts: 2, Gateways: 1, LinkMbit: 1000})
-	c.deployPython(t, "padding", paddingSource)
-	c.deployPython(t, "echo", echoSource)
-	expected := crc32.ChecksumIEEE(c.invoke(t, "padding", largeResultID, largeResultEvent).Body)
-	c.invoke(t, "echo", "", "{}")
-
-	ctx, stop := context.WithCancel(t.Context())
-	var other sync.WaitGroup
-	var otherCount, otherFailureCount int
-	other.Go(func() {
+// countFailedSubmits submits to "echo" at a fixed interval until stop is called or the test ends.
+func (c *testCluster) countFailedSubmits(t *testing.T) (stop func() (failureCount, count int)) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var submitter sync.WaitGroup
+	var failureCount, count int
+	submitter.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			otherCount++
+			count++
 			if _, err := c.client.Submit(t.Context(), client.Request{Function: "echo", Event: []byte("{}")}, 0); err != nil {
-				otherFailureCount++
+				if failureCount++; failureCount == 1 {
+					t.Log("the first failed submit:", err)
+				}
 			}
 		}
 	})
-	defer other.Wait()
-	defer stop()
+	return func() (int, int) {
+		cancel()
+		submitter.Wait()
+		return failureCount, count
+	}
+}
+
+// This test is not parallel, because a decision also fails when other clusters take the CPU. An idle
+// cluster counts the failures that the remaining load of the machine causes.
+func TestManyRetriesGetALargeResultOnACappedLink(t *testing.T) {
+	start := func() *testCluster {
+		cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Hosts: 2, Gateways: 1, LinkMbit: 1000})
+		require.NoError(t, err)
+		c := adoptCluster(t, cluster)
+		c.deployPython(t, "echo", echoSource)
+		c.invoke(t, "echo", "", "{}")
+		return c
+	}
+	c, idle := start(), start()
+	c.deployPython(t, "padding", paddingSource)
+	expected := crc32.ChecksumIEEE(c.invoke(t, "padding", largeResultID, largeResultEvent).Body)
+	stopOther, stopIdle := c.countFailedSubmits(t), idle.countFailedSubmits(t)
 
 	const clientCount = 200
 	apis := c.listInvokeAPIs(t, "padding")
@@ -125,10 +142,12 @@ func TestManyRetriesGetALargeResultOnACappedLink(t *testing.T) {
 		}
 		return nil
 	})
-	stop()
-	other.Wait()
-	t.Logf("%d of %d submits of another function failed", otherFailureCount, otherCount)
-	require.Less(t, otherFailureCount, otherCount/2, "readers starved another function")
+	failureCount, count := stopOther()
+	idleFailureCount, _ := stopIdle()
+	t.Logf("%d of %d submits of another function failed, and %d on the idle cluster", failureCount, count, idleFailureCount)
+	require.Less(t, failureCount, count/2)
+	// Results on the connection that carries decisions failed 11% of them.
+	require.LessOrEqual(t, failureCount, 2*idleFailureCount+count/20, "readers starved another function")
 }
 
 func TestLargeResultSurvivesItsLeaderInMidTransfer(t *testing.T) {
