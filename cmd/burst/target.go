@@ -12,6 +12,10 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
+// maxCgroupCount bounds the memory cgroups of a temporary cluster, which stands for many machines. The
+// kernel's cost grows with the square of their number on one. See journal/sandbox-density.md.
+const maxCgroupCount = 4096
+
 // loadTarget is the cluster that bench, verify or demo puts under load: the one in --dir, else the
 // one in BURST_ENDPOINT, else a temporary one.
 type loadTarget struct {
@@ -66,6 +70,10 @@ func (t *loadTarget) startTemporary(ctx context.Context) (err error) {
 		return err
 	}
 	printNotice("Starting %d hosts with %d slots each in %s", t.options.Hosts, t.options.Slots, t.options.Directory)
+	if t.options.Hosts*t.options.Slots > maxCgroupCount {
+		printNotice("Over %d slots share this machine, so the hosts run with --cgroups=false unless a --node-flag overrides it", maxCgroupCount)
+		t.options.NodeFlags = append([]string{"--cgroups=false"}, t.options.NodeFlags...)
+	}
 	if t.cluster, err = localcluster.Up(ctx, t.options); err != nil {
 		return errors.Join(err, t.removeTemporary())
 	}

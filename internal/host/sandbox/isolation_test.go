@@ -113,7 +113,6 @@ return count`)
 	})
 }
 
-// restoreWithSmallMemory uses a new manager, which has cgroups to spare.
 // A cgroup that is not the sandbox's own stands for the machine.
 func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 	t.Parallel()

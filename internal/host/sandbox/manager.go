@@ -73,7 +73,7 @@ func NewManager(config Config) (_ *Manager, err error) {
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
 	}
-	m.memory.createGuaranteedCgroups()
+	m.memory.createInitialCgroups()
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)
 	return m, nil

@@ -2,99 +2,54 @@ package sandbox
 
 import (
 	"cmp"
-	"fmt"
 	"os"
-	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 )
 
-// The kernel keeps state for every pair of memory cgroup and superblock, and a
-// sandbox has three superblocks. A cgroup for each of 20,000 sandboxes on one
-// machine would make every start cost time in proportion to the number running.
-// See journal/sandbox-density.md.
 const (
-	// guaranteedCgroups is how many cgroups a host may create on any machine.
-	guaranteedCgroups = 16
-	// maxMachineCgroups stops the creation of further ones.
-	maxMachineCgroups = 2048
-	// recountInterval is how long a machine that has reached maxMachineCgroups is assumed to stay there.
-	recountInterval = time.Second
-
+	// initialCgroupCount is how many cgroups a host creates before its first start.
+	initialCgroupCount = 16
 	// dataLimitSlackBytes allows for memory that is mapped but never touched,
 	// such as thread stacks, in a sandbox that has no cgroup.
 	dataLimitSlackBytes = 512 << 20
 )
 
-// memoryLimiter gives sandboxes cgroups while those are cheap, and RLIMIT_DATA
-// otherwise.
+// memoryLimiter gives every sandbox a cgroup, or else every sandbox RLIMIT_DATA.
 type memoryLimiter struct {
 	pool *cgroup.Pool // nil if cgroups are off
 
-	mu           sync.Mutex
-	createdCount int
-	usedCount    int
-	lastLimits   cgroup.Limits // predicts the next start's, which then need no write
-	foundFullAt  time.Time
+	mu         sync.Mutex
+	lastLimits cgroup.Limits // predicts the next start's, which then need no write
 }
 
-// createGuaranteedCgroups keeps their creation, which takes a machine-wide lock, out of the first burst.
+// createInitialCgroups keeps their creation, which takes a machine-wide lock, out of the first burst.
 // A start creates any that are still missing.
-func (l *memoryLimiter) createGuaranteedCgroups() {
-	if countMachineCgroups() >= maxMachineCgroups {
-		return
-	}
-	for range guaranteedCgroups {
+func (l *memoryLimiter) createInitialCgroups() {
+	for range initialCgroupCount {
 		group, _ := l.acquire()
 		defer l.release(group)
 	}
 }
 
-// acquire returns nil if the sandbox gets no cgroup.
+// acquire returns nil if cgroups are off.
 func (l *memoryLimiter) acquire() (*cgroup.Group, error) {
-	l.mu.Lock()
-	if l.pool == nil || (l.usedCount >= max(l.createdCount, guaranteedCgroups) && l.isMachineFullLocked()) {
-		l.mu.Unlock()
+	if l.pool == nil {
 		return nil, nil
 	}
-	l.usedCount++
-	l.createdCount = max(l.createdCount, l.usedCount)
+	l.mu.Lock()
 	limits := l.lastLimits
 	l.mu.Unlock()
-
-	group, err := l.pool.Acquire(limits)
-	if err != nil {
-		l.countRelease()
-	}
-	return group, err
-}
-
-func (l *memoryLimiter) isMachineFullLocked() bool {
-	if time.Since(l.foundFullAt) < recountInterval {
-		return true
-	}
-	if countMachineCgroups() < maxMachineCgroups {
-		return false
-	}
-	l.foundFullAt = time.Now()
-	return true
+	return l.pool.Acquire(limits)
 }
 
 func (l *memoryLimiter) release(group *cgroup.Group) {
 	if group != nil {
 		group.Release()
-		l.countRelease()
 	}
-}
-
-func (l *memoryLimiter) countRelease() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.usedCount--
 }
 
 // apply limits a spare that is about to map mappedBytes of writable memory.
@@ -146,24 +101,4 @@ func (s *Sandbox) releaseCgroup() {
 	defer s.cgroupMu.Unlock()
 	s.isCgroupReleased = true
 	s.manager.memory.release(s.cgroup)
-}
-
-// countMachineCgroups returns the number of memory cgroups, or 0 if it is unknown.
-func countMachineCgroups() int {
-	var hierarchy, count int
-	if scanLine("/proc/cgroups", "memory %d %d", &hierarchy, &count) || scanLine("/sys/fs/cgroup/cgroup.stat", "nr_descendants %d", &count) {
-		return count
-	}
-	return 0
-}
-
-// scanLine parses the first line of a file that matches format.
-func scanLine(path, format string, values ...any) bool {
-	text, _ := os.ReadFile(path)
-	for line := range strings.Lines(string(text)) {
-		if _, err := fmt.Sscanf(line, format, values...); err == nil {
-			return true
-		}
-	}
-	return false
 }

@@ -8,7 +8,6 @@ import (
 type metrics struct {
 	alive          prometheus.Gauge
 	spareMisses    prometheus.Counter
-	cgroupMisses   prometheus.Counter
 	startFailures  prometheus.Counter
 	restoreSeconds prometheus.Histogram
 	socketCalls    prometheus.Counter
@@ -28,7 +27,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
 		spareMisses:   newCounter("spare_misses_total", "Starts that waited for a sandbox to be prepared."),
-		cgroupMisses:  newCounter("starts_without_cgroup_total", "Starts whose memory limit is RLIMIT_DATA instead of a cgroup."),
 		startFailures: newCounter("start_failures_total", "Starts that failed because of the platform."),
 		socketCalls:   newCounter("socket_calls_total", "socket calls that the host completed for sandboxes."),
 		memoryCalls:   newCounter("memory_calls_total", "madvise and mremap calls that the host checked."),

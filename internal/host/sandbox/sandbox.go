@@ -70,9 +70,6 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 	if image != nil {
 		mappedBytes = image.writableBytes
 	}
-	if s.cgroup == nil {
-		m.metrics.cgroupMisses.Inc()
-	}
 	if err = errors.Join(m.memory.apply(s.spare, memoryMB, mappedBytes), m.waitUntilResumed(ctx)); err == nil {
 		err = m.register(s)
 	}
