@@ -182,6 +182,9 @@ func (c *capture) describePath(file *openFile, saved *File) (err error) {
 		saved.Locks = append(saved.Locks, lock)
 	}
 	saved.Path, err = c.resolvePath(c.procPath("fd", strconv.Itoa(file.number)))
+	if err == nil && !isTemporary(saved.Path) && slices.ContainsFunc(saved.Locks, func(lock Lock) bool { return lock.IsExclusive }) {
+		return file.newUnsupportedError("copies share this file, so they cannot all hold its exclusive lock; lock a file in /tmp")
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -39,8 +40,30 @@ func (c *capture) captureMemory() error {
 		if err := m.captureArea(area); err != nil {
 			return fmt.Errorf("area %#x-%#x %s: %w", area.Start, area.End, area.Name, err)
 		}
+		m.capturePagingHints(area)
 	}
 	return nil
+}
+
+// pagingHints maps flags of /proc/PID/smaps to the advice that sets them.
+var pagingHints = map[string]uint64{
+	"hg": unix.MADV_HUGEPAGE, "nh": unix.MADV_NOHUGEPAGE, "mg": unix.MADV_MERGEABLE, "sr": unix.MADV_SEQUENTIAL, "rr": unix.MADV_RANDOM,
+}
+
+// capturePagingHints follows captureArea, and covers the parts of a that are anonymous in a copy. On
+// the snapshot's files, a hint would make each fault fetch up to 2 MiB.
+func (m *memoryCapture) capturePagingHints(a area) {
+	for _, mapping := range slices.Backward(m.process.Mappings) {
+		part, overlaps := mapping.Intersect(a.Range)
+		if !overlaps {
+			return
+		}
+		for _, flag := range a.vmFlags {
+			if advice, isHint := pagingHints[flag]; isHint && mapping.Path == "" && mapping.DataFile == 0 && mapping.Protection != unix.PROT_NONE {
+				m.process.Settings = append(m.process.Settings, newSetting(unix.SYS_MADVISE, part.Start, part.Length(), advice).asOptional())
+			}
+		}
+	}
 }
 
 func (m *memoryCapture) captureArea(a area) error {

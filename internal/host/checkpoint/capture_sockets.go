@@ -54,7 +54,7 @@ func describeSocket(file *openFile, saved *File) error {
 		return file.newUnsupportedError("netlink sockets are not supported")
 	}
 	events, err := file.poll(unix.POLLIN)
-	if events&unix.POLLIN != 0 && socket.Domain == unix.AF_UNIX && socket.Type == unix.SOCK_DGRAM {
+	if events&unix.POLLIN != 0 && socket.Type == unix.SOCK_DGRAM {
 		return file.newUnsupportedError("it holds unread datagrams")
 	}
 	var optionsErr, addressErr, peerErr error

@@ -13,9 +13,20 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
-// installGuardAdvice is MADV_GUARD_INSTALL, of Linux 6.13. A guard page faults on any access, but is not an
+// InstallGuardAdvice is MADV_GUARD_INSTALL, of Linux 6.13. A guard page faults on any access, but is not an
 // area of its own. glibc 2.42 puts one in each thread's stack.
-const installGuardAdvice = 102
+const InstallGuardAdvice = 102
+
+// QueryGuardPages returns the guard pages of the process that contains thread tid, within a range. It reads no mapped file.
+func QueryGuardPages(tid int, within Range) ([]Range, error) {
+	pagemap, pagemapErr := os.Open(fmt.Sprintf("/proc/%d/pagemap", tid))
+	memory, memoryErr := os.Open(fmt.Sprintf("/proc/%d/mem", tid))
+	defer func() { pagemap.Close(); memory.Close() }()
+	if err := errors.Join(pagemapErr, memoryErr); err != nil {
+		return nil, err
+	}
+	return findGuardPages(pagemap, memory, within)
+}
 
 // findGuardPages returns the guard pages within a range, in ascending order. The first kernels that have
 // them report them only as swapped pages. Unlike those, they cannot be read.
@@ -71,7 +82,7 @@ func findSwappedPages(pagemap *os.File, within Range) (runs []Range, err error) 
 // restoreGuardPages uses mprotect on a kernel without guard pages, as glibc does.
 func (r *restorer) restoreGuardPages() {
 	for _, guard := range r.process.GuardPages {
-		install := r.CallPrivileged(unix.SYS_MADVISE, guard.Start, guard.Length(), installGuardAdvice)
+		install := r.CallPrivileged(unix.SYS_MADVISE, guard.Start, guard.Length(), InstallGuardAdvice)
 		install.IgnoreFailure()
 		r.Call(unix.SYS_MPROTECT, guard.Start, guard.Length(), unix.PROT_NONE)
 		install.BranchIfZero(r.Nop().Address())

@@ -198,12 +198,15 @@ func (f fileRestorer) restoreWatchesAndLocks(file File) {
 		if lock.IsExclusive {
 			operation, lockType = unix.LOCK_EX, unix.F_WRLCK
 		}
-		// Copies share the files of the root, where one's lock would block another's.
-		if !isTemporary(file.Path) {
+		// Copies share the files of the root. Only format 1 has exclusive locks on them, but a handler can take one.
+		isShared := !isTemporary(file.Path)
+		if isShared && lock.IsExclusive {
 			continue
 		}
 		if lock.Command == 0 {
-			f.Call(unix.SYS_FLOCK, descriptor, operation|unix.LOCK_NB)
+			if call := f.Call(unix.SYS_FLOCK, descriptor, operation|unix.LOCK_NB); isShared {
+				call.IgnoreFailure()
+			}
 		} else {
 			f.Call(unix.SYS_FCNTL, descriptor, lock.Command, f.Value(unix.Flock_t{Type: lockType, Start: lock.Start, Len: lock.Length}))
 		}

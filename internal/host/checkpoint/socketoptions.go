@@ -36,7 +36,7 @@ var socketOptions = map[int][]int{
 
 // readRawOption returns nil if the socket's protocol or the kernel lacks the option.
 func readRawOption(descriptor, level, name int) []byte {
-	value := make([]byte, unix.IFNAMSIZ) // also the size of a timeval
+	value := make([]byte, 4*unix.SK_MEMINFO_VARS) // the longest
 	length := uint32(len(value))
 	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), uintptr(level), uintptr(name),
 		uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&length)), 0)
@@ -44,6 +44,15 @@ func readRawOption(descriptor, level, name int) []byte {
 		return nil
 	}
 	return value[:length]
+}
+
+// readOptionMemoryBytes returns the memory that holds a socket's multicast memberships, which no option lists.
+func readOptionMemoryBytes(descriptor int) uint32 {
+	counters := readRawOption(descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO)
+	if len(counters) < 4*(unix.SK_MEMINFO_OPTMEM+1) {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(counters[4*unix.SK_MEMINFO_OPTMEM:])
 }
 
 // readSocketOptions returns the options in which a socket differs from a new one of its kind.
@@ -59,6 +68,9 @@ func readSocketOptions(file *openFile) (settings []Setting, err error) {
 		return nil, fmt.Errorf("create a socket like descriptor %d: %w", file.number, err)
 	}
 	defer unix.Close(reference)
+	if getSocketOption(file, unix.SO_PROTOCOL) == unix.IPPROTO_UDP && readOptionMemoryBytes(file.local) > readOptionMemoryBytes(reference) {
+		return nil, file.newUnsupportedError("multicast memberships are not supported; join the group in the handler or in an after-restore hook")
+	}
 	for _, level := range slices.Sorted(maps.Keys(socketOptions)) {
 		for _, name := range socketOptions[level] {
 			value := readRawOption(file.local, level, name)

@@ -40,6 +40,12 @@ assert list_unreadable_pages(block) == guards
 for index in guards:
     block.madvise(103, index * 4096, 4096)
     assert block[index * 4096] == 0`},
+		"mremap across guard pages": {guardedBlock, `
+block.resize(1024 * 4096)
+assert all(block[index * 4096] == 0xab for index in range(512) if index not in guards) and block[-1] == 0
+assert list_unreadable_pages(block) == guards`},
+		"paging hints": {`block = mmap.mmap(-1, 4 << 20, flags=mmap.MAP_PRIVATE); block.madvise(mmap.MADV_RANDOM)`,
+			`assert " rr " in open("/proc/self/smaps").read()`},
 		"a private mapping that is longer than its file": {`
 file = tempfile.TemporaryFile(); file.write(b"a" * 65536); file.flush()
 block = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY); block[0] = ord("p"); file.truncate(8192)`, `
@@ -111,6 +117,8 @@ for event in events:
 assert [os.eventfd_read(event) for event in events] == [2, 1, 3, 1, 7, 1] and all(map(os.get_blocking, events))`},
 		"a directory listing in progress": {`entries = os.scandir("/dev"); names = [next(entries).name]`,
 			`assert sorted(names + [entry.name for entry in entries]) == sorted(os.listdir("/dev"))`},
+		"a shared lock on a package file": {`descriptor = os.open("app.py", os.O_RDONLY); fcntl.flock(descriptor, fcntl.LOCK_SH); fcntl.lockf(descriptor, fcntl.LOCK_SH)`,
+			`assert open(f"/proc/self/fdinfo/{descriptor}").read().count("READ") == 2`},
 		"memfd seals": {`
 sealed, sealable = (os.memfd_create(name, os.MFD_ALLOW_SEALING) for name in ("sealed", "sealable"))
 os.write(sealed, b"fixed"); fcntl.fcntl(sealed, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)

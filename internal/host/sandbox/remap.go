@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"sort"
 	"strings"
 
@@ -119,10 +120,22 @@ func copyToAnonymousMemory(thread *tracee.Thread, area checkpoint.Area) error {
 	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, area.Start, length, area.Protection|unix.PROT_READ); err != nil {
 		return err
 	}
-	if _, err := thread.RunToSyscall(func(r *unix.PtraceRegs) {
-		r.Rip, r.Rdi, r.Rsi, r.Rcx, r.Rax = gadget, staging, area.Start, length, unix.SYS_GETPID
-	}); err != nil {
-		return err
+	guards, err := checkpoint.QueryGuardPages(thread.ID, area.Range)
+	if err != nil {
+		return fmt.Errorf("find guard pages: %w", err)
+	}
+	next, shift := area.Start, staging-area.Start
+	for _, guard := range append(guards, checkpoint.Range{Start: area.End, End: area.End}) {
+		if _, err := thread.RunToSyscall(func(r *unix.PtraceRegs) {
+			r.Rip, r.Rdi, r.Rsi, r.Rcx, r.Rax = gadget, next+shift, next, guard.Start-next, unix.SYS_GETPID
+		}); err != nil {
+			return err
+		}
+		if next = guard.End; guard.Length() > 0 {
+			if _, err := thread.Syscall(gadget, unix.SYS_MADVISE, guard.Start+shift, guard.Length(), checkpoint.InstallGuardAdvice, 0, 0, seccomp.SkipNotification); err != nil {
+				return err
+			}
+		}
 	}
 	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, staging, length, area.Protection); err != nil {
 		return err
