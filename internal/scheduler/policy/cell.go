@@ -135,7 +135,9 @@ type holding struct {
 	busyCount, idleCount              int
 	cached, loading                   bool
 	storedPermille, installedPermille int
-	// used is set from the first sandbox until the host drops the version.
+	// used is set from the first sandbox until the host drops the version, and runCount counts the
+	// reservations meanwhile.
+	runCount         int
 	used             bool
 	reservingCount   int
 	prefetchingCount int
@@ -313,6 +315,7 @@ func (c *Cell) updateHolding(h *Host, key VersionKey, now time.Time, change func
 	before := *held
 	change(held)
 	held.used = held.used && held.cached || held.busyCount+held.idleCount+held.reservingCount > 0
+	held.runCount *= countIf(held.used)
 	switch {
 	case !held.isArriving():
 		held.arrivingSince = time.Time{}

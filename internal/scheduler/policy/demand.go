@@ -16,12 +16,12 @@ const (
 	// A placer sums the loads no more often than every minDemandInterval plus demandIntervalPerLoad for
 	// each load, so that neither its messages nor its CPU time grow with a burst or with the fleet.
 	minDemandInterval     = 5 * time.Millisecond
-	demandIntervalPerLoad = 40 * time.Microsecond
+	demandIntervalPerLoad = 80 * time.Microsecond
 	// demandChangeRatio is the growth that is reported before the next refresh.
 	demandChangeRatio = 1.1
 
 	// minHotLoad is the number of running sandboxes, or of restores per second, that earns a replica set.
-	minHotLoad = 5
+	minHotLoad = 3
 	// maxHotCount bounds the size of a report.
 	maxHotCount = 1024
 )

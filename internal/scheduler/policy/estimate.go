@@ -15,20 +15,20 @@ const (
 	reuseCPUTime = time.Millisecond
 	// remoteStallTime and remoteCPUTime are the page faults of one invocation of a large version on a host
 	// that has only its working set. localStallTime is the same faults when the disk cache serves them.
-	remoteStallTime = 300 * time.Millisecond
-	remoteCPUTime   = 40 * time.Millisecond
+	remoteStallTime = 230 * time.Millisecond
+	remoteCPUTime   = 70 * time.Millisecond
 	localStallTime  = 20 * time.Millisecond
 	// largeVersionBytes is the stored size from which those apply in full, and minSizeFactor the share of
 	// them that applies to the smallest version.
 	largeVersionBytes = 64 << 20
 	minSizeFactor     = 0.25
-	// usedMissingShare is what a host that has run a version, but not filled it, is taken to lack.
-	usedMissingShare = 0.5
+	// halvingRunCount is the number of runs whose faults halve those of a large version on a host.
+	halvingRunCount = 16
 	// deliverySetupTime covers the round trips for the manifest and the working-set index.
 	deliverySetupTime = 10 * time.Millisecond
 
 	// cpuWindow is the window over which a host's starts count towards its CPU utilization.
-	cpuWindow = 250 * time.Millisecond
+	cpuWindow = 100 * time.Millisecond
 	// saturatedUtilization is the CPU utilization above which queueing is extrapolated linearly.
 	saturatedUtilization = 0.8
 	// fullHostPenalty, times slot utilization, orders hosts that are otherwise equal.
@@ -82,7 +82,7 @@ func (c *Cell) estimateDelay(h *Host, p *placement, isReplica bool, now time.Tim
 	if c.options.IgnoreCache || held != nil && held.freeIdleCount() > 0 {
 		return estimate
 	}
-	estimate += h.estimateCPUDelay(now) + estimateStallTime(held, descriptor)
+	estimate += h.estimateCPUDelay(estimateCPUTime(held, descriptor), now) + estimateStallTime(held, descriptor)
 	if !isReplica {
 		estimate += scaleDuration(reservedHostPenalty, h.reservedShare)
 	}
@@ -99,23 +99,23 @@ func (c *Cell) estimateDelay(h *Host, p *placement, isReplica bool, now time.Tim
 	}
 }
 
-// estimateCPUDelay returns the time that one more restore takes, behind those in progress and beside
+// estimateCPUDelay returns the time that cpuTime takes, behind the restores in progress and beside
 // the first invocations of the sandboxes that started recently.
-func (h *Host) estimateCPUDelay(now time.Time) time.Duration {
+func (h *Host) estimateCPUDelay(cpuTime time.Duration, now time.Time) time.Duration {
 	const idleShare = 1 - saturatedUtilization
 	utilization := h.recentCPU.getRate(now) / float64(h.coreCount)
 	slowdown := 1/max(1-utilization, idleShare) + max(0, utilization-saturatedUtilization)/(idleShare*idleShare)
-	return scaleDuration(startCPUTime, slowdown+float64(h.restoringCount+len(h.unacknowledged))/float64(h.coreCount))
+	return scaleDuration(cpuTime, slowdown) + scaleDuration(startCPUTime, float64(h.restoringCount+len(h.unacknowledged))/float64(h.coreCount))
 }
 
 // getMissingShare returns the share of a version's faults that leave the host. h may be nil.
-func (h *holding) getMissingShare() float64 {
+func (h *holding) getMissingShare(descriptor *wire.Version) float64 {
 	if h == nil {
 		return 1
 	}
 	missingShare := 1 - float64(h.storedPermille)/1000
 	if h.used && h.cached {
-		return missingShare * usedMissingShare
+		return missingShare / (1 + float64(max(1, h.runCount))/(halvingRunCount*getSizeFactor(descriptor)))
 	}
 	return missingShare
 }
@@ -129,7 +129,7 @@ func estimateStallTime(held *holding, descriptor *wire.Version) time.Duration {
 	if held != nil {
 		uninstalledShare -= float64(held.installedPermille) / 1000
 	}
-	stall := scaleDuration(remoteStallTime, held.getMissingShare()) + scaleDuration(localStallTime, uninstalledShare)
+	stall := scaleDuration(remoteStallTime, held.getMissingShare(descriptor)) + scaleDuration(localStallTime, uninstalledShare)
 	return scaleDuration(stall, getSizeFactor(descriptor))
 }
 
@@ -137,7 +137,7 @@ func estimateCPUTime(held *holding, descriptor *wire.Version) time.Duration {
 	if held != nil && held.freeIdleCount() > 0 {
 		return reuseCPUTime
 	}
-	return startCPUTime + scaleDuration(remoteCPUTime, held.getMissingShare()*getSizeFactor(descriptor))
+	return startCPUTime + scaleDuration(remoteCPUTime, held.getMissingShare(descriptor)*getSizeFactor(descriptor))
 }
 
 func (c *Cell) estimateDeliveryTime(descriptor *wire.Version) time.Duration {

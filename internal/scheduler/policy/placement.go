@@ -124,6 +124,7 @@ func (c *Cell) reserve(p *placement, now time.Time) bool {
 	c.updateHolding(h, p.version.key, now, func(held *holding) {
 		p.restores = held.freeIdleCount() == 0
 		held.reservingCount++
+		held.runCount++
 	})
 	c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
 	p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)

@@ -93,7 +93,7 @@ func (h *Host) hasRoom(candidate *replicaSet) bool {
 func (s *replicaSet) getJoinCost(h *Host) float64 {
 	key := KeyOf(s.version.Manifest)
 	held := h.holdings[key]
-	cost := h.sumWeights() + held.getMissingShare()/2
+	cost := h.sumWeights() + held.getMissingShare(s.version)/2
 	for _, other := range h.sets {
 		if !other.hasSurplus() {
 			cost += (getSizeFactor(s.version) - minSizeFactor) * (getSizeFactor(other.version) - minSizeFactor)

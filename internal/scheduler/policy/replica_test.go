@@ -164,15 +164,18 @@ func TestResidentHostsFillUpBeforeAnotherIsOpened(t *testing.T) {
 	require.Len(t, f.hosts[1].running, 20)
 }
 
-func TestStartsLeaveAResidentHostThatLacksTheCPU(t *testing.T) {
-	a, f := newTestVersion("a"), newFixture(4, 1000)
-	f.hosts[0].storedPermille[string(a.Manifest)] = 1000
-	f.hosts[0].report(nil, f.hosts[0].describe(a))
-	for range 200 {
-		f.place(a)
-		f.advance(time.Millisecond)
+func TestStartsLeaveAResidentHostOnlyIfItLacksTheCPU(t *testing.T) {
+	for interval, expectedHostCount := range map[time.Duration]int{startCPUTime / defaultCoreCount: 1, time.Millisecond: 4} {
+		a, f := newTestVersion("a"), newFixture(4, 1000)
+		f.hosts[0].storedPermille[string(a.Manifest)] = 1000
+		f.hosts[0].report(nil, f.hosts[0].describe(a))
+		epochs := make(map[uint64]bool)
+		for range 200 {
+			epochs[f.place(a).Placement.HostEpoch] = true
+			f.advance(interval)
+		}
+		require.Len(t, epochs, expectedHostCount)
 	}
-	require.InDelta(t, 125, len(f.hosts[0].running), 50)
 }
 
 func TestCrowdedSetGrowsBeforeItIsFull(t *testing.T) {

@@ -88,7 +88,7 @@ func (s *replicaSet) countResidentSlots() int {
 	}
 	key, slots := KeyOf(s.version.Manifest), 0.0
 	for _, r := range s.replicas {
-		slots += float64(r.host.freeSlots()) * max(unfilledSlotWeight, 1-r.host.holdings[key].getMissingShare())
+		slots += float64(r.host.freeSlots()) * max(unfilledSlotWeight, 1-r.host.holdings[key].getMissingShare(s.version))
 	}
 	return int(math.Ceil(slots))
 }

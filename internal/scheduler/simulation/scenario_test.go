@@ -65,7 +65,7 @@ const (
 	burstDuration = 10 * time.Second
 	burstCount    = 20_000
 	runningCount  = 200
-	drainDuration = 20 * time.Second
+	drainDuration = 10 * time.Second
 )
 
 // appendVersions adds versions until there are totalCount.
