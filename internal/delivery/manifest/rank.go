@@ -13,14 +13,13 @@ const (
 	priorFormatVersion = 1
 	// defaultWeight applies to every chunk of a version without a prior. That ranks its chunks in the order
 	// of its nodes, in which a snapshot's memory comes first.
-	defaultWeight = 1
+	defaultWeight = StateWeight
 	// sampledWeight is the weight of a range on which some host has faulted.
 	sampledWeight = math.MaxUint8
-	// A ranking has at most one hole for every chunksPerHole chunks, because a sparse file can have any size.
-	chunksPerHole = 4
 	// chunkOverheadBytes cost as much to transfer as the request for a chunk and its bookkeeping.
 	chunkOverheadBytes = 1 << 10
-	// StateWeight is the least weight of the process's memory and of its open files.
+	// StateWeight is the least weight of the process's memory and of its data files. Copies use little of
+	// the chunks below it, which are mostly code, and all use the same ones.
 	StateWeight = 8
 	// NoChunk is the chunk index of a hole.
 	NoChunk = -1
@@ -41,7 +40,7 @@ type Range struct {
 type Ranking struct {
 	// Weighted holds the ranges that are expected to cause faults, by descending weight per stored byte.
 	Weighted []Range
-	// Holes holds the holes between weighted ranges of a file.
+	// Holes holds the holes between ranges of a file that have at least StateWeight.
 	Holes []Range
 	// Unused holds the remaining data chunks.
 	Unused []Range
@@ -121,9 +120,10 @@ func (m *Manifest) Rank(sample []Page) Ranking {
 			density := m.getDensity(current)
 			byDensity[density] = append(byDensity[density], current)
 		}
-		if current.Start.Node == previous.Start.Node && current.Weight > 0 && previous.Weight > 0 {
+		if current.Start.Node == previous.Start.Node && min(current.Weight, previous.Weight) >= StateWeight {
 			hole := Range{Start: previous.Start, ChunkIndex: NoChunk}
-			for len(ranking.Holes) < m.dataChunkCount/chunksPerHole {
+			// A sparse file can have any size.
+			for len(ranking.Holes) < m.dataChunkCount {
 				if hole.Start.Index += uint32(m.PagesPerChunk()); hole.Start == current.Start {
 					break
 				}
@@ -159,16 +159,28 @@ func (m *Manifest) listDataRanges() iter.Seq[Range] {
 	}
 }
 
-// ChooseProbes returns count ranges, in rank order, each of which ends an equal share of the total weight.
-// The share of them that a cache holds estimates the share of faults that it would serve. A range may
-// repeat. It returns nil if no range has a weight.
-func (r Ranking) ChooseProbes(count int) (probes []Range) {
+// ListWorthInstalling returns the weighted ranges, without those below StateWeight if they are the majority,
+// as an interpreter is in a small version. It then adds at most one hole for every four ranges.
+func (r Ranking) ListWorthInstalling() []Range {
+	const rangesPerHole = 4
+	ranges := slices.DeleteFunc(slices.Clone(r.Weighted), func(current Range) bool { return current.Weight < StateWeight })
+	holes := r.Holes[:min(len(r.Holes), len(ranges)/rangesPerHole)]
+	if 2*len(ranges) >= len(r.Weighted) {
+		ranges = r.Weighted
+	}
+	return slices.Concat(ranges, holes)
+}
+
+// ChooseProbes returns count of ranges, each of which ends an equal share of their total weight. The share of
+// them that a cache holds estimates the share of faults that it would serve. A range may repeat. It
+// returns nil if no range has a weight.
+func ChooseProbes(ranges []Range, count int) (probes []Range) {
 	totalWeight, weight := 0, 0
-	for _, current := range r.Weighted {
+	for _, current := range ranges {
 		totalWeight += int(current.Weight)
 	}
-	for _, current := range r.Weighted {
-		for weight += int(current.Weight); (len(probes)+1)*totalWeight <= weight*count; {
+	for _, current := range ranges {
+		for weight += int(current.Weight); weight > 0 && (len(probes)+1)*totalWeight <= weight*count; {
 			probes = append(probes, current)
 		}
 	}

@@ -44,6 +44,13 @@ func TestRankPrefersSampleThenWeightPerStoredByte(t *testing.T) {
 	require.Equal(t, []uint32{3}, listPageIndexes(ranking.Unused))
 }
 
+func TestCodeIsInstalledOnlyBesideMoreState(t *testing.T) {
+	state, code := newWeightedPage(manifest.StateWeight, 0), newWeightedPage(2, 0)
+	require.Equal(t, []uint32{1, 2, 0}, listPageIndexes(buildWeighted(t, code, state, state).Rank(nil).ListWorthInstalling()))
+	small := buildWeighted(t, code, code, code, code, state)
+	require.Equal(t, []uint32{2, 4}, listPageIndexes(small.Rank([]manifest.Page{{Node: 1, Index: 2}}).ListWorthInstalling()))
+}
+
 func TestSmallStateIsTheLargestClassThatFits(t *testing.T) {
 	m := buildWeighted(t, newWeightedPage(1, 4000), newWeightedPage(manifest.StateWeight, 4000), newWeightedPage(0, 4000))
 	require.Equal(t, []uint32{0, 1}, listPageIndexes(m.ListSmallState(100_000)))
@@ -64,7 +71,7 @@ func TestProbesEstimateTheWeightOfAnyPrefix(t *testing.T) {
 				prefixWeight += int(weight)
 			}
 		}
-		probes := ranking.ChooseProbes(probeCount)
+		probes := manifest.ChooseProbes(ranking.Weighted, probeCount)
 		require.Len(t, probes, probeCount)
 		inPrefix := slices.DeleteFunc(probes, func(probe manifest.Range) bool { return int(probe.ChunkIndex) >= prefixLength })
 		require.Len(t, inPrefix, probeCount*prefixWeight/totalWeight)

@@ -9,6 +9,8 @@ import (
 	"sort"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
@@ -22,8 +24,10 @@ const (
 	weightUnused = 0
 	// weightFunctionFile is for the function's other files, which a handler may open.
 	weightFunctionFile = 1
-	weightMappedFile   = 2
-	weightOpenFile     = manifest.StateWeight
+	// weightCode is for mapped executables and libraries, and for the interpreter's other mapped files.
+	weightCode = 2
+	// weightDataFile is for open files, and for the function's other mapped files.
+	weightDataFile = manifest.StateWeight
 	// Memory gains weightPerPointerStep for each of pointerStepCount steps in the share of its words that
 	// point into the process, because a lookup reads many nodes of an index for each value.
 	weightMemory         = manifest.StateWeight
@@ -33,6 +37,10 @@ const (
 )
 
 var functionDirectories = []string{bundle.TaskRoot + "/", "/opt/", "/tmp/"}
+
+func isFunctionFile(sandboxPath string) bool {
+	return slices.ContainsFunc(functionDirectories, func(directory string) bool { return strings.HasPrefix(sandboxPath, directory) })
+}
 
 // usePrior estimates from a checkpoint which chunks its copies need.
 type usePrior struct {
@@ -54,10 +62,14 @@ func loadUsePrior(directory string) (manifest.EstimateFunc, error) {
 func newUsePrior(directory string, process *checkpoint.Process) *usePrior {
 	p := &usePrior{directory: filepath.Clean(directory), mappings: process.Mappings, fileWeights: map[string]uint8{}}
 	for _, mapping := range process.Mappings {
-		p.fileWeights[mapping.Path] = weightMappedFile
+		if mapping.Protection&unix.PROT_EXEC != 0 || !isFunctionFile(mapping.Path) {
+			p.fileWeights[mapping.Path] = weightCode
+		} else if _, isKnown := p.fileWeights[mapping.Path]; !isKnown {
+			p.fileWeights[mapping.Path] = weightDataFile
+		}
 	}
 	for _, file := range process.Files {
-		p.fileWeights[file.Path] = weightOpenFile
+		p.fileWeights[file.Path] = weightDataFile
 	}
 	return p
 }
@@ -70,12 +82,12 @@ func (p *usePrior) estimateWeight(filePath string, data []byte) uint8 {
 	case !isInRoot && strings.HasSuffix(relativePath, checkpoint.DataFileSuffix):
 		return uint8(weightMemory + weightPerPointerStep*(pointerStepCount*p.countPointers(data)/max(1, len(data)/wordSize)))
 	case strings.HasPrefix(relativePath, checkpoint.LargeFileDirectory+"/"):
-		return weightOpenFile
+		return weightDataFile
 	case !isInRoot:
 		return weightUnused
 	case isUsed:
 		return weight
-	case slices.ContainsFunc(functionDirectories, func(directory string) bool { return strings.HasPrefix(sandboxPath, directory) }):
+	case isFunctionFile(sandboxPath):
 		return weightFunctionFile
 	}
 	return weightUnused

@@ -25,13 +25,15 @@ type entry struct {
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
 	fillRequested        chan struct{}
+	// probes belongs to the run goroutine. It is nil unless the version has a small state or a fill has begun.
+	probes *probeSet
 	// isReplica is set once a scheduler has asked for a fill.
 	isReplica, hasAskedPeers atomic.Bool
 
 	// The fields below are guarded by Cache.mutex.
 	referenceCount, startCount int
 	lastUsedAt                 time.Time
-	// residency is zero until a fill begins.
+	// residency is zero while probes is nil.
 	residency Residency
 	// claimedBytes is the entry's part of the memory budget.
 	claimedBytes int64
@@ -103,7 +105,6 @@ func (e *entry) open() (err error) {
 	e.cache.observeStage("working_set", startedAt)
 	close(e.startable)
 	e.cache.goroutines.Go(func() { e.addSample(previousSample) })
-	e.cache.goroutines.Go(e.storeSmallState)
 	if err := e.volume.WaitInstalled(e.ctx); err != nil {
 		return err
 	}

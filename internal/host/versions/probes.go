@@ -20,10 +20,9 @@ type probeSet struct {
 }
 
 func newProbeSet(ctx context.Context, volume *imagefs.Volume, ranking manifest.Ranking) (*probeSet, error) {
-	ranges := ranking.ChooseProbes(probeCount)
-	hashes, _, err := volume.ListChunkHashes(ctx, ranges)
+	hashes, _, err := volume.ListChunkHashes(ctx, manifest.ChooseProbes(ranking.Weighted, probeCount))
 	probes := &probeSet{hashes: hashes}
-	for _, current := range ranges {
+	for _, current := range manifest.ChooseProbes(ranking.ListWorthInstalling(), probeCount) {
 		probes.pages = append(probes.pages, current.Start)
 	}
 	slices.SortFunc(probes.pages, manifest.ComparePages)

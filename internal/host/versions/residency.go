@@ -1,8 +1,6 @@
 package versions
 
 import (
-	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -76,7 +74,9 @@ func (e *entry) requestFill() {
 
 // maintainResidency fills the version on request, and measures its residency, until the entry is closed.
 func (e *entry) maintainResidency() {
-	var probes *probeSet
+	if e.storeSmallState() {
+		_ = e.startMeasuring(e.rankRanges())
+	}
 	var nextFillAt time.Time
 	refillDelay, ticker := minRefillDelay, time.NewTicker(measureInterval)
 	defer ticker.Stop()
@@ -86,62 +86,67 @@ func (e *entry) maintainResidency() {
 			if e.cache.config.DisableFill || time.Now().Before(nextFillAt) || e.getResidency() == fullResidency {
 				continue
 			}
-			newProbes, err := e.fill()
-			probes = cmp.Or(newProbes, probes)
-			if err == nil {
+			if err := e.fill(); err == nil {
 				nextFillAt, refillDelay = time.Now().Add(refillDelay), min(2*refillDelay, maxRefillDelay)
 			} else if e.ctx.Err() == nil {
 				e.cache.config.Logger.Warn("fill failed", "version", e.manifest, "error", err)
 				nextFillAt = time.Now().Add(fillRetryDelay)
 			}
 		case <-ticker.C:
-			if probes != nil {
-				e.measureResidency(probes)
-			}
+			e.measureResidency()
 		case <-e.ctx.Done():
 			return
 		}
 	}
 }
 
-// fill brings the version's chunks to the disk cache, while the page cache follows at a lower priority.
-func (e *entry) fill() (*probeSet, error) {
-	startedAt, ranking := time.Now(), e.volume.Manifest().Rank(e.volume.GetSample())
+func (e *entry) rankRanges() manifest.Ranking { return e.volume.Manifest().Rank(e.volume.GetSample()) }
+
+func (e *entry) startMeasuring(ranking manifest.Ranking) error {
 	probes, err := newProbeSet(e.ctx, e.volume, ranking)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	e.probes = probes
 	e.cache.saveProbes(e, probes.hashes)
-	e.measureResidency(probes)
+	e.measureResidency()
+	return nil
+}
 
-	group, ctx := errgroup.WithContext(e.ctx)
+// fill brings the version's chunks to the disk cache, while the page cache follows at a lower priority.
+func (e *entry) fill() error {
+	startedAt, ranking := time.Now(), e.rankRanges()
+	if err := e.startMeasuring(ranking); err != nil {
+		return err
+	}
+	var group errgroup.Group
 	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
 	group.Go(func() error {
 		defer e.cache.config.Processors.Boost()()
-		err := e.storeRanges(ctx, ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
+		err := e.storeRanges(ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
 		if err == nil {
 			e.cache.observeStage("fill_disk", startedAt)
 		}
 		return err
 	})
 	group.Go(func() error {
-		ranges, chunkSize := slices.Concat(ranking.Weighted, ranking.Holes), int64(e.volume.Manifest().ChunkSize())
-		if err := e.volume.Fill(ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
+		ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
+		if err := e.volume.Fill(e.ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
 			return err
 		}
 		e.cache.observeStage("fill_memory", startedAt)
 		// That the installer has finished shows that the host has CPU time to spare.
-		return e.storeRanges(ctx, ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
+		return e.storeRanges(ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
 	})
 	result := make(chan error, 1)
 	go func() { result <- group.Wait() }()
 	for {
 		select {
 		case <-time.After(fillMeasureInterval):
-			e.measureResidency(probes)
+			e.measureResidency()
 		case err := <-result:
-			e.measureResidency(probes)
-			return probes, err
+			e.measureResidency()
+			return err
 		}
 	}
 }
@@ -154,21 +159,20 @@ func (e *entry) limitToCacheShare(chunkCount int) int {
 
 // storeSmallState brings the state of a small version to the disk cache, so that even the first invocation in
 // the fleet, for which no host has a sample, makes few remote faults. After an error, faults fetch the rest.
-func (e *entry) storeSmallState() {
+func (e *entry) storeSmallState() (isStored bool) {
 	config := &e.cache.config
-	if ranges := e.volume.Manifest().ListSmallState(int(min(maxSmallStateBytes, config.CacheBytes/cacheShareDivisor))); len(ranges) > 0 && !config.DisableFill {
-		_ = e.storeRanges(e.ctx, ranges)
-	}
+	ranges := e.volume.Manifest().ListSmallState(int(min(maxSmallStateBytes, config.CacheBytes/cacheShareDivisor)))
+	return len(ranges) > 0 && !config.DisableFill && e.storeRanges(ranges) == nil
 }
 
 // storeRanges brings the chunks of ranges to the disk cache.
-func (e *entry) storeRanges(ctx context.Context, ranges []manifest.Range) error {
+func (e *entry) storeRanges(ranges []manifest.Range) error {
 	config := &e.cache.config
-	hashes, _, err := e.volume.ListChunkHashes(ctx, ranges)
+	hashes, _, err := e.volume.ListChunkHashes(e.ctx, ranges)
 	if err != nil {
 		return err
 	}
-	return config.Delivery.Subscribe(ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), func(int, []byte) {})
+	return config.Delivery.Subscribe(e.ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), nil)
 }
 
 func (e *entry) getResidency() Residency {
@@ -177,7 +181,11 @@ func (e *entry) getResidency() Residency {
 	return e.residency
 }
 
-func (e *entry) measureResidency(probes *probeSet) {
+func (e *entry) measureResidency() {
+	probes := e.probes
+	if probes == nil {
+		return
+	}
 	current := Residency{
 		StoredPermille:    e.cache.measureStored(probes.hashes),
 		InstalledPermille: getPermille(e.volume.CountCachedPages(probes.pages), len(probes.pages)),

@@ -235,7 +235,7 @@ func TestOpeningFetchesOnlyASmallState(t *testing.T) {
 	small, large := f.buildVersion(1, 1<<20), f.buildVersion(2, largeBytes)
 	require.NoError(t, f.Prefetch(t.Context(), large.Version))
 	require.NoError(t, f.Prefetch(t.Context(), small.Version))
-	f.waitUntil(func() bool { return f.measureStored(small.stateChunks) == 1000 })
+	f.waitResidency(small, Residency{StoredPermille: 1000})
 	f.Close()
 	require.Zero(t, f.measureStored(small.unusedChunks))
 	require.Zero(t, f.measureStored(large.stateChunks))

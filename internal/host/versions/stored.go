@@ -22,7 +22,7 @@ const (
 type storedVersion struct {
 	// sample is the version's fault sample when it was closed.
 	sample []manifest.Page
-	// probes is nil unless the version has been filled, and storedPermille is their last measurement.
+	// probes is nil unless the version has been measured, and storedPermille is their last measurement.
 	probes         []chunk.Hash
 	storedPermille int
 }
