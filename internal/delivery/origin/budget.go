@@ -87,6 +87,11 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	})
 	isEvicted := len(state.holders) == 0 && now.Sub(state.lastReadTime) > evictionAge
 	decision := judgeClaim(state, c.report, isEvicted)
+	// An overtaken request may also carry a report, but not one that lists its own reader. Neither does
+	// the report of a host of cluster version 1, which a redirect would keep in a loop.
+	if isRepeat && decision > grantFirstRead && !c.report.Searched && !slices.Contains(c.report.LostHolders, c.reader) {
+		decision = searchHolders
+	}
 	// A reader that searches either finds a copy or returns, so it can stand in for lost holders.
 	if decision >= grantFirstRead || isRepeat || len(state.holders) == 0 {
 		state.holders = slices.Insert(state.holders[:min(len(state.holders), maxHolderCount-1)], 0, c.reader)

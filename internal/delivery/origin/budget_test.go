@@ -43,6 +43,22 @@ func TestBudgetVerdictsForOneChunk(t *testing.T) {
 	}
 }
 
+func TestHolderGetsASecondReadOnlyForItsOwnLoss(t *testing.T) {
+	b, now := newBudget(), time.Now()
+	for index, step := range []struct {
+		report   *wire.ReaderReport
+		expected verdict
+	}{
+		{&wire.ReaderReport{Hedge: true}, grantFirstRead},
+		{nil, redirectToHolders},
+		{&wire.ReaderReport{LostHolders: []string{"b"}}, searchHolders},
+		{&wire.ReaderReport{LostHolders: []string{"a"}}, grantSecondRead},
+	} {
+		actual, _ := b.decide(now, claim{reader: "a", report: step.report})
+		require.Equal(t, step.expected, actual, "step %d", index)
+	}
+}
+
 func TestRevokedGrantIsNotCounted(t *testing.T) {
 	b := newBudget()
 	b.decide(time.Now(), claim{reader: "a"})

@@ -83,12 +83,14 @@ func runBroadcast(b *testing.B, shape tree.Shape, megabytes, chunkBytes int, get
 	b.ReportMetric(getQuantile(milliseconds, 1), "worst-ms")
 	b.ReportMetric(getQuantile(milliseconds, 0.5)/bound, "x-bound")
 	b.ReportMetric(float64(f.origin.GetReadBytes(deployed.id))/float64(deployed.StoredBytes)/float64(b.N), "x-origin")
-	var busiestBytes, missedProbeCount int64
+	var busiestBytes, servedBytes, missedProbeCount int64
 	for _, host := range f.hosts {
 		busiestBytes = max(busiestBytes, f.getMetric(host, servedBytesMetric))
+		servedBytes += f.getMetric(host, servedBytesMetric)
 		missedProbeCount += f.getMetric(host, silentPeersMetric)
 	}
 	b.ReportMetric(float64(busiestBytes)/float64(deployed.StoredBytes)/float64(b.N), "x-busiest")
+	b.ReportMetric(float64(servedBytes)/float64(deployed.StoredBytes)/float64(b.N), "x-served")
 	b.ReportMetric(float64(missedProbeCount)/float64(b.N), "missed-probes")
 	b.ReportMetric(cpuTime.Seconds()*1e3/float64(b.N*len(f.hosts)*megabytes), "cpu-ms/MB")
 }
@@ -119,6 +121,22 @@ func useOriginOnly(f *fleet) reader {
 func BenchmarkBroadcastSize(b *testing.B) {
 	for _, megabytes := range []int{3, 24, 100} {
 		b.Run(fmt.Sprintf("%dMB", megabytes), func(b *testing.B) { runBroadcast(b, tree.DefaultShape, megabytes, typicalChunkBytes, useTrees) })
+	}
+}
+
+// BenchmarkBroadcastReaders has every host, or every third one, read a version.
+func BenchmarkBroadcastReaders(b *testing.B) {
+	for _, readerInterval := range []uint64{1, 3} {
+		b.Run(fmt.Sprintf("readerInterval=%d", readerInterval), func(b *testing.B) {
+			runBroadcast(b, tree.DefaultShape, 24, typicalChunkBytes, func(*fleet) reader {
+				return func(ctx context.Context, host *testHost, deployed version) error {
+					if host.member.Epoch%readerInterval != 0 {
+						return nil
+					}
+					return discardAll(ctx, host, deployed)
+				}
+			})
+		})
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 )
 
 // BenchmarkLoneColdStart times the fetches of one host that opens a small version: its root, then its
@@ -27,27 +25,24 @@ func BenchmarkLoneColdStart(b *testing.B) {
 			readAndEvict(f, reader, deployed)
 		}},
 		{name: "first_read"},
-		{name: "on_cell_roots", prepare: func(f *fleet, reader *testHost, deployed version) {
+		{name: "on_cell_owners", prepare: func(f *fleet, reader *testHost, deployed version) {
 			f.runReads([]*testHost{reader}, deployed, subscribeAll)
 			require.NoError(b, reader.cache.Clear())
 		}},
-		{name: "on_top_roots", prepare: readOnTopRoots},
-		{name: "silent_top_root", prepare: readOnTopRoots, disturb: func(f *fleet, deployed version) func() {
+		{name: "on_top_owners", prepare: readOnTopRoots},
+		{name: "silent_top_owner", prepare: readOnTopRoots, disturb: func(f *fleet, deployed version) func() {
 			silent := f.findTopRoot(deployed.id)
 			silent.endpoint.SetIsolated(true)
 			return func() { silent.endpoint.SetIsolated(false) }
 		}},
 	}
 	f := startFleet(b, fleetConfig{hostCount: *benchmarkHostCount, cellSize: *benchmarkCellSize})
-	readers := slices.DeleteFunc(slices.Clone(f.hosts), func(host *testHost) bool {
-		return host.fetcher.getTopology().plan.ReadsOrigin() || slices.ContainsFunc(chunktest.GenerateSet(0, 256, 1).Hashes, host.isOwner)
-	})
 	versions := make([][]version, len(scenarios))
 	for scenarioIndex, scenario := range scenarios {
 		for index := range versionCount {
 			deployed := f.deploy(uint64(1+scenarioIndex*versionCount+index), chunkCount, 16<<10)
 			if scenario.prepare != nil {
-				scenario.prepare(f, readers[index*len(readers)/versionCount], deployed)
+				scenario.prepare(f, f.hosts[index*len(f.hosts)/versionCount], deployed)
 			}
 			versions[scenarioIndex] = append(versions[scenarioIndex], deployed)
 		}
@@ -63,7 +58,7 @@ func BenchmarkLoneColdStart(b *testing.B) {
 				if scenario.disturb != nil {
 					undo = scenario.disturb(f, deployed)
 				}
-				reader, startTime := readers[index*len(readers)/versionCount], time.Now()
+				reader, startTime := f.hosts[index*len(f.hosts)/versionCount], time.Now()
 				_, err := reader.Source(deployed.id).Get(b.Context(), deployed.id)
 				require.NoError(b, err)
 				require.NoError(b, subscribeAll(b.Context(), reader, deployed))

@@ -15,6 +15,8 @@ const (
 	// A search asks firstSearchWidth hosts at once, since each that has the chunk sends it, and four times as
 	// many in each further round.
 	firstSearchWidth = 6
+	// searchSilence is how long a host must be silent, discounted for congestion, before a search ends without it.
+	searchSilence = 200 * time.Millisecond
 	// searchLifetime is how long a search counts as evidence that no host has the chunk.
 	searchLifetime = 2 * time.Second
 	// The delay between requests to the origin doubles from minOriginDelay once immediateRoundCount
@@ -64,6 +66,10 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 		}
 	}
 	if phase.isSearching {
+		if slices.ContainsFunc(current.attempts, mayAnswerSearch) {
+			f.scheduleRetryLocked(current, minOriginDelay)
+			return
+		}
 		phase.isSearching, phase.searchTime = false, now
 	}
 	if now.Before(phase.notBefore) {
@@ -84,6 +90,11 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 			f.bypassOriginLocked(current, now)
 		}
 	}
+}
+
+func mayAnswerSearch(open attempt) bool {
+	health, silence := open.peer.GetHealth()
+	return !open.isStore && health == exchange.Silent && silence < searchSilence
 }
 
 // askHolderLocked asks a host for its own copy. A silent host is asked too, as it may only be slow.
@@ -152,7 +163,7 @@ func (f *fetcher) buildReportLocked(current *fetch, now time.Time) *wire.ReaderR
 // the cluster. A member that this host cannot reach may still serve others.
 func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.Time) (silence time.Duration, isLost bool) {
 	if address == f.self {
-		return 0, false
+		return 0, !current.isReadingOrigin()
 	}
 	if slices.Contains(current.origin.missedHosts, address) {
 		return 0, true
