@@ -74,7 +74,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.DurationVar(&config.FailureTimeout, "failure-timeout", 0, "store: silence after which a leader is replaced (default 140ms)")
 	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "store: vote without hearing from every peer; see docs/store.md")
 
-	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; sandboxes run 5 steps lower")
+	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; the host always ranks 5 steps above its sandboxes")
 	flags.IntVar(&config.Slots, "slots", host.DefaultSlots, "host: sandbox limit")
 	config.CacheBytes = host.DefaultCacheBytes
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")

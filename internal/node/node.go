@@ -65,6 +65,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
 		}
 	}
+	if config.HasRole(api.RoleHost) {
+		if err := raiseHostThreads(); err != nil {
+			logger.Warn("functions' timers will be less exact; raising the host above them needs CAP_SYS_NICE", "error", err)
+		}
+	}
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}

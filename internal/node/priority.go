@@ -5,18 +5,25 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
 // DefaultNice gives a gateway, scheduler or store 28 times the CPU weight of a host. On a shared
 // machine, a burst of restores then delays starts and not decisions or Raft heartbeats.
 const DefaultNice = -15
 
-// setNice sets the nice value of the process. Linux keeps one for each thread, which a new thread
-// inherits, so the threads are listed again until none is new.
-func setNice(nice int) error {
+// raiseHostThreads leaves the process's former nice value to its sandboxes. At a positive one, the kernel
+// lets the timeout of poll or epoll_wait end 0.5% late instead of 0.1%, which is 50 ms in 10 s.
+var raiseHostThreads = sync.OnceValue(func() error { return setThreadNice(launcher.GetNice() - launcher.NiceIncrement) })
+
+// setThreadNice sets the nice value of each thread. A new thread inherits it, so the threads are listed
+// again until none is new.
+func setThreadNice(nice int) error {
 	isSet := map[int]bool{}
 	for previousCount := -1; len(isSet) > previousCount; {
 		previousCount = len(isSet)
@@ -30,6 +37,14 @@ func setNice(nice int) error {
 			}
 			isSet[thread.PID] = true
 		}
+	}
+	return nil
+}
+
+// setNice sets the nice value of the process and of the session that it leads.
+func setNice(nice int) error {
+	if err := setThreadNice(nice); err != nil {
+		return err
 	}
 	// With autogroups, the kernel weighs sessions against each other. A session that the node does not
 	// lead belongs to someone's shell.

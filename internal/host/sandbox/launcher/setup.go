@@ -21,9 +21,9 @@ import (
 const (
 	endOfUserSpace = 0x7ffffffff000
 	maxSignal      = 64
-	// niceIncrement ranks sandboxes below their host, which keeps leases and page faults served when
+	// NiceIncrement ranks sandboxes below their host, which keeps leases and page faults served when
 	// functions use every core. At 10, one busy neighbour starves the sandboxes.
-	niceIncrement = 5
+	NiceIncrement = 5
 	maxNice       = 19
 )
 
@@ -78,6 +78,12 @@ func appendMemorySetup(p *stub.Program, pid int) error {
 	return err
 }
 
+// GetNice returns the nice value of the calling thread.
+func GetNice() int {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // cannot fail for the caller
+	return maxNice + 1 - priority
+}
+
 func appendProcessSetup(p *stub.Program) error {
 	p.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, p.String("burst-launcher"))
 	p.Call(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWNET)
@@ -88,11 +94,13 @@ func appendProcessSetup(p *stub.Program) error {
 
 	// With autogroups, a launcher's sandboxes together have the weight of one
 	// process at this nice value, however many of them are runnable.
-	hostPriority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 minus the nice value; cannot fail for the caller
-	sandboxNice := min(maxNice, 20-hostPriority+niceIncrement)
-	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(sandboxNice))
+	var groupName string
+	var groupNice int
+	group, _ := os.ReadFile("/proc/self/autogroup")
+	_, _ = fmt.Sscanf(string(group), "%s nice %d", &groupName, &groupNice)
+	p.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(min(maxNice, GetNice()+NiceIncrement)))
 	p.Open("/proc/self/autogroup", unix.O_WRONLY).IgnoreFailure()
-	nice := strconv.Itoa(sandboxNice)
+	nice := strconv.Itoa(min(maxNice, groupNice+NiceIncrement))
 	p.Call(unix.SYS_WRITE, fdFirstFree, p.String(nice), uint64(len(nice))).IgnoreFailure()
 	p.Call(unix.SYS_CLOSE_RANGE, fdFirstFree, stub.LastDescriptor)
 
