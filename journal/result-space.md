@@ -42,6 +42,11 @@ committed, in 104 s with a retention of 15 s:
 go test -tags diskfill -run LargerThanTheDisk -v ./test/e2e
 ```
 
+**1.5 times the results was too small as well.** An independent check filled the disk in both of its runs. Samples of the
+directory showed why: the tables were twice the results, because deleted log entries were never compacted, and one compaction took them from
+315 to 602 MB. The reserve also fell at expiry, before any space was free. It is now the measured size of the tables and
+memtables, and an idle group's deleted log entries are compacted too. The same load then left at least 177 MB free, in 90 s.
+
 ## Still open
 
 - Pebble keeps up to 17 recycled logs of 36 MB until a restart; these runs kept five. Below about 1 GiB they alone can keep a

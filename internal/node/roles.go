@@ -52,15 +52,17 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
+	var replicationNode *replication.Node
 	dispatchService, err := dispatch.New(dispatch.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
 		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
 		DataDirectory: n.config.DataDirectory, ResultQuotaBytes: n.config.ResultQuotaBytes,
+		CountTableBytes: func() int64 { return replicationNode.CountTableBytes() },
 	})
 	if err != nil {
 		return err
 	}
-	replicationNode, err := replication.New(replication.Config{
+	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
 		NewStateMachine: func(groupID uint32) replication.StateMachine {

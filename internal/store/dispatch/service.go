@@ -65,6 +65,8 @@ type Config struct {
 	LinkBitsPerSecond int64
 	// DataDirectory is on the disk whose free space limits admission. If it is empty, nothing does.
 	DataDirectory string
+	// CountTableBytes returns the bytes that the store's compactions may rewrite. DataDirectory requires it.
+	CountTableBytes func() int64
 	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
 	ResultQuotaBytes int64
 	// Clock is read only for metrics.

@@ -134,8 +134,9 @@ func (s *Service) measureSpace() (*wire.StoreSpace, error) {
 		space.ResultBytes += value.(*shard).ledger.CountResultBytes()
 	}
 	space.MarginBytes = min(maxMarginBytes, int64(disk.Blocks)*disk.Frsize/diskMarginDivisor)
-	// A compaction's input also holds log entries that repeat the results.
-	compactionBytes := max(min(space.ResultBytes*3/2, wholeCompactionBytes), space.ResultBytes/compactionDivisor)
+	// A compaction's input also holds expired results and deleted log entries.
+	tableBytes := s.config.CountTableBytes()
+	compactionBytes := max(min(tableBytes, wholeCompactionBytes), tableBytes/compactionDivisor)
 	space.ReserveBytes = space.MarginBytes + compactionBytes
 	for _, value := range s.leaders.Range {
 		l := value.(*leader)

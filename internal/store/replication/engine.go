@@ -97,7 +97,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 
 func (e *engine) run() error {
 	e.spawn(func() { e.writer.run(e.ctx) })
-	e.spawn(e.reclaimDeletedBuckets)
+	e.spawn(e.reclaimDeletedRanges)
 	for _, r := range e.orderedReplicas {
 		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
 	}
