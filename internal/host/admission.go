@@ -69,6 +69,7 @@ func (h schedulerInterface) GetLoad() session.Load {
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
 		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
+		CacheBytes: uint64(h.config.CacheBytes),
 	}
 }
 

@@ -846,8 +846,10 @@ type HostLoad struct {
 	ResidencyBytes uint64 `protobuf:"varint,7,opt,name=residency_bytes,json=residencyBytes,proto3" json:"residency_bytes,omitempty"`
 	// Total size of the chunks that the host owned and had to evict.
 	EvictedOwnedBytes uint64 `protobuf:"varint,8,opt,name=evicted_owned_bytes,json=evictedOwnedBytes,proto3" json:"evicted_owned_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Capacity of the chunk cache.
+	CacheBytes    uint64 `protobuf:"varint,9,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -932,6 +934,13 @@ func (x *HostLoad) GetResidencyBytes() uint64 {
 func (x *HostLoad) GetEvictedOwnedBytes() uint64 {
 	if x != nil {
 		return x.EvictedOwnedBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetCacheBytes() uint64 {
+	if x != nil {
+		return x.CacheBytes
 	}
 	return 0
 }
@@ -1674,7 +1683,8 @@ type HostStatus struct {
 	StoredPermille    uint32 `protobuf:"varint,10,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
 	InstalledPermille uint32 `protobuf:"varint,11,opt,name=installed_permille,json=installedPermille,proto3" json:"installed_permille,omitempty"`
 	// The host has evicted chunks that it owned within the last five minutes.
-	IsEvictingOwnedChunks bool `protobuf:"varint,12,opt,name=is_evicting_owned_chunks,json=isEvictingOwnedChunks,proto3" json:"is_evicting_owned_chunks,omitempty"`
+	IsEvictingOwnedChunks bool   `protobuf:"varint,12,opt,name=is_evicting_owned_chunks,json=isEvictingOwnedChunks,proto3" json:"is_evicting_owned_chunks,omitempty"`
+	CacheBytes            uint64 `protobuf:"varint,13,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1791,6 +1801,13 @@ func (x *HostStatus) GetIsEvictingOwnedChunks() bool {
 		return x.IsEvictingOwnedChunks
 	}
 	return false
+}
+
+func (x *HostStatus) GetCacheBytes() uint64 {
+	if x != nil {
+		return x.CacheBytes
+	}
+	return 0
 }
 
 type FleetStatus struct {
@@ -1913,7 +1930,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xae\x02\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xcf\x02\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1925,7 +1942,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"core_count\x18\x06 \x01(\rR\tcoreCount\x12'\n" +
 	"\x0fresidency_bytes\x18\a \x01(\x04R\x0eresidencyBytes\x12.\n" +
-	"\x13evicted_owned_bytes\x18\b \x01(\x04R\x11evictedOwnedBytes\"\xe9\x01\n" +
+	"\x13evicted_owned_bytes\x18\b \x01(\x04R\x11evictedOwnedBytes\x12\x1f\n" +
+	"\vcache_bytes\x18\t \x01(\x04R\n" +
+	"cacheBytes\"\xe9\x01\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1981,7 +2000,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
 	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xa5\x03\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xc6\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2000,7 +2019,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0fstored_permille\x18\n" +
 	" \x01(\rR\x0estoredPermille\x12-\n" +
 	"\x12installed_permille\x18\v \x01(\rR\x11installedPermille\x127\n" +
-	"\x18is_evicting_owned_chunks\x18\f \x01(\bR\x15isEvictingOwnedChunks\"9\n" +
+	"\x18is_evicting_owned_chunks\x18\f \x01(\bR\x15isEvictingOwnedChunks\x12\x1f\n" +
+	"\vcache_bytes\x18\r \x01(\x04R\n" +
+	"cacheBytes\"9\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*N\n" +
 	"\x06Warmth\x12\x0f\n" +

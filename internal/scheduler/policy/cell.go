@@ -98,8 +98,8 @@ type Host struct {
 	ackedAt, heardAt time.Time
 	// silent is set when an acknowledgement is overdue, and cleared by the next report.
 	silent bool
-	// peerBytes is only passed on to the dashboard.
-	peerBytes uint64
+	// peerBytes and cacheBytes are only passed on to the status.
+	peerBytes, cacheBytes uint64
 
 	coreCount      int
 	residencyBytes uint64
@@ -269,7 +269,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		h.restoringCount = int(report.Load.GetRestoringCount())
 		h.exhausted = report.Load.GetExhausted()
 		h.startCapacity = int(report.Load.GetStartCapacity())
-		h.peerBytes = report.Load.GetPeerBytes()
+		h.peerBytes, h.cacheBytes = report.Load.GetPeerBytes(), report.Load.GetCacheBytes()
 	})
 	for _, state := range report.Versions {
 		c.updateHolding(h, state.Key, now, func(held *holding) {
@@ -363,12 +363,13 @@ func (c *Cell) DescribeHosts(manifest []byte, now time.Time) []*wire.HostStatus 
 	statuses := make([]*wire.HostStatus, 0, len(c.hosts))
 	for _, h := range c.hosts {
 		status := &wire.HostStatus{
-			Name:      h.member.Name,
-			Cell:      c.name,
-			Slots:     h.member.Slots,
-			BusyCount: uint32(h.busyCount),
-			Draining:  h.draining,
-			PeerBytes: h.peerBytes,
+			Name:       h.member.Name,
+			Cell:       c.name,
+			Slots:      h.member.Slots,
+			BusyCount:  uint32(h.busyCount),
+			Draining:   h.draining,
+			PeerBytes:  h.peerBytes,
+			CacheBytes: h.cacheBytes,
 
 			IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
 		}

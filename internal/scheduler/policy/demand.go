@@ -40,9 +40,24 @@ func newLoadEstimate(load *wire.FunctionLoad, now time.Time) loadEstimate {
 	}
 }
 
+// totalLoad is a sum of loads.
+type totalLoad struct {
+	busyCount int
+	startRate float64
+}
+
+func (l totalLoad) add(other totalLoad) totalLoad {
+	return totalLoad{l.busyCount + other.busyCount, l.startRate + other.startRate}
+}
+
+func (l totalLoad) toDemand(function string) *wire.FunctionDemand {
+	return &wire.FunctionDemand{Function: function, BusyCount: uint32(l.busyCount), StartRate: float32(l.startRate)}
+}
+
 // demandTracker is what a placer has seen and reported of each function.
 type demandTracker struct {
 	functions   map[string]*trackedFunction
+	totals      map[string]totalLoad // reused between calls
 	refreshedAt time.Time
 }
 
@@ -55,7 +70,7 @@ type trackedFunction struct {
 }
 
 func newDemandTracker() demandTracker {
-	return demandTracker{functions: make(map[string]*trackedFunction)}
+	return demandTracker{functions: make(map[string]*trackedFunction), totals: make(map[string]totalLoad)}
 }
 
 func (t *demandTracker) getFunction(name string) *trackedFunction {
@@ -80,51 +95,41 @@ func countSamples(demand *wire.FunctionDemand) float64 {
 // TakeDemand returns the sum of the loads of cells, without its Cells field, or nil if no report is
 // due. The caller repeats it when a summary lists a load, but not within delay, and every DemandRefreshInterval.
 func (f *Fleet) TakeDemand(cells []*CellEstimate, now time.Time) (_ *wire.FleetDemand, delay time.Duration) {
-	t, report := &f.demand, new(wire.FleetDemand)
-	totals, loadCount := sumLoads(cells, now)
-	delay = minDemandInterval + time.Duration(loadCount)*demandIntervalPerLoad
-	isRefresh := now.Sub(t.refreshedAt) >= DemandRefreshInterval*9/10
-	if isRefresh {
+	t := &f.demand
+	delay = minDemandInterval + time.Duration(t.sumLoads(cells, now))*demandIntervalPerLoad
+	if now.Sub(t.refreshedAt) >= DemandRefreshInterval*9/10 {
 		t.refreshedAt = now
 		maps.DeleteFunc(t.functions, func(name string, tracked *trackedFunction) bool {
 			tracked.reportedVersion, tracked.reportedLoad = nil, 0
-			return totals[name] == nil && now.Sub(tracked.requestedAt) >= DemandRefreshInterval
+			return t.totals[name] == (totalLoad{}) && now.Sub(tracked.requestedAt) >= DemandRefreshInterval
 		})
 	}
-
-	sparse, isDue := new(wire.FunctionDemand), false
-	for _, demand := range slices.SortedFunc(maps.Values(totals), func(a, b *wire.FunctionDemand) int {
-		return cmp.Or(cmp.Compare(countSamples(b), countSamples(a)), cmp.Compare(a.Function, b.Function))
-	}) {
-		if math.Round(countSamples(demand)) < minHotLoad || len(report.Functions) == maxHotCount {
-			sparse.BusyCount += demand.BusyCount
-			sparse.StartRate += demand.StartRate
-			continue
-		}
+	hot, sparse := t.splitTotals()
+	if !slices.ContainsFunc(hot, t.isDue) {
+		return nil, delay
+	}
+	for _, demand := range hot {
 		tracked := t.getFunction(demand.Function)
 		if tracked.version != tracked.reportedVersion {
 			demand.Version = tracked.version
 		}
-		isDue = isDue || demand.Version != nil || countSamples(demand) > tracked.reportedLoad*demandChangeRatio
-		report.Functions = append(report.Functions, demand)
-	}
-	if !isDue {
-		return nil, delay
-	}
-	for _, demand := range report.Functions {
-		tracked := t.functions[demand.Function]
 		tracked.reportedVersion, tracked.reportedLoad = tracked.version, countSamples(demand)
 	}
-	report.Functions = append(report.Functions, sparse)
+	report := &wire.FleetDemand{Functions: append(hot, sparse)}
 	for _, cell := range cells {
 		report.Slots += cell.summary.GetSlots()
 	}
 	return report, delay
 }
 
-// sumLoads also drops the loads that have decayed to nothing.
-func sumLoads(cells []*CellEstimate, now time.Time) (totals map[string]*wire.FunctionDemand, loadCount int) {
-	totals = make(map[string]*wire.FunctionDemand)
+func (t *demandTracker) isDue(demand *wire.FunctionDemand) bool {
+	tracked := t.getFunction(demand.Function)
+	return tracked.version != tracked.reportedVersion || countSamples(demand) > tracked.reportedLoad*demandChangeRatio
+}
+
+// sumLoads sets t.totals, drops the loads that have decayed to nothing, and returns the number of loads read.
+func (t *demandTracker) sumLoads(cells []*CellEstimate, now time.Time) (loadCount int) {
+	clear(t.totals)
 	for _, cell := range cells {
 		loadCount += len(cell.loads)
 		for function, load := range cell.loads {
@@ -133,12 +138,28 @@ func sumLoads(cells []*CellEstimate, now time.Time) (totals map[string]*wire.Fun
 				delete(cell.loads, function)
 				continue
 			}
-			if totals[function] == nil {
-				totals[function] = &wire.FunctionDemand{Function: function}
-			}
-			totals[function].BusyCount += uint32(load.busyCount)
-			totals[function].StartRate += float32(startRate)
+			t.totals[function] = t.totals[function].add(totalLoad{load.busyCount, startRate})
 		}
 	}
-	return totals, loadCount
+	return loadCount
+}
+
+// splitTotals returns the functions that earn a replica set, the busiest first, and the sum of the others.
+func (t *demandTracker) splitTotals() (hot []*wire.FunctionDemand, sparse *wire.FunctionDemand) {
+	var sparseTotal totalLoad
+	for function, total := range t.totals {
+		if total.busyCount >= minHotLoad || math.Round(total.startRate) >= minHotLoad {
+			hot = append(hot, total.toDemand(function))
+		} else {
+			sparseTotal = sparseTotal.add(total)
+		}
+	}
+	slices.SortFunc(hot, func(a, b *wire.FunctionDemand) int {
+		return cmp.Or(cmp.Compare(countSamples(b), countSamples(a)), cmp.Compare(a.Function, b.Function))
+	})
+	hotCount := min(len(hot), maxHotCount)
+	for _, excess := range hot[hotCount:] {
+		sparseTotal = sparseTotal.add(t.totals[excess.Function])
+	}
+	return hot[:hotCount], sparseTotal.toDemand("")
 }

@@ -107,7 +107,7 @@ func (c *Cell) updateQuotas(now time.Time) {
 	for _, function := range c.demand.GetFunctions() {
 		fleetSlots := float64(max(1, int(c.demand.Slots), c.slots))
 		slotShare := float64(function.BusyCount) / fleetSlots
-		cpuShare := float64(function.StartRate) * startCPUTime.Seconds() * float64(c.slots) / fleetSlots / max(1, coreCount)
+		cpuShare := float64(function.StartRate) * startCPUTime.Seconds() * float64(c.slots) / fleetSlots / max(1, coreCount*saturatedUtilization)
 		quota := surgeFactor * hostCount * max(slotShare, cpuShare)
 		if set := c.sets[function.Function]; set == nil {
 			total += quota

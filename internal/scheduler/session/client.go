@@ -35,6 +35,8 @@ type Load struct {
 	ResidencyBytes uint64
 	// EvictedOwnedBytes is the total size of the chunks that the host owned and had to evict.
 	EvictedOwnedBytes uint64
+	// CacheBytes is the capacity of the chunk cache.
+	CacheBytes uint64
 }
 
 // VersionState is what a host holds of one version. The zero value means nothing.

@@ -131,6 +131,7 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 			CoreCount:         uint32(load.CoreCount),
 			ResidencyBytes:    load.ResidencyBytes,
 			EvictedOwnedBytes: load.EvictedOwnedBytes,
+			CacheBytes:        load.CacheBytes,
 			Exhausted:         load.Exhausted || !s.client.getLease().Valid,
 		},
 		Acks:            pending.acks,

@@ -4,7 +4,7 @@
 //
 // prints the comparison of placement strategies that docs/scheduling.md quotes.
 //
-// A modelled host restores one sandbox at a time and receives one working set at a time, at its link
-// rate. Senders, page faults and the ledger's commit are not modelled, so the figures compare
+// A modelled host has two cores, which restores, page faults, working sets and fills share, and one link.
+// Senders, fault samples, reserving ahead and the ledger's commit are not modelled, so the figures compare
 // strategies and do not predict a real cluster's latency.
 package simulation

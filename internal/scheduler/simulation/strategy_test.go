@@ -13,6 +13,7 @@ const (
 	cellSize         = 64
 	placerCount      = 8
 	tickInterval     = 2 * time.Millisecond
+	cleanupInterval  = 2 * time.Second
 	maxProbes        = 3
 	staleViewRefresh = 100 * time.Millisecond
 )
@@ -72,6 +73,9 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 	}
 	var tick func()
 	tick = func() {
+		if p.elapsed%cleanupInterval == 0 {
+			cell.RemoveInactive(p.getTime())
+		}
 		cell.Tick(p.getTime())
 		if summary := cell.TakeSummary(p.getTime()); summary != nil {
 			p.schedule(networkDelay, func() {
