@@ -64,8 +64,13 @@ so the installer starts its own, at nice 19, and yields after each chunk. It ask
 it, and being preempted with a page of the working set locked would stall every start. And its CPU time counts as idle for the start
 queue, which would otherwise take a fill for saturation and refuse starts.
 
-`BenchmarkFill` installs 300 MiB in 16 KiB chunks for 0.8 s of the installer's CPU, with recently freed memory. Stores of more than one chunk
-were not built: the system call is about 2 of those 42 µs per chunk.
+`BenchmarkFill` installs 300 MiB in 16 KiB chunks, into recently freed memory. With `GOMAXPROCS=1` the installer used 0.85 and 0.82 s of CPU,
+and with 2 it used 0.75 and 0.73 s: a lone processor is handed off during every long system call. That is 38 µs a chunk, so stores of more than one
+chunk, which would save a system call each, were not built. On three local hosts with 1 Gbit/s links, a version of 350 to 500 MB was on disk after
+0.9 to 1.7 s and in the page cache after 2.7 to 3.5 s.
+
+The first version installed every chunk with a weight. Schedulers fill up to 16 small versions on a host, and each small Node.js version
+would have installed its own 88 MB of interpreter to save about 50 local faults. Code is now installed only beside a larger state.
 
 ## Knowing what is resident
 
@@ -88,7 +93,32 @@ to 35, for 2.8 instead of 1.5 MB. The rest are in the interpreter, whose chunks 
 ## Installing the whole chunk on a fault
 
 By the traces it would save 12 to 15% of a first invocation's faults over installing on the second fault, and 38% for receipts. It costs three more fresh
-pages and a thread wake-up on every fault, about 80 µs, to save a local fault of about 125 µs one time in seven. It stays at the second fault.
+pages and a thread wake-up on every fault, about 80 µs, to save a local fault of 40 to 100 µs one time in seven. It stays at the second fault.
+
+## Hand-offs in a local fault
+
+A FUSE worker that had read a request woke another to read the next. Now the reader serves a request itself if its chunk is on disk and no
+other request is waiting. A watchdog, which runs only while such requests occur, replaces a reader that is still in one after 10 to 20 ms.
+
+| `BenchmarkColdPages/scattered`, two processors, side by side | Wall time per fault | Server CPU per fault |
+| --- | --- | --- |
+| Always wake a worker; load average about 55 | 104, 125 µs | 91, 109 µs |
+| Never (the bound); the same | 59, 55 µs | 41, 37 µs |
+| Always; load average about 130 | 198, 202, 142 µs | 57, 55, 50 µs |
+| **When the request may wait**; the same | 108, 97, 77 µs | 40, 45, 42 µs |
+
+A remote fault still wakes a worker first.
+
+`internal/host/parallelism` was meant to go once faults were rare. Side by side, with two processors and 9 faults per start, a host used 13.8 ms of
+CPU per start with it and 17.3 ms without (one run), so it stays. A fill takes all processors while it fetches.
+
+## Opening a small version
+
+Opening and invoking a trivial function that shares its interpreter with an open version cost the host about 110 ms of CPU for Python and 220 ms for
+Node.js, with a profiler running. The profile is flat: working-set packs 21%, faults 16%, receiving and writing the small state 15%.
+About half of the working set's pages and a third of the common faults are in the interpreter, so one inode for identical files of several versions would
+save about a quarter. It was not built: a stall or a failure on such a page would belong to several versions, and file locks and page-cache
+timing would cross between functions.
 
 ## Scans
 
@@ -98,3 +128,11 @@ A scan of objects is not sequential in the file, so readahead does not see it. T
 The first version of that gained almost nothing: 66 µs a page, against 110 without it. The storing thread caught up with the reader,
 blocked on the page that the reader had locked, and woke only after the reader had locked the next one. The two then walked the file in
 lockstep, with a fault on every page. A window now skips any chunk on which the reader has faulted: 25 µs a page.
+
+| A Python handler reads all of its state once, on an empty host with a 1 Gbit/s link | Before (one run, load average 80) | Commit 863fbe1 (load average 80) | With batched transfers too (load average 45) | Warm |
+| --- | --- | --- | --- | --- |
+| 300 MiB array; 150 MB stored, 1.2 s of link time | 15.5 s | 3.1, 4.3 s | 1.3, 1.5 s | 0.15 s |
+| 520,000 objects in random order; 72 MB stored | 23.2 s | 6.3, 7.1 s | 4.7, 5.3 s | 2.1 s |
+
+The warm scan of objects is slow because every reference count copies its page. The cold one first makes 770 remote faults, and then local ones until
+the installer has caught up.

@@ -22,7 +22,7 @@ const (
 	maxInstallerCount = 2
 	// rangesPerBatch bounds the chunks that wait in memory for an installer.
 	rangesPerBatch  = 256
-	pipeBufferBytes = 256 << 10
+	pipeBufferBytes = 1 << 20
 )
 
 // Fill puts ranges in the page cache, in about the given order, with the CPU time that nothing else uses.
@@ -67,7 +67,8 @@ func (f *FileSystem) startInstaller(ctx context.Context, messages io.Writer) (*e
 	defer reader.Close()
 	_, _ = unix.FcntlInt(reader.Fd(), unix.F_SETPIPE_SZ, pipeBufferBytes) // a smaller pipe only costs wake-ups
 	command := exec.CommandContext(ctx, "/proc/self/exe")
-	command.Args, command.Env = []string{installerName}, []string{"GOMAXPROCS=1"}
+	// With one processor, the runtime would hand it off during every long system call.
+	command.Args, command.Env = []string{installerName}, []string{"GOMAXPROCS=2"}
 	command.Stdin, command.Stderr, command.ExtraFiles = reader, messages, []*os.File{device}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

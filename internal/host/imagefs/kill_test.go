@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,9 +23,9 @@ import (
 
 const childVariable = "IMAGEFS_TEST_CHILD"
 
-// runBlockedServer is a server with one thread that waits uninterruptibly for a locked page. It prints the
+// runBlockedServer is a server in which storeFirstPage waits uninterruptibly for a locked page. It prints the
 // address of a listener and never returns.
-func runBlockedServer(t *testing.T) {
+func runBlockedServer(t *testing.T, storeFirstPage func(*fixture, *imagefs.Volume)) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -48,7 +49,7 @@ func runBlockedServer(t *testing.T) {
 	reader.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, reader.Start())
 	<-faulted
-	go volume.InstallRanges(f.ListPages(t, "memory", 0))
+	go storeFirstPage(f, volume)
 	fmt.Println(listener.Addr())
 	time.Sleep(time.Hour)
 }
@@ -66,10 +67,44 @@ func hasThreadInNotification(pid int) bool {
 	return false
 }
 
+// findBlockedChild returns the ID of a child process that has a thread in a notification, or zero.
+func findBlockedChild(pid int) int {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		content, _ := os.ReadFile(list)
+		for _, field := range strings.Fields(string(content)) {
+			if childID, _ := strconv.Atoi(field); hasThreadInNotification(childID) {
+				return childID
+			}
+		}
+	}
+	return 0
+}
+
 func TestKillDuringBlockedNotificationEndsProcess(t *testing.T) {
 	if os.Getenv(childVariable) != "" {
-		runBlockedServer(t)
+		runBlockedServer(t, func(f *fixture, volume *imagefs.Volume) { volume.InstallRanges(f.ListPages(t, "memory", 0)) })
 	}
+	killBlockedServer(t, hasThreadInNotification)
+}
+
+func TestKillDuringBlockedFillEndsInstaller(t *testing.T) {
+	if os.Getenv(childVariable) != "" {
+		runBlockedServer(t, (*fixture).fillVolume)
+	}
+	var installerID int
+	killBlockedServer(t, func(pid int) bool {
+		installerID = findBlockedChild(pid)
+		return installerID != 0
+	})
+	require.Eventually(t, func() bool {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", installerID))
+		return err != nil || strings.Contains(string(status), "State:\tZ")
+	}, waitTimeout, time.Millisecond)
+}
+
+// killBlockedServer runs the test as a child, kills that once isBlocked, and requires it and its listener to end.
+func killBlockedServer(t *testing.T, isBlocked func(pid int) bool) {
 	directory := t.TempDir()
 	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env, child.Stderr = append(os.Environ(), childVariable+"=1", "TMPDIR="+directory), os.Stderr
@@ -79,7 +114,7 @@ func TestKillDuringBlockedNotificationEndsProcess(t *testing.T) {
 	t.Cleanup(func() { _ = child.Process.Kill() })
 	address, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return hasThreadInNotification(child.Process.Pid) }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return isBlocked(child.Process.Pid) }, waitTimeout, time.Millisecond)
 	mounts, err := os.ReadFile("/proc/self/mounts")
 	require.NoError(t, err)
 	require.NotContains(t, string(mounts), directory, "the child's mount must stay in its own namespace")
