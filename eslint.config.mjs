@@ -26,6 +26,6 @@ export default [
   },
   {
     files: ["internal/gateway/dashboard/**/*.js"],
-    languageOptions: { globals: declareGlobals(["AbortSignal", "Option", "URLSearchParams", "document", "history", "location", "sessionStorage"]) },
+    languageOptions: { globals: declareGlobals(["AbortSignal", "URLSearchParams", "addEventListener", "document", "history", "location", "reportError", "sessionStorage"]) },
   },
 ];

@@ -1,23 +1,32 @@
 package api
 
-// Overview is one sample of a cluster's activity. Totals count from the start of each process, so a
-// rate is the difference between two samples, node by node.
+import "time"
+
+// Overview is the status with one sample of the cluster's activity. Totals count from the start of each
+// process, so a rate is the difference between two samples, node by node.
 type Overview struct {
+	Status Status `json:"status"`
+
 	// Totals has an entry for each gateway and store that answered, by node name.
 	Totals map[string]*Totals `json:"totals"`
 	// StartLatencyBoundsMs are the upper bounds of Totals.StartCounts, whose last bucket has none.
 	StartLatencyBoundsMs []float64 `json:"start_latency_bounds_ms"`
 
-	UnfinishedCount    uint64 `json:"unfinished_count"`
-	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
-	// BusiestFunctions lists a few functions, most unfinished invocations first.
-	BusiestFunctions []FunctionLoad `json:"busiest_functions"`
+	// Functions lists some of the FunctionCount functions that match the search: failing ones, then the
+	// busiest, and always those that were deployed last.
+	Functions     []FunctionLoad `json:"functions"`
+	FunctionCount int            `json:"function_count"`
+	// IsCatalogAvailable is false if Functions may lack idle functions.
+	IsCatalogAvailable bool `json:"is_catalog_available"`
+	// IsActivityComplete is false if Functions lacks the results that some store committed.
+	IsActivityComplete bool `json:"is_activity_complete"`
 
-	// Version is the current version of the requested function, if it has one.
-	Version *Version       `json:"version,omitempty"`
-	Hosts   []HostOverview `json:"hosts"`
-	// Problems names what did not answer. Its share of the other fields is missing.
-	Problems []string `json:"problems"`
+	// Version is the current version of the requested function, if it is known to have one.
+	Version *Version `json:"version,omitempty"`
+	// IsVersionUnknown is set if the catalog did not say whether the function is deployed.
+	IsVersionUnknown bool `json:"is_version_unknown"`
+	// Hosts has an entry for each host that a scheduler reported, by node name.
+	Hosts map[string]HostOverview `json:"hosts"`
 }
 
 // Totals are one node's counters.
@@ -31,28 +40,29 @@ type Totals struct {
 	StartCounts []uint64 `json:"start_counts"`
 }
 
-// FunctionLoad counts a function's unfinished invocations.
+// FunctionLoad describes a function's unfinished invocations, and its results of the last minute.
 type FunctionLoad struct {
-	Function        string `json:"function"`
-	UnfinishedCount uint64 `json:"unfinished_count"`
+	Function string `json:"function"`
+	// State is the severity of the function's failures, or StateHealthy.
+	State           string    `json:"state"`
+	DeployedAt      time.Time `json:"deployed_at,omitzero"`
+	UnfinishedCount uint64    `json:"unfinished_count"`
+
+	ResultsPerSecond float64 `json:"results_per_second"`
+	SuccessCount     uint64  `json:"success_count"`
+	FailureCount     uint64  `json:"failure_count"`
+	LastErrorType    string  `json:"last_error_type,omitempty"`
+	// The durations last from the handler's entry to the result. They are unset without a result.
+	DurationP50Ms *float64 `json:"duration_p50_ms,omitempty"`
+	DurationP99Ms *float64 `json:"duration_p99_ms,omitempty"`
 }
 
-// Values of HostOverview.State. The first three refer to the working set of Overview.Version.
-const (
-	HostCold     = "cold"
-	HostArriving = "arriving"
-	HostCached   = "cached"
-	// HostUnreachable is a member that no scheduler reports.
-	HostUnreachable = "unreachable"
-)
-
-// HostOverview is a host as its scheduler sees it.
+// HostOverview is a host's last report to its scheduler.
 type HostOverview struct {
-	Name      string `json:"name"`
-	Cell      string `json:"cell"`
-	State     string `json:"state"`
-	Slots     uint32 `json:"slots"`
-	BusyCount uint32 `json:"busy_count"`
+	// StoredPermille and InstalledPermille are the shares of Overview.Version, weighted by expected use,
+	// that are on the host's disk and in its memory.
+	StoredPermille    uint32 `json:"stored_permille"`
+	InstalledPermille uint32 `json:"installed_permille"`
 	// PeerBytes is the total of chunk bytes received from other hosts.
 	PeerBytes uint64 `json:"peer_bytes"`
 }

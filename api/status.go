@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // Roles of a node.
 const (
 	RoleGateway   = "gateway"
@@ -8,24 +10,47 @@ const (
 	RoleHost      = "host"
 )
 
+// Overall states of a cluster, which are also the severities of findings.
+const (
+	// StateHealthy means that there is no finding, so the cluster can also lose a node.
+	StateHealthy = "healthy"
+	// StateDegraded means that invocations are served, but something needs an operator.
+	StateDegraded = "degraded"
+	// StateFailing means that invocations cannot be accepted or run, or that most of a function's fail.
+	StateFailing = "failing"
+)
+
+// Finding is one reason for a state other than StateHealthy.
+type Finding struct {
+	Severity string `json:"severity"`
+	Text     string `json:"text"`
+}
+
 // Status describes the cluster.
 type Status struct {
+	// State is the worst severity of Findings, which lists the worst first.
+	State    string    `json:"state"`
+	Findings []Finding `json:"findings,omitempty"`
 	// FullyReplicated is true when the cluster can lose another node.
 	FullyReplicated bool `json:"fully_replicated"`
-	// Problems says what is missing or did not answer.
+	// Problems says which stores, shards and schedulers did not answer or need an operator, with the errors.
 	Problems []string `json:"problems,omitempty"`
 	Nodes    []Node   `json:"nodes"`
+	// AbsentNodes have left the cluster. Each is listed until it returns or is forgotten.
+	AbsentNodes []Node `json:"absent_nodes,omitempty"`
 
 	// ClusterVersion is the highest version of commands and data that every store has supported.
 	ClusterVersion uint32 `json:"cluster_version"`
 
 	ShardCount int `json:"shard_count"`
+	// UnavailableShardCount counts the shards that did not answer, which the next two fields omit.
+	UnavailableShardCount int `json:"unavailable_shard_count"`
 	// UnfinishedCount and OldestUnfinishedMs describe accepted invocations without a result.
 	UnfinishedCount    uint64 `json:"unfinished_count"`
 	OldestUnfinishedMs int64  `json:"oldest_unfinished_ms"`
 }
 
-// Node describes a live member, or a store whether it answers or not.
+// Node describes a gateway, scheduler, store or host.
 type Node struct {
 	Name    string   `json:"name"`
 	Roles   []string `json:"roles"`
@@ -33,6 +58,10 @@ type Node struct {
 	// URL is the base of /metrics and /healthz. It is empty for a store that did not answer.
 	URL      string `json:"url,omitempty"`
 	Draining bool   `json:"draining,omitempty"`
+	// Down is set for a node that is absent or did not answer.
+	Down bool `json:"down,omitempty"`
+	// DownSince is when an absent node left, if that is known.
+	DownSince time.Time `json:"down_since,omitzero"`
 	// SupportedVersion is the highest cluster version that a store's binary supports.
 	SupportedVersion uint32 `json:"supported_version,omitempty"`
 

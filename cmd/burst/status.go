@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ const drainPollInterval = 500 * time.Millisecond
 func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
-		Short: "Show the nodes, the backlog and whether the cluster can lose a node",
+		Short: "Show the cluster's state, its nodes and whether it can lose one",
 		Args:  cobra.NoArgs,
 		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
 			status, err := c.GetStatus(ctx)
@@ -35,21 +36,52 @@ func newStatusCommand() *cobra.Command {
 
 func writeStatus(w io.Writer, status api.Status) {
 	fmt.Fprintln(w, "NODE\tROLES\tADDRESS\tCELL\tBUSY/IDLE/SLOTS\t")
-	for _, node := range status.Nodes {
-		var slots, state string
-		if node.Slots > 0 {
+	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
+		var slots string
+		if node.HasSession || node.BusyCount+node.IdleCount > 0 {
 			slots = fmt.Sprintf("%d/%d/%d", node.BusyCount, node.IdleCount, node.Slots)
+		} else if node.Slots > 0 {
+			slots = fmt.Sprintf("?/?/%d", node.Slots)
 		}
-		if node.Draining {
-			state = "draining"
-		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, state)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, formatNodeState(node))
 	}
-	fmt.Fprintf(w, "\nFully replicated: %t\n", status.FullyReplicated)
+	// A gateway of cluster version 1 reports no state.
+	fmt.Fprintf(w, "\nState: %s\n", cmp.Or(status.State, "unknown"))
+	for _, finding := range status.Findings {
+		fmt.Fprintf(w, "  %s: %s\n", finding.Severity, finding.Text)
+	}
+	fmt.Fprintf(w, "Fully replicated: %t\n", status.FullyReplicated)
 	fmt.Fprintf(w, "Cluster version: %d\n", max(status.ClusterVersion, clusterversion.Initial))
-	fmt.Fprintf(w, "Unfinished invocations: %d, the oldest for %s\n", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
-	for _, description := range listProblems(status) {
-		fmt.Fprintf(w, "Problem: %s\n", description)
+	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
+	for _, description := range status.Problems {
+		if !slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Text == description }) {
+			fmt.Fprintf(w, "Problem: %s\n", description)
+		}
+	}
+}
+
+func formatNodeState(node api.Node) string {
+	var states []string
+	if !node.DownSince.IsZero() {
+		states = append(states, "down since "+node.DownSince.Local().Format(time.DateTime))
+	} else if node.Down {
+		states = append(states, "down")
+	}
+	if node.Draining {
+		states = append(states, "draining")
+	}
+	return strings.Join(states, ", ")
+}
+
+func formatBacklog(status api.Status) string {
+	backlog := fmt.Sprintf("%d, the oldest for %s", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
+	switch status.UnavailableShardCount {
+	case 0:
+		return backlog
+	case status.ShardCount:
+		return "unknown"
+	default:
+		return "at least " + backlog
 	}
 }
 

@@ -3,10 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,16 +16,20 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/gateway/health"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	// overviewCallTimeout keeps a silent node from delaying the dashboard's next sample.
-	overviewCallTimeout  = 800 * time.Millisecond
-	busiestFunctionCount = 6
+	// versionTimeout leaves the rest of inspectTimeout to the schedulers, whose requests name the version.
+	versionTimeout = inspectTimeout / 4
+
+	listedFunctionCount = 50
+	// The newestFunctionCount latest deploys are listed whatever their traffic.
+	newestFunctionCount = 5
 
 	metricDecisions    = "burst_gateway_decision_seconds"
 	metricStartLatency = "burst_ledger_start_latency_seconds"
@@ -33,15 +37,10 @@ const (
 	metricOriginBytes  = "burst_origin_read_bytes_total"
 )
 
-// sampler collects one overview. It calls gateways, stores and schedulers, but no host.
+// sampler adds an overview's queries to those of the status.
 type sampler struct {
-	*Gateway
-	calls sync.WaitGroup
-
-	mu               sync.Mutex // guards the fields below
-	overview         api.Overview
-	hostStatuses     map[string]*wire.HostStatus
-	unfinishedCounts map[string]uint64
+	*statusCollector
+	overview api.Overview // guarded by mu
 }
 
 func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
@@ -49,67 +48,53 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 	if err := api.ValidateFunctionName(function); function != "" && err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
-	if g.Router.ShardCount() == 0 {
-		return errors.New("the gateway has not reached a store yet")
+	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
+	defer cancel()
+	collector, err := g.newStatusCollector(ctx)
+	if err != nil {
+		return err
 	}
-	s := &sampler{
-		Gateway:          g,
-		overview:         api.Overview{Totals: map[string]*api.Totals{}, BusiestFunctions: []api.FunctionLoad{}, Problems: []string{}},
-		hostStatuses:     map[string]*wire.HostStatus{},
-		unfinishedCounts: map[string]uint64{},
+	s := &sampler{collector, api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
+	s.listsFunctions, s.getManifest = true, sync.OnceValue(func() []byte { return s.sampleVersion(ctx, function) })
+	s.startSamples(ctx)
+	s.overview.Status = s.collectStatus(ctx)
+
+	for name, host := range s.hosts {
+		s.overview.Hosts[name] = api.HostOverview{StoredPermille: host.StoredPermille, InstalledPermille: host.InstalledPermille, PeerBytes: host.PeerBytes}
 	}
-	view := g.Members.View()
-	s.collectSamples(r.Context(), view, function)
-	s.summarizeHosts(view)
-	s.summarizeFunctions()
-	slices.Sort(s.overview.Problems)
+	roster := s.selectRoster()
+	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.activityReportCount == len(s.Router.Stores())
+	loads := describeFunctions(roster.GetDeployedUnixMs(), s.unfinishedCounts, s.observation.Functions)
+	s.overview.Functions, s.overview.FunctionCount = selectFunctions(loads, r.URL.Query().Get("search"))
 	return writeJSON(w, http.StatusOK, s.overview)
 }
 
-func (s *sampler) collectSamples(ctx context.Context, view *membership.View, function string) {
+// startSamples ignores errors: the status names the nodes that do not answer, and their fields stay unset.
+func (s *sampler) startSamples(ctx context.Context) {
 	addresses := map[string]string{}
 	for _, store := range s.Router.Stores() {
 		addresses[store.Name] = store.Address
 	}
-	for _, gateway := range view.Gateways() {
+	for _, gateway := range s.Members.View().Gateways() {
 		addresses[gateway.Name] = gateway.Address
 	}
 	for name, address := range addresses {
-		s.startCall(ctx, name, func(ctx context.Context) error { return s.sampleNode(ctx, name, address) })
+		s.queries.Go(func() { s.sampleNode(ctx, name, address) })
 	}
-	for index := range uint32(s.Router.ShardCount()) {
-		s.startCall(ctx, fmt.Sprintf("shard %d", index+1), func(ctx context.Context) error { return s.sampleShard(ctx, index+1) })
-	}
-	s.startCall(ctx, "catalog", func(callCtx context.Context) error {
-		manifest, err := s.sampleVersion(callCtx, function)
-		for _, scheduler := range view.Schedulers() {
-			s.startCall(ctx, scheduler.Name, func(ctx context.Context) error { return s.sampleScheduler(ctx, scheduler, manifest) })
-		}
-		if manifest != nil {
-			s.startCall(ctx, "origin", func(ctx context.Context) error { return s.sampleOrigin(ctx, chunk.Hash(manifest)) })
-		}
-		return err
-	})
-	s.calls.Wait()
-}
-
-func (s *sampler) startCall(ctx context.Context, subject string, call func(context.Context) error) {
-	s.calls.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, overviewCallTimeout)
-		defer cancel()
-		if call(ctx) != nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.overview.Problems = append(s.overview.Problems, subject)
+	s.queries.Go(func() {
+		if manifest := s.getManifest(); manifest != nil {
+			if readBytes, err := origin.GetReadBytes(ctx, s.Endpoint, s.Router, chunk.Hash(manifest)); err == nil {
+				s.update(func() { s.overview.Version.OriginReadBytes = &readBytes })
+			}
 		}
 	})
 }
 
-func (s *sampler) sampleNode(ctx context.Context, name, address string) error {
+func (s *sampler) sampleNode(ctx context.Context, name, address string) {
 	request := &wire.MetricsRequest{Names: []string{metricDecisions, metricStartLatency, metricReruns, metricOriginBytes}}
 	response, err := wire.NewNodeClient(s.Endpoint.Conn(address, transport.ClassControl)).GetMetrics(ctx, request)
 	if err != nil {
-		return err
+		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -133,85 +118,71 @@ func (s *sampler) sampleNode(ctx context.Context, name, address string) error {
 		}
 	}
 	totals.Accepted, totals.Refused, totals.Unconfirmed = decisions["accepted"], decisions["refused"], decisions["unconfirmed"]
+}
+
+// sampleVersion returns the manifest of function's current version, or nil.
+func (s *sampler) sampleVersion(ctx context.Context, function string) []byte {
+	if function == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
+	defer cancel()
+	version, err := callCatalog(ctx, s.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: function})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.overview.IsVersionUnknown = status.Code(err) != codes.NotFound
+		return nil
+	}
+	s.overview.Version = new(describeVersion(version))
+	return version.Manifest
+}
+
+// describeFunctions returns every function that is deployed, has an unfinished invocation or had a recent result.
+func describeFunctions(deployedUnixMs map[string]int64, unfinishedCounts map[string]uint64, summaries activity.Summaries) []api.FunctionLoad {
+	names := slices.Concat(slices.Collect(maps.Keys(deployedUnixMs)), slices.Collect(maps.Keys(unfinishedCounts)), slices.Collect(maps.Keys(summaries)))
+	slices.Sort(names)
+	loads := []api.FunctionLoad{}
+	for _, name := range slices.Compact(names) {
+		summary := cmp.Or(summaries[name], &activity.Summary{})
+		load := api.FunctionLoad{
+			Function: name, State: health.AssessFunction(summary), UnfinishedCount: unfinishedCounts[name],
+			ResultsPerSecond: summary.RatePerSecond, SuccessCount: summary.SuccessCount, FailureCount: summary.FailureCount, LastErrorType: summary.LastErrorType,
+			DurationP50Ms: estimateMilliseconds(summary, 0.5), DurationP99Ms: estimateMilliseconds(summary, 0.99),
+		}
+		if unixMs, isDeployed := deployedUnixMs[name]; isDeployed {
+			load.DeployedAt = time.UnixMilli(unixMs).UTC()
+		}
+		loads = append(loads, load)
+	}
+	return loads
+}
+
+func estimateMilliseconds(summary *activity.Summary, quantile float64) *float64 {
+	if duration, isKnown := summary.EstimateDuration(quantile); isKnown {
+		return new(1000 * duration.Seconds())
+	}
 	return nil
 }
 
-func (s *sampler) sampleShard(ctx context.Context, shard uint32) error {
-	backlog, age, err := s.getBacklog(ctx, shard)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.overview.UnfinishedCount += backlog.GetUnfinishedCount()
-	s.overview.OldestUnfinishedMs = max(s.overview.OldestUnfinishedMs, age.Milliseconds())
-	for function, count := range backlog.GetUnfinishedCounts() {
-		s.unfinishedCounts[function] += uint64(count)
-	}
-	return err
-}
-
-// sampleVersion returns no manifest if function is empty or unknown.
-func (s *sampler) sampleVersion(ctx context.Context, function string) (manifest []byte, err error) {
-	if function == "" {
-		return nil, nil
-	}
-	version, err := callCatalog(ctx, s.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: function})
-	if status.Code(err) == codes.NotFound {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.overview.Version = new(describeVersion(version))
-	return version.Manifest, nil
-}
-
-func (s *sampler) sampleOrigin(ctx context.Context, version chunk.Hash) error {
-	readBytes, err := origin.GetReadBytes(ctx, s.Endpoint, s.Router, version)
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.overview.Version.OriginReadBytes = &readBytes
-	}
-	return err
-}
-
-func (s *sampler) sampleScheduler(ctx context.Context, scheduler *wire.Member, manifest []byte) error {
-	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Manifest: manifest})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, host := range fleet.GetHosts() {
-		s.hostStatuses[host.Name] = host
-	}
-	return err
-}
-
-func (s *sampler) summarizeHosts(view *membership.View) {
-	s.overview.Hosts = make([]api.HostOverview, 0, len(view.Hosts()))
-	for _, member := range view.Hosts() {
-		reported, state := s.hostStatuses[member.Name], api.HostCold
-		switch {
-		case reported == nil:
-			state = api.HostUnreachable
-		case reported.HasVersion:
-			state = api.HostCached
-		case reported.IsVersionArriving:
-			state = api.HostArriving
-		}
-		s.overview.Hosts = append(s.overview.Hosts, api.HostOverview{
-			Name: member.Name, Cell: member.Cell, State: state, Slots: member.Slots,
-			BusyCount: reported.GetBusyCount(), PeerBytes: reported.GetPeerBytes(),
-		})
-	}
-}
-
-func (s *sampler) summarizeFunctions() {
-	loads := s.overview.BusiestFunctions
-	for function, count := range s.unfinishedCounts {
-		loads = append(loads, api.FunctionLoad{Function: function, UnfinishedCount: count})
-	}
-	slices.SortFunc(loads, func(a, b api.FunctionLoad) int {
-		return cmp.Or(cmp.Compare(b.UnfinishedCount, a.UnfinishedCount), cmp.Compare(a.Function, b.Function))
+// selectFunctions returns the listed loads whose name contains search, and the number of all that match.
+func selectFunctions(loads []api.FunctionLoad, search string) (selected []api.FunctionLoad, matchCount int) {
+	loads = slices.DeleteFunc(loads, func(load api.FunctionLoad) bool {
+		return !strings.Contains(strings.ToLower(load.Function), strings.ToLower(search))
 	})
-	s.overview.BusiestFunctions = loads[:min(len(loads), busiestFunctionCount)]
+	slices.SortStableFunc(loads, func(a, b api.FunctionLoad) int { return b.DeployedAt.Compare(a.DeployedAt) })
+	isRequired := map[string]bool{search: true}
+	for _, load := range loads[:min(len(loads), newestFunctionCount)] {
+		isRequired[load.Function] = true
+	}
+	slices.SortStableFunc(loads, func(a, b api.FunctionLoad) int {
+		return cmp.Or(health.CompareStates(a.State, b.State), cmp.Compare(b.SuccessCount+b.FailureCount+b.UnfinishedCount, a.SuccessCount+a.FailureCount+a.UnfinishedCount))
+	})
+	selected = []api.FunctionLoad{}
+	for rank, load := range loads {
+		if rank < listedFunctionCount || isRequired[load.Function] {
+			selected = append(selected, load)
+		}
+	}
+	return selected, len(loads)
 }

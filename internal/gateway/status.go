@@ -13,10 +13,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/gateway/health"
+	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -24,74 +28,91 @@ import (
 // inspectTimeout is how long a status request waits for a silent node.
 const inspectTimeout = 2 * time.Second
 
-// statusCollector collects the answers of many nodes into one status.
+var roleNames = map[wire.Role]string{
+	wire.Role_ROLE_GATEWAY: api.RoleGateway, wire.Role_ROLE_SCHEDULER: api.RoleScheduler, wire.Role_ROLE_HOST: api.RoleHost,
+}
+
+// statusCollector collects the answers of many nodes into one status. It calls no host.
 type statusCollector struct {
 	*Gateway
-	view *membership.View
+	// getManifest returns the version that hosts refers to, or nil. It may block.
+	getManifest    func() []byte
+	listsFunctions bool
+	queries        sync.WaitGroup
 
-	mu     sync.Mutex // guards the fields below
-	status api.Status
-	nodes  map[string]*api.Node
-	// scheduledHosts are the hosts that have a session with their cell's scheduler.
-	scheduledHosts map[string]bool
-	// replicationViews holds the answers of the stores. Any store answers, also when no group has a leader.
-	replicationViews []*wire.StoreClusterStatus
+	mu          sync.Mutex // guards the fields below
+	status      api.Status
+	observation health.Observation
+	nodes       map[string]*api.Node
+	hosts       map[string]*wire.HostStatus
+	// replicationViews and rosters hold the answers of the stores. Any store answers, also when no group has a leader.
+	replicationViews    []*wire.StoreClusterStatus
+	rosters             []*wire.RosterReport
+	unfinishedCounts    map[string]uint64
+	activityReportCount int
 }
 
 func (g *Gateway) getStatus(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
 	defer cancel()
-	if err := g.Router.WaitReady(ctx); err != nil {
-		return errors.New("the gateway has not reached a store yet")
+	s, err := g.newStatusCollector(ctx)
+	if err != nil {
+		return err
 	}
-	s := &statusCollector{Gateway: g, view: g.Members.View(), nodes: map[string]*api.Node{}, scheduledHosts: map[string]bool{}}
-	return writeJSON(w, http.StatusOK, s.run(ctx))
+	return writeJSON(w, http.StatusOK, s.collectStatus(ctx))
 }
 
-func (s *statusCollector) run(ctx context.Context) api.Status {
-	s.addMembers(api.RoleGateway, s.view.Gateways())
-	s.addMembers(api.RoleScheduler, s.view.Schedulers())
-	s.addMembers(api.RoleHost, s.view.Hosts())
-	stores := s.Router.Stores()
+func (g *Gateway) newStatusCollector(ctx context.Context) (*statusCollector, error) {
+	if err := g.Router.WaitReady(ctx); err != nil {
+		return nil, errors.New("the gateway has not reached a store yet")
+	}
+	return &statusCollector{
+		Gateway: g, getManifest: func() []byte { return nil }, observation: health.Observation{Functions: activity.Summaries{}},
+		nodes: map[string]*api.Node{}, hosts: map[string]*wire.HostStatus{}, unfinishedCounts: map[string]uint64{},
+	}, nil
+}
+
+func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
+	view, stores := s.Members.View(), s.Router.Stores()
+	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
+		describeMember(s.addNode(member.Name), member)
+	}
 	for _, store := range stores {
-		s.addNode(api.RoleStore, store.Name, store.Address)
+		node := s.addNode(store.Name)
+		node.Roles, node.Address = append(node.Roles, api.RoleStore), cmp.Or(node.Address, store.Address)
 	}
 	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), s.Router.ClusterVersion()
-	// Stores and the origin can only take this back.
-	s.status.FullyReplicated = min(len(s.view.Gateways()), len(s.view.Schedulers()), len(s.view.Hosts())) > 1
 
-	var calls sync.WaitGroup
-	startQuery := func(subject string, call func() error) {
-		calls.Go(func() {
-			if err := call(); err != nil {
-				s.update(func() {
-					s.status.FullyReplicated = false
-					s.status.Problems = append(s.status.Problems, fmt.Sprintf("%s: %v", subject, err))
-				})
-			}
+	s.queries.Go(func() { s.queryOrigin(ctx) })
+	for _, store := range stores {
+		s.startNodeQuery(store.Name, func() error { return s.queryStore(ctx, store) })
+	}
+	for _, scheduler := range view.Schedulers() {
+		s.startNodeQuery(scheduler.Name, func() error { return s.queryScheduler(ctx, scheduler) })
+	}
+	for _, gateway := range view.Gateways() {
+		s.startNodeQuery(gateway.Name, func() error {
+			_, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetNodeInfo(ctx, &wire.Empty{})
+			return err
 		})
 	}
-	startQuery("origin", func() error { return s.queryOrigin(ctx) })
-	for _, store := range stores {
-		startQuery(store.Name, func() error { return s.queryStore(ctx, store) })
+	for index := range uint32(s.status.ShardCount) {
+		s.queries.Go(func() { s.queryShard(ctx, index+1) })
 	}
-	for _, scheduler := range s.view.Schedulers() {
-		startQuery(scheduler.Name, func() error { return s.queryScheduler(ctx, scheduler) })
-	}
-	for index := range s.status.ShardCount {
-		startQuery(fmt.Sprintf("shard %d", index+1), func() error { return s.queryShard(ctx, uint32(index+1)) })
-	}
-	calls.Wait()
+	s.queries.Wait()
 
 	s.addReplication()
-	if missingCount := len(s.view.Hosts()) - len(s.scheduledHosts); missingCount > 0 {
+	s.addAbsentNodes()
+	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {
 		s.status.Problems = append(s.status.Problems, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
+	s.status.Problems = slices.Concat(s.status.Problems, s.observation.StoreProblems, s.observation.SpaceProblems)
 	slices.Sort(s.status.Problems)
+	s.status.Problems = slices.Compact(s.status.Problems)
 	for _, name := range slices.SortedFunc(maps.Keys(s.nodes), compareNames) {
 		s.status.Nodes = append(s.status.Nodes, *s.nodes[name])
 	}
-	return s.status
+	return health.AssessStatus(s.status, s.observation)
 }
 
 // compareNames puts host-2 before host-10.
@@ -109,21 +130,29 @@ func (s *statusCollector) update(change func()) {
 	change()
 }
 
-func (s *statusCollector) addNode(role, name, address string) *api.Node {
-	node := s.nodes[name]
-	if node == nil {
-		node = &api.Node{Name: name, Address: address}
-		s.nodes[name] = node
+func (s *statusCollector) addNode(name string) *api.Node {
+	if s.nodes[name] == nil {
+		s.nodes[name] = &api.Node{Name: name}
 	}
-	node.Roles = append(node.Roles, role)
-	return node
+	return s.nodes[name]
 }
 
-func (s *statusCollector) addMembers(role string, members []*wire.Member) {
-	for _, member := range members {
-		node := s.addNode(role, member.Name, member.Address)
-		node.URL, node.Draining, node.Cell, node.Slots = member.HttpUrl, member.Draining, member.Cell, member.Slots
-	}
+func describeMember(node *api.Node, member *wire.Member) {
+	node.Roles = append(node.Roles, roleNames[member.Role])
+	node.Address, node.URL, node.Draining = member.Address, member.HttpUrl, member.Draining
+	node.Cell, node.Slots = cmp.Or(member.Cell, node.Cell), max(member.Slots, node.Slots)
+}
+
+// startNodeQuery marks the node as down if query fails.
+func (s *statusCollector) startNodeQuery(name string, query func() error) {
+	s.queries.Go(func() {
+		if err := query(); err != nil {
+			s.update(func() {
+				s.nodes[name].Down = true
+				s.status.Problems = append(s.status.Problems, name+": "+status.Convert(err).Message())
+			})
+		}
+	})
 }
 
 func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
@@ -132,13 +161,29 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 	if err != nil {
 		return err
 	}
+	s.update(func() { s.nodes[store.Name].URL = info.HttpUrl })
 	view, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	s.update(func() { s.replicationViews = append(s.replicationViews, view) })
+
+	roster, err := wire.NewRosterClient(conn).GetRoster(ctx, &wire.RosterRequest{ListsFunctions: s.listsFunctions})
+	if status.Code(err) == codes.Unimplemented { // cluster version 1
+		return nil
+	} else if err != nil {
+		return err
+	}
+	report, err := wire.NewLedgerClient(conn).GetActivity(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
 	s.update(func() {
-		if s.nodes[store.Name].URL = info.HttpUrl; err == nil {
-			s.replicationViews = append(s.replicationViews, view)
-		}
+		s.rosters = append(s.rosters, roster)
+		s.observation.Functions.Add(report)
+		s.activityReportCount++
 	})
-	return err
+	return nil
 }
 
 func countLiveStores(view *wire.StoreClusterStatus) (count int) {
@@ -159,61 +204,94 @@ func (s *statusCollector) addReplication() {
 	view := slices.MaxFunc(s.replicationViews, func(a, b *wire.StoreClusterStatus) int {
 		return cmp.Or(cmp.Compare(countLiveStores(a), countLiveStores(b)), cmp.Compare(a.ClusterVersion, b.ClusterVersion))
 	})
-	s.status.FullyReplicated = s.status.FullyReplicated && view.FullyReplicated
+	s.observation.AreGroupsReplicated, s.observation.StoreProblems = view.FullyReplicated, view.Problems
+	s.observation.HasCatalogLeader = slices.ContainsFunc(view.Groups, func(group *wire.GroupStatus) bool {
+		return group.Group == router.CatalogGroup && group.Leader != ""
+	})
 	for _, store := range view.Stores {
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
 			node.SupportedVersion = store.SupportedVersion
 		}
 	}
-	s.status.Problems = append(s.status.Problems, view.Problems...)
 	// A single store has nothing to wait for.
 	if !view.FullyReplicated && len(view.Stores) > 1 {
 		s.status.Problems = append(s.status.Problems, "store replicas: not every group has three current replicas")
 	}
 }
 
-func (s *statusCollector) queryOrigin(ctx context.Context) error {
-	isReplicated, err := origin.IsFullyReplicated(ctx, s.Endpoint, s.Router)
-	if err == nil && !isReplicated && len(s.Router.Stores()) > 1 {
-		return errors.New("not every chunk has three replicas")
+// selectRoster returns the newest roster, or nil. Forgetting a node changes no revision, so the leader breaks a tie.
+func (s *statusCollector) selectRoster() (newest *wire.RosterReport) {
+	for _, roster := range s.rosters {
+		if roster.Revision > newest.GetRevision() || roster.Revision == newest.GetRevision() && roster.IsLeader {
+			newest = roster
+		}
 	}
-	return err
+	return newest
+}
+
+func (s *statusCollector) addAbsentNodes() {
+	for _, absent := range s.selectRoster().GetAbsentNodes() {
+		node := api.Node{Name: absent.Name, Roles: []string{}, Down: true}
+		for _, member := range absent.LastMembers {
+			describeMember(&node, member)
+		}
+		slices.Sort(node.Roles)
+		if node.Draining = absent.Draining; absent.EndedUnixMs != 0 {
+			node.DownSince = time.UnixMilli(absent.EndedUnixMs).UTC()
+		}
+		if listed := s.nodes[absent.Name]; listed == nil {
+			s.status.AbsentNodes = append(s.status.AbsentNodes, node)
+		} else if listed.Down {
+			listed.DownSince = node.DownSince
+		}
+	}
+	slices.SortFunc(s.status.AbsentNodes, func(a, b api.Node) int { return compareNames(a.Name, b.Name) })
+}
+
+func (s *statusCollector) queryOrigin(ctx context.Context) {
+	isReplicated, _ := origin.IsFullyReplicated(ctx, s.Endpoint, s.Router) // A timeout also names the silent store.
+	s.update(func() {
+		if s.observation.AreChunksReplicated = isReplicated; !isReplicated && len(s.Router.Stores()) > 1 {
+			s.status.Problems = append(s.status.Problems, "origin: not every chunk has three replicas")
+		}
+	})
 }
 
 func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {
-	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{})
+	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Manifest: s.getManifest()})
 	s.update(func() {
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
 				node.BusyCount, node.IdleCount, node.HasSession = host.BusyCount, host.IdleCount, true
-				s.scheduledHosts[host.Name] = true
+				s.hosts[host.Name] = host
 			}
 		}
 	})
 	return err
 }
 
-func (s *statusCollector) queryShard(ctx context.Context, shard uint32) error {
-	backlog, age, err := s.getBacklog(ctx, shard)
-	s.update(func() {
-		s.status.UnfinishedCount += backlog.GetUnfinishedCount()
-		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
-		if line := api.SpaceProblemPrefix + backlog.GetSpaceShortage(); backlog.GetSpaceShortage() != "" && !slices.Contains(s.status.Problems, line) {
-			s.status.Problems = append(s.status.Problems, line)
-		}
-	})
-	return err
-}
-
-// getBacklog returns a shard's status and the age of its oldest unfinished invocation.
-func (g *Gateway) getBacklog(ctx context.Context, shard uint32) (backlog *wire.ShardStatus, age time.Duration, err error) {
-	err = g.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
+	var backlog *wire.ShardStatus
+	err := s.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		backlog, err = wire.NewLedgerClient(conn).GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: shard})
 		return err
 	})
-	if backlog.GetUnfinishedCount() > 0 {
-		age = g.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.status.UnavailableShardCount++
+		s.status.Problems = append(s.status.Problems, fmt.Sprintf("shard %d: %v", shard, err))
+		return
 	}
-	return backlog, age, err
+	if s.status.UnfinishedCount += backlog.UnfinishedCount; backlog.UnfinishedCount > 0 {
+		age := s.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs))
+		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
+	}
+	for function, count := range backlog.UnfinishedCounts {
+		s.unfinishedCounts[function] += uint64(count)
+	}
+	if backlog.SpaceShortage != "" {
+		s.observation.SpaceProblems = append(s.observation.SpaceProblems, api.SpaceProblemPrefix+backlog.SpaceShortage)
+	}
 }

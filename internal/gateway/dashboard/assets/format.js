@@ -4,9 +4,40 @@ const wholeNumber = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const byteUnits = ["B", "kB", "MB", "GB", "TB", "PB"];
 
+// absent stands for a value that does not exist, and unknown for one that could not be read.
 export const absent = "–";
+export const unknown = "Unknown";
+
+export const findElement = (id) => document.getElementById(id);
+
+// setText leaves an unchanged element alone, which keeps a selection and does not repeat an announcement.
+export function setText(element, text) {
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
+// replaceChanged is setText for elements.
+export function replaceChanged(parent, children) {
+  if (children.length !== parent.children.length || children.some((child, index) => !child.isEqualNode(parent.children[index]))) {
+    parent.replaceChildren(...children);
+  }
+}
+
+export const capitalize = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+// formatTime adds the date to a time before today.
+export function formatTime(date) {
+  const isToday = date.toDateString() === new Date().toDateString();
+  return date.toLocaleString("en", { dateStyle: isToday ? undefined : "medium", timeStyle: "medium", hourCycle: "h23" });
+}
 
 export function formatCount(count) {
+  if (count > 0 && count < 0.05) {
+    return "<0.1";
+  }
   return (count < 10 ? threeDigits : wholeNumber).format(Math.round(count * 10) / 10);
 }
 
@@ -23,9 +54,13 @@ export function formatDuration(milliseconds) {
   return milliseconds < 1000 ? `${formatCount(milliseconds)} ms` : `${threeDigits.format(milliseconds / 1000)} s`;
 }
 
-// formatShare rounds down, so that 100% means all.
+// formatShare rounds so that 100% means all and 0% means none.
 export function formatShare(part, total) {
-  return total > 0 ? `${Math.floor((1000 * part) / total) / 10}%` : absent;
+  const permille = Math.floor((1000 * part) / total);
+  if (part > 0 && permille === 0) {
+    return "<0.1%";
+  }
+  return total > 0 ? `${permille / 10}%` : absent;
 }
 
 export function createElement(tag, className, ...children) {

@@ -1,6 +1,8 @@
 // Turns the totals of successive overviews into intervals.
 
 export const windowSeconds = 60;
+// Samples further apart than this are not compared, because the time of what happened between them is unknown.
+const maxIntervalSeconds = 5;
 
 const counterNames = ["accepted", "refused", "unconfirmed", "reruns", "origin_bytes", "peer_bytes"];
 
@@ -22,29 +24,33 @@ function addDifference(sum, current, previous = createInterval()) {
 }
 
 export class History {
-  // Each interval has the counters' increases, its end as time and its length as seconds.
+  // Each interval has the counters' increases, its end as time and its length as seconds. A gap has no seconds.
   intervals = [];
   #previous = null;
   #latencyBounds = [];
 
   // add counts only nodes that are in both this overview and the one before.
   add(overview, time) {
-    const reportedHosts = overview.hosts.filter((host) => host.state !== "unreachable");
-    const sources = new Map([...Object.entries(overview.totals), ...reportedHosts.map((host) => [`host ${host.name}`, host])]);
+    const sources = new Map([...Object.entries(overview.totals), ...Object.entries(overview.hosts).map(([name, host]) => [`host ${name}`, host])]);
     if (this.#previous) {
-      const interval = { ...createInterval(), time, seconds: time - this.#previous.time };
-      for (const [name, totals] of sources) {
-        addDifference(interval, totals, this.#previous.sources.get(name) ?? totals);
+      const interval = { ...createInterval(), time, seconds: 0 };
+      if (time - this.#previous.time <= maxIntervalSeconds) {
+        interval.seconds = time - this.#previous.time;
+        sources.forEach((totals, name) => addDifference(interval, totals, this.#previous.sources.get(name) ?? totals));
       }
-      this.intervals = [...this.intervals, interval].filter((kept) => kept.time >= time - windowSeconds);
+      this.intervals = [...this.intervals, interval].filter((kept) => kept.time - kept.seconds >= time - windowSeconds);
     }
     this.#previous = { time, sources };
     this.#latencyBounds = overview.start_latency_bounds_ms ?? this.#latencyBounds;
   }
 
+  // sumWindow sums the intervals since the last gap.
   sumWindow() {
-    const sum = createInterval();
-    this.intervals.forEach((interval) => addDifference(sum, interval));
+    const sum = { ...createInterval(), seconds: 0 };
+    for (const interval of this.intervals.slice(this.intervals.findLastIndex(({ seconds }) => seconds === 0) + 1)) {
+      addDifference(sum, interval);
+      sum.seconds += interval.seconds;
+    }
     return sum;
   }
 

@@ -1,108 +1,113 @@
 // Signs in and polls the gateway.
 
-import { findElement, showOverview } from "./view.js";
+import { findElement } from "./format.js";
+import { FunctionTable } from "./functiontable.js";
+import { showHealth, showOutage } from "./health.js";
+import { HostMap } from "./hostmap.js";
+import { fetchOverview, GatewayError, hasToken, hasTokenLink, removeToken, saveLinkToken, saveToken, TokenError } from "./session.js";
+import { showActivity, showVersion } from "./view.js";
 
 const pollIntervalMs = 1000;
-const requestTimeoutMs = 5000;
-const tokenKey = "burst-token";
 
-class TokenError extends Error {}
-
-// The map shows followedFunction unless the user has named another.
+// The map shows the function that the user chose, or else followedFunction.
+let chosenFunction = "";
 let followedFunction = "";
+let previousSearch = "";
 
-async function fetchDocument(path) {
-  const response = await fetch(`../v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` },
-    signal: AbortSignal.timeout(requestTimeoutMs),
-  });
-  if (response.status === 401 || response.status === 403) {
-    throw new TokenError("That is not an administrator's token of this cluster.");
-  }
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.detail);
-  }
-  return body;
-}
-
-function showConnection(color, text) {
-  Object.assign(findElement("connection"), { className: color, textContent: text });
-}
-
-function showSignIn(message) {
-  sessionStorage.removeItem(tokenKey);
-  document.querySelector("main").hidden = true;
-  findElement("sign-in").hidden = false;
-  findElement("sign-in-message").textContent = message;
-  findElement("token").focus();
-  showConnection("", "");
-}
-
-// loadFunctions fills the suggestions, and follows the newest deploy until something runs.
-async function loadFunctions() {
-  const versions = await fetchDocument("functions");
-  findElement("function-names").replaceChildren(...versions.map((version) => new Option(version.function)));
-  followedFunction ||= versions.sort((a, b) => Date.parse(b.created_at) - Date.parse(a.created_at))[0]?.function ?? "";
-}
+const hostMap = new HostMap();
+const functionTable = new FunctionTable((name) => {
+  chosenFunction = name;
+  functionTable.markSelected(name);
+});
 
 // followBusiest changes function only for a clear lead, so that the map does not alternate.
 function followBusiest(loads) {
-  const followedCount = loads.find((load) => load.function === followedFunction)?.unfinished_count ?? 0;
-  if (loads[0]?.unfinished_count > 2 * followedCount) {
-    followedFunction = loads[0].function;
+  const measure = (load) => load.unfinished_count + load.results_per_second;
+  const [busiest] = loads.toSorted((a, b) => measure(b) - measure(a));
+  const followed = loads.find((load) => load.function === followedFunction);
+  if (busiest && (!followed || measure(busiest) > 2 * measure(followed))) {
+    followedFunction = busiest.function;
   }
 }
 
-async function refresh() {
-  const query = new URLSearchParams({ function: findElement("function").value.trim() || followedFunction });
+async function refreshPage() {
+  const [name, search] = [chosenFunction || followedFunction, findElement("function").value.trim()];
   const requestedAt = performance.now() / 1000;
-  const overview = await fetchDocument(`overview?${query}`);
+  const overview = await fetchOverview({ function: name, search });
   document.querySelector("main").hidden = false;
-  showOverview(overview, requestedAt);
-  followBusiest(overview.busiest_functions);
-  if (overview.problems.length > 0) {
-    showConnection("amber", `Incomplete: no answer from ${overview.problems.join(", ")}`);
-  } else {
-    showConnection("green", "Live");
+  showHealth(overview.status);
+  showActivity(overview, requestedAt);
+  showVersion(overview, name);
+  hostMap.draw(overview);
+  functionTable.draw(overview, search);
+
+  // A new search ends the user's choice, unless it is a whole name.
+  if (search !== previousSearch) {
+    chosenFunction = overview.functions.some((load) => load.function === search) ? search : "";
+    previousSearch = search;
   }
+  followBusiest(overview.functions);
+  functionTable.markSelected(chosenFunction || name);
 }
 
-async function poll() {
-  findElement("sign-in").hidden = true;
-  loadFunctions().catch(console.warn); // the page works without suggestions
+// pollGateway ends only with a TokenError.
+async function pollGateway() {
   for (;;) {
     const interval = new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
     try {
-      await refresh();
+      await refreshPage();
     } catch (error) {
       if (error instanceof TokenError) {
-        showSignIn(error.message);
-        return;
+        throw error;
       }
-      showConnection("red", `Not live: ${error.message}`);
+      if (error instanceof GatewayError) {
+        showOutage(error.message);
+      } else {
+        showOutage("The page could not show the gateway's answer. Reload it.");
+        reportError(error);
+      }
     }
     await interval;
   }
 }
 
+function showSignIn(message) {
+  removeToken();
+  document.querySelectorAll("main, #outage, #sign-out").forEach((element) => (element.hidden = true));
+  document.querySelectorAll("#state, #updated").forEach((element) => element.replaceChildren());
+  document.title = "burst";
+  findElement("sign-in").hidden = false;
+  findElement("sign-in-message").textContent = message;
+  findElement("token").focus();
+}
+
+async function runSession(obtainToken) {
+  try {
+    obtainToken();
+    findElement("sign-in").hidden = true;
+    findElement("sign-out").hidden = false;
+    await pollGateway();
+  } catch (error) {
+    showSignIn(error.message);
+  }
+}
+
 findElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(tokenKey, findElement("token").value.trim());
+  runSession(() => saveToken(findElement("token").value));
   event.target.reset();
-  poll();
 });
-findElement("functions").addEventListener("click", (event) => {
-  findElement("function").value = event.target.closest("button")?.value ?? findElement("function").value;
+// Reloading also discards the cluster's data.
+findElement("sign-out").addEventListener("click", () => {
+  removeToken();
+  location.reload();
 });
+addEventListener("hashchange", () => hasTokenLink() && location.reload());
 
-// A link may carry the token in its fragment, which the browser sends to no server.
-if (location.hash.startsWith("#token=")) {
-  sessionStorage.setItem(tokenKey, decodeURIComponent(location.hash.slice("#token=".length)));
-  history.replaceState(null, "", location.pathname);
-}
-if (sessionStorage.getItem(tokenKey)) {
-  poll();
+if (hasTokenLink()) {
+  runSession(saveLinkToken);
+} else if (hasToken()) {
+  runSession(() => {});
 } else {
   showSignIn("");
 }

@@ -1,18 +1,19 @@
-// Shows an overview and the history on the page.
+// Shows an overview's figures and the history.
 
 import { Chart } from "./chart.js";
-import { absent, createElement, formatBytes, formatCount, formatDuration, formatShare } from "./format.js";
+import { absent, createElement, findElement, formatBytes, formatCount, formatDuration, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
 import { History } from "./history.js";
-import { HostMap } from "./hostmap.js";
 
-export const findElement = (id) => document.getElementById(id);
+// The limits of the promises and alerts, beyond which a figure is colored.
+const minAcceptedShare = 0.99;
+const maxStartLatencyMs = 300;
 
 const samples = new History();
-const hostMap = new HostMap(findElement("host-map"), findElement("host-legend"));
 
-const rateOf = (counter) => (interval) => interval[counter] / interval.seconds;
+const rateOf = (counter) => (interval) => (interval.seconds ? interval[counter] / interval.seconds : null);
 const latencyAt = (quantile) => (interval) => samples.estimateLatency(interval, quantile);
 const countArrivals = (interval) => interval.accepted + interval.refused + interval.unconfirmed;
+const describeWindow = ({ seconds }) => `in the last ${Math.max(1, Math.round(seconds))} s`;
 
 const charts = [
   new Chart(findElement("arrivals-chart"), formatCount, [
@@ -31,65 +32,98 @@ const charts = [
   ]),
 ];
 
-export function showOverview(overview, now) {
+export function showActivity(overview, now) {
   samples.add(overview, now);
-  showFigures(overview);
-  charts.forEach((chart) => chart.draw(samples.intervals, now));
-  hostMap.draw(overview.hosts, now);
-  showVersion(overview.version);
-  showFunctions(overview.busiest_functions);
-}
-
-function showFigure(id, value, note) {
-  findElement(id).textContent = value;
-  findElement(`${id}-note`).textContent = note;
-}
-
-function showFigures({ hosts, unfinished_count: unfinishedCount, oldest_unfinished_ms: oldestMs }) {
-  const [last, minute] = [samples.intervals.at(-1), samples.sumWindow()];
-  const sumHosts = (field) => hosts.reduce((sum, host) => sum + host[field], 0);
-  showFigure(
-    "arrivals",
-    last ? `${formatCount(countArrivals(last) / last.seconds)}/s` : absent,
-    countArrivals(minute) ? `${formatShare(minute.accepted, countArrivals(minute))} accepted in the last minute` : "None in the last minute",
-  );
-  showFigure(
-    "latency",
-    formatDuration(samples.estimateLatency(minute, 0.99)),
-    `${formatCount(minute.start_counts.at(-1) ?? 0)} starts in the last minute`,
-  );
-  showFigure("busy", formatCount(sumHosts("busy_count")), `of ${formatCount(sumHosts("slots"))} slots on ${formatCount(hosts.length)} hosts`);
-  showFigure("backlog", formatCount(unfinishedCount), `Oldest ${formatDuration(oldestMs)}, ${formatCount(minute.reruns)} recent reruns`);
-  showFigure(
-    "peer-share",
-    formatShare(minute.peer_bytes, minute.peer_bytes + minute.origin_bytes),
-    `Peers ${formatBytes(minute.peer_bytes)}, origin ${formatBytes(minute.origin_bytes)}`,
-  );
-}
-
-function showVersion(version) {
-  const rows = version
-    ? {
-        Function: version.function,
-        Version: version.version.slice(0, 12),
-        Snapshot: formatBytes(version.snapshot_bytes),
-        "Working set": formatBytes(version.working_set_bytes),
-        "Origin reads": "origin_read_bytes" in version ? `${(version.origin_read_bytes / version.stored_bytes).toFixed(2)}× its stored size` : absent,
-      }
-    : { Function: "Not deployed" };
-  findElement("version").replaceChildren(...Object.entries(rows).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
-}
-
-// showFunctions reuses the buttons, so that a redraw takes neither the focus nor a click.
-function showFunctions(loads) {
-  const list = findElement("functions");
-  if (list.childElementCount !== loads.length || loads.length === 0) {
-    list.replaceChildren(...(loads.length ? loads.map(() => createElement("button", "")) : ["Nothing is running."]));
+  const recent = samples.sumWindow();
+  const figures = { arrivals: describeArrivals, latency: describeLatency, busy: describeBusy, backlog: describeBacklog, "peer-share": describePeerShare };
+  for (const [id, describe] of Object.entries(figures)) {
+    const { value = unknown, note, color = "" } = describe(overview, recent);
+    findElement(id).className = value === unknown ? "unknown" : color;
+    setText(findElement(id), value);
+    setText(findElement(`${id}-note`), note);
   }
-  loads.forEach((load, index) => {
-    const button = list.children[index];
-    button.value = load.function;
-    button.replaceChildren(createElement("span", "", load.function), formatCount(load.unfinished_count));
-    button.style.setProperty("--load", `${(100 * load.unfinished_count) / loads[0].unfinished_count}%`);
-  });
+  charts.forEach((chart) => chart.draw(samples.intervals, now));
+}
+
+// Each describe function returns a figure, which has no value if that is unknown.
+
+const unmeasured = { note: "Waiting for the next sample" };
+
+// describeCoverage returns the nodes of a role, those that isReported accepts, and the prefix of their sum.
+function describeCoverage(status, role, isReported) {
+  const nodes = status.nodes.filter((node) => node.roles.includes(role));
+  const reported = nodes.filter(isReported);
+  return { nodes, reported, prefix: reported.length < nodes.length ? "≥ " : "" };
+}
+
+function describeArrivals({ status, totals }, recent) {
+  const { reported, prefix } = describeCoverage(status, "gateway", (node) => Object.hasOwn(totals, node.name));
+  if (reported.length === 0 || !recent.seconds) {
+    return reported.length ? unmeasured : { note: "No gateway reports" };
+  }
+  const [last, arrivalCount] = [samples.intervals.at(-1), countArrivals(recent)];
+  return {
+    value: `${prefix}${formatCount(countArrivals(last) / last.seconds)}/s`,
+    note: `${arrivalCount ? `${formatShare(recent.accepted, arrivalCount)} accepted` : "None"} ${describeWindow(recent)}`,
+    color: recent.accepted < minAcceptedShare * arrivalCount ? "amber" : "",
+  };
+}
+
+function describeLatency({ status, totals }, recent) {
+  const { reported, prefix } = describeCoverage(status, "store", (node) => Object.hasOwn(totals, node.name));
+  if (reported.length === 0 || !recent.seconds) {
+    return reported.length ? unmeasured : { note: "No store reports" };
+  }
+  const latencyMs = samples.estimateLatency(recent, 0.99);
+  return {
+    value: formatDuration(latencyMs),
+    note: `${prefix}${formatQuantity(recent.start_counts.at(-1) ?? 0, "start")} ${describeWindow(recent)}`,
+    color: latencyMs > maxStartLatencyMs ? "amber" : "",
+  };
+}
+
+function describeBusy({ status }) {
+  const { nodes, reported, prefix } = describeCoverage(status, "host", (node) => node.has_session);
+  if (reported.length === 0 && nodes.length > 0) {
+    return { note: "No scheduler reports a host" };
+  }
+  const sumField = (field) => reported.reduce((sum, host) => sum + (host[field] ?? 0), 0);
+  return {
+    value: prefix + formatCount(sumField("busy_count")),
+    note: `of ${formatQuantity(sumField("slots"), "slot")} on ${formatQuantity(reported.length, "host")}`,
+    color: nodes.length === 0 ? "red" : "",
+  };
+}
+
+function describeBacklog({ status }, recent) {
+  const { unfinished_count: count, unavailable_shard_count: unavailableCount } = status;
+  if (unavailableCount > 0) {
+    return { value: count ? `≥ ${formatCount(count)}` : unknown, note: `No answer from ${unavailableCount} of ${status.shard_count} shards`, color: "red" };
+  }
+  const notes = [count && `Oldest ${formatDuration(status.oldest_unfinished_ms)}`, recent.reruns && `${formatQuantity(recent.reruns, "rerun")} ${describeWindow(recent)}`];
+  return { value: formatCount(count), note: notes.filter(Boolean).join(", ") };
+}
+
+function describePeerShare({ hosts }, recent) {
+  if (Object.keys(hosts).length === 0 || !recent.seconds) {
+    return recent.seconds ? { note: "No scheduler reports a host" } : unmeasured;
+  }
+  return {
+    value: formatShare(recent.peer_bytes, recent.peer_bytes + recent.origin_bytes),
+    note: `Peers ${formatBytes(recent.peer_bytes)}, origin ${formatBytes(recent.origin_bytes)}`,
+  };
+}
+
+// showVersion describes the snapshot of the function that the request named.
+export function showVersion({ version, is_version_unknown: isUnknown }, name) {
+  const rows = { Function: name || absent };
+  if (version) {
+    rows.Version = version.version.slice(0, 12);
+    rows.Snapshot = formatBytes(version.snapshot_bytes);
+    rows["Working set"] = formatBytes(version.working_set_bytes);
+    rows["Origin reads"] = "origin_read_bytes" in version ? `${(version.origin_read_bytes / version.stored_bytes).toFixed(2)}× its stored size` : unknown;
+  } else if (name) {
+    rows.Version = isUnknown ? unknown : "Not deployed";
+  }
+  replaceChanged(findElement("version"), Object.entries(rows).map(([term, value]) => createElement("div", "", createElement("dt", "", term), createElement("dd", "", value))));
 }

@@ -1,0 +1,183 @@
+// Package health decides a cluster's overall state, which `burst status` and the dashboard both show. It does no I/O.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
+)
+
+const (
+	// The thresholds are those of BurstFunctionFailing and BurstFunctionErrorRateHigh in packaging/alerts.yml.
+	failingShare, failingCount   = 0.5, 3
+	degradedShare, degradedCount = 0.02, 5
+
+	// maxListedCount bounds the names in one finding, and the findings about functions.
+	maxListedCount = 5
+)
+
+// Observation holds the inputs of the state that api.Status lacks.
+type Observation struct {
+	HasCatalogLeader                         bool
+	AreGroupsReplicated, AreChunksReplicated bool
+	StoreProblems, SpaceProblems             []string
+	Functions                                activity.Summaries
+}
+
+var statesByRank = []string{api.StateFailing, api.StateDegraded, api.StateHealthy}
+
+// CompareStates puts the worse state first.
+func CompareStates(a, b string) int {
+	return cmp.Compare(slices.Index(statesByRank, a), slices.Index(statesByRank, b))
+}
+
+// AssessFunction returns the severity of a function's recent failures.
+func AssessFunction(summary *activity.Summary) string {
+	failures, results := float64(summary.FailureCount), float64(summary.FailureCount+summary.SuccessCount)
+	switch {
+	case failures >= failingCount && failures > failingShare*results:
+		return api.StateFailing
+	case failures >= degradedCount && failures > degradedShare*results, failures > failingShare*results:
+		return api.StateDegraded
+	default:
+		return api.StateHealthy
+	}
+}
+
+type assessment struct {
+	api.Status
+	Observation
+}
+
+// AssessStatus returns status with its State, Findings and FullyReplicated set.
+func AssessStatus(status api.Status, observation Observation) api.Status {
+	a := &assessment{status, observation}
+	a.checkStores()
+	a.checkCapacity()
+	a.checkFunctions()
+	a.checkNodes()
+	a.checkRedundancy()
+	slices.SortStableFunc(a.Findings, func(x, y api.Finding) int { return CompareStates(x.Severity, y.Severity) })
+	if a.State = api.StateHealthy; len(a.Findings) > 0 {
+		a.State = a.Findings[0].Severity
+	}
+	return a.Status
+}
+
+func (a *assessment) addFinding(severity, format string, arguments ...any) {
+	if finding := (api.Finding{Severity: severity, Text: fmt.Sprintf(format, arguments...)}); !slices.Contains(a.Findings, finding) {
+		a.Findings = append(a.Findings, finding)
+	}
+}
+
+// listServing returns the nodes that take work in a role. A draining scheduler still replaces a failed
+// one, and a draining store keeps its replicas until others have them.
+func (a *assessment) listServing(role string) []api.Node {
+	return slices.DeleteFunc(slices.Clone(a.Nodes), func(node api.Node) bool {
+		return node.Down || !slices.Contains(node.Roles, role) ||
+			role == api.RoleHost && (node.Draining || !node.HasSession) || role == api.RoleGateway && node.Draining
+	})
+}
+
+func (a *assessment) checkStores() {
+	if a.UnavailableShardCount > 0 {
+		a.addFinding(api.StateFailing, "%d of %d shards have no reachable leader, so their invocations get 503", a.UnavailableShardCount, a.ShardCount)
+	}
+	if !a.HasCatalogLeader {
+		a.addFinding(api.StateFailing, "the catalog has no reachable leader, so leases lapse and nothing can be deployed")
+	}
+	for _, problem := range slices.Sorted(slices.Values(a.SpaceProblems)) {
+		a.addFinding(api.StateFailing, "%s", problem)
+	}
+	for _, problem := range a.StoreProblems {
+		a.addFinding(api.StateDegraded, "%s", problem)
+	}
+}
+
+func (a *assessment) checkCapacity() {
+	if len(a.listServing(api.RoleGateway)) == 0 {
+		a.addFinding(api.StateFailing, "no gateway passes its health check")
+	}
+	hosts := a.listServing(api.RoleHost)
+	switch {
+	case len(a.listServing(api.RoleScheduler)) == 0:
+		a.addFinding(api.StateFailing, "no scheduler is up, so no invocation can start")
+	case len(hosts) == 0:
+		a.addFinding(api.StateFailing, "no host takes work, so no invocation can start")
+	case !slices.ContainsFunc(hosts, func(host api.Node) bool { return host.BusyCount < host.Slots }):
+		a.addFinding(api.StateDegraded, "every slot is busy, so new invocations get 429")
+	}
+}
+
+func (a *assessment) checkFunctions() {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(a.Functions)), func(name string) bool { return AssessFunction(a.Functions[name]) == api.StateHealthy })
+	slices.SortFunc(names, func(x, y string) int {
+		first, second := a.Functions[x], a.Functions[y]
+		return cmp.Or(CompareStates(AssessFunction(first), AssessFunction(second)), cmp.Compare(second.FailureCount, first.FailureCount), cmp.Compare(x, y))
+	})
+	for index, name := range names {
+		summary := a.Functions[name]
+		if index == maxListedCount {
+			a.addFinding(AssessFunction(summary), "more functions with failures: %s", joinNames(names[index:]))
+			break
+		}
+		a.addFinding(AssessFunction(summary), "function %s failed %d of %d invocations in the last minute, last with %.80q",
+			name, summary.FailureCount, summary.FailureCount+summary.SuccessCount, summary.LastErrorType)
+	}
+}
+
+func (a *assessment) checkNodes() {
+	namesByState := map[string][]string{}
+	for _, node := range slices.Concat(a.Nodes, a.AbsentNodes) {
+		switch {
+		case node.Down:
+			namesByState["down"] = append(namesByState["down"], node.Name)
+		case node.Draining:
+			namesByState["draining"] = append(namesByState["draining"], node.Name)
+		case slices.Contains(node.Roles, api.RoleHost) && !node.HasSession:
+			namesByState["not reported by a scheduler"] = append(namesByState["not reported by a scheduler"], node.Name)
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
+		a.addFinding(api.StateDegraded, "%s: %s", state, joinNames(namesByState[state]))
+	}
+}
+
+// checkRedundancy sets FullyReplicated. A member that is listed but down has not been replaced yet.
+func (a *assessment) checkRedundancy() {
+	var causes []string
+	for _, required := range []struct {
+		role  string
+		count int
+	}{{api.RoleStore, 3}, {api.RoleGateway, 2}, {api.RoleScheduler, 2}, {api.RoleHost, 2}} {
+		if count := len(a.listServing(required.role)); count < required.count {
+			causes = append(causes, fmt.Sprintf("%d of the %d %ss that it needs", count, required.count, required.role))
+		}
+	}
+	var cause string
+	switch {
+	case len(causes) > 0:
+		cause = "it has " + strings.Join(causes, ", ")
+	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:
+		cause = "not every group has three current replicas"
+	case !a.AreChunksReplicated:
+		cause = "not every chunk has three replicas"
+	case slices.ContainsFunc(a.Nodes, func(node api.Node) bool { return node.Down }):
+		cause = "a node that does not answer is still a member"
+	}
+	if a.FullyReplicated = cause == ""; !a.FullyReplicated {
+		a.addFinding(api.StateDegraded, "the cluster cannot lose another node: %s", cause)
+	}
+}
+
+func joinNames(names []string) string {
+	if len(names) > maxListedCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedCount], ", "), len(names)-maxListedCount)
+	}
+	return strings.Join(names, ", ")
+}
