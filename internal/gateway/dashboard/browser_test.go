@@ -1,164 +1,207 @@
 //go:build browser
 
-// These tests need chromium on PATH.
-
 package dashboard_test
 
 import (
-	"context"
-	"encoding/json"
-	"flag"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"net/http/httptest"
-	"os"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
-	"github.com/stretchr/testify/assert"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
+	"github.com/burst-runtime/burst/internal/gateway/dashboard/browsertest"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
 )
 
 const (
-	testToken     = "a+b/c"
-	hostCount     = 2000
-	hostsPerCell  = 64
-	markupCell    = `<img src=x id="injected">`
-	waitTimeout   = time.Minute
-	retryInterval = 100 * time.Millisecond
+	markup            = `<img src=x id="injected">`
+	listFunctionNames = `[...document.querySelectorAll("#functions button")].map((button) => button.value)`
 )
 
-var screenshotPath = flag.String("screenshot", "", "file for a picture of the page with 2,000 simulated hosts")
+func TestSignInAndOut(t *testing.T) {
+	p := browsertest.OpenPage(t, startGateway(t, 2).URL)
+	p.Run(chromedp.SendKeys("#token", "wrong\r"))
+	p.WaitForText("#sign-in-message", "not an administrator's token")
+	p.Run(chromedp.SendKeys("#token", "tökén€\r"))
+	p.WaitForText("#sign-in-message", "printable ASCII")
+	p.Run(chromedp.SendKeys("#token", testToken+"\r"))
+	p.WaitForText("#state", "^Healthy$")
 
-// buildOverview describes a fleet over which a snapshot spreads. Host 0 leaves after the first
-// sample, and store-0 restarts before the third.
-func buildOverview(sampleIndex uint64, function string) api.Overview {
-	storeAge := sampleIndex + 1000
-	if sampleIndex >= 2 {
-		storeAge = sampleIndex - 2
+	p.Run(chromedp.Click(chromedp.CSS("#sign-out")))
+	p.WaitForText("#sign-in", "Administrator's token")
+	require.Equal(t, "0", p.Evaluate("sessionStorage.length"))
+	require.NotContains(t, p.Evaluate("document.body.textContent"), "seat-hold")
+}
+
+func TestMalformedTokenLinksLeadToSignIn(t *testing.T) {
+	url := startGateway(t, 2).URL + dashboard.Path
+	p := browsertest.OpenPage(t, url)
+	for _, token := range []string{"%", "%E0%A4%A", "", "%E2%82%AC", "a%0Ab", "%20"} {
+		p.Run(chromedp.Navigate("about:blank"), chromedp.Navigate(url+"#token="+token))
+		p.WaitForText("#sign-in-message", "link is malformed")
+		require.Empty(t, p.Evaluate("location.hash"), token)
 	}
-	overview := api.Overview{
-		Totals: map[string]*api.Totals{
-			"gateway-0": {Accepted: 3000 * sampleIndex, Refused: 1000 * sampleIndex},
-			"store-0":   {OriginBytes: 1e6 * storeAge, StartCounts: []uint64{900 * storeAge, 980 * storeAge, 1000 * storeAge, 1000 * storeAge}},
-		},
-		StartLatencyBoundsMs: []float64{10, 20, 50},
-		UnfinishedCount:      40000,
-		BusiestFunctions:     []api.FunctionLoad{{Function: "seat-hold", UnfinishedCount: 30000}, {Function: "payment", UnfinishedCount: 10000}},
-		Version:              &api.Version{Function: function, Version: "0123456789abcdef", StoredBytes: 1e8, OriginReadBytes: new(uint64(104e6))},
-		Problems:             []string{},
-	}
-	for index := min(sampleIndex, 1); index < hostCount; index++ {
-		host := api.HostOverview{
-			Name: fmt.Sprint("host-", index), Cell: fmt.Sprint("cell-", index/hostsPerCell), State: api.HostCold, Slots: 25, PeerBytes: 1e5 * sampleIndex,
-		}
-		if index/hostsPerCell == hostCount/hostsPerCell {
-			host.Cell = markupCell
-		}
-		if rank := index * 37 % hostsPerCell; rank < 8*sampleIndex {
-			host.State, host.BusyCount = api.HostCached, uint32(25-rank%20)
-		} else if rank < 8*sampleIndex+8 {
-			host.State = api.HostArriving
-		}
-		overview.Hosts = append(overview.Hosts, host)
-	}
-	return overview
-}
-
-func startGateway(t *testing.T) *httptest.Server {
-	mux, tokens := http.NewServeMux(), auth.Tokens{Admin: []string{testToken}}
-	dashboard.Mount(mux)
-	var sampleCount atomic.Uint64
-	mux.Handle("GET /v1/overview", tokens.Require(auth.Administer, func(w http.ResponseWriter, r *http.Request) error {
-		return json.NewEncoder(w).Encode(buildOverview(sampleCount.Add(1)-1, r.URL.Query().Get("function")))
-	}))
-	mux.Handle("GET /v1/functions", tokens.Require(auth.Administer, func(w http.ResponseWriter, _ *http.Request) error {
-		return json.NewEncoder(w).Encode([]api.Version{{Function: "payment"}})
-	}))
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return server
-}
-
-// page is a browser tab that can reach only loopback. An uncaught exception fails the test.
-type page struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func openPage(t *testing.T, url string) *page {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(waitTimeout),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true))
-	ctx, stopBrowser := chromedp.NewExecAllocator(t.Context(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {
-		if thrown, isException := event.(*runtime.EventExceptionThrown); isException {
-			t.Error(thrown.ExceptionDetails)
-		}
-	}))
-	t.Cleanup(closeTab)
-	p := &page{t, ctx}
-	p.run(chromedp.Navigate(url))
-	return p
-}
-
-func (p *page) run(action chromedp.Action[chromedp.Void]) {
-	p.t.Helper()
-	require.NoError(p.t, chromedp.Do(p.ctx, action))
-}
-
-func (p *page) waitForValue(expression, expectedPattern string) {
-	p.t.Helper()
-	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
-		actual, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-		require.NoError(collect, err)
-		require.Regexp(collect, expectedPattern, actual)
-	}, waitTimeout, retryInterval, expression)
-}
-
-func (p *page) waitForText(id, expectedPattern string) {
-	p.t.Helper()
-	p.waitForValue(fmt.Sprintf("document.getElementById(%q).textContent", id), expectedPattern)
-}
-
-func TestSignInRejectsAWrongToken(t *testing.T) {
-	p := openPage(t, startGateway(t).URL)
-	p.run(chromedp.SendKeys("#token", "wrong\r"))
-	p.waitForText("sign-in-message", "not an administrator's token")
-	p.run(chromedp.SendKeys("#token", testToken+"\r"))
-	p.waitForText("connection", "^Live$")
+	// Only the fragment changes, so the browser does not load the page again.
+	p.Evaluate(`setTimeout(() => location.hash = "#token=a%2Bb%2Fc", 100)`)
+	p.WaitForText("#state", "^Healthy$")
+	require.Empty(t, p.Evaluate("location.hash"))
 }
 
 func TestPageFollowsALargeFleet(t *testing.T) {
-	gateway := startGateway(t)
-	p := openPage(t, gateway.URL+dashboard.Path+"#token="+testToken)
-	p.waitForValue("location.hash", "^$")
-	p.waitForValue(`document.querySelectorAll(".tile").length`, "^2000$")
-	p.waitForValue(`document.querySelector(".tile.unreachable")?.title`, "^host-0\n")
-	p.waitForValue(`document.querySelector("#host-map h3").textContent`, markupCell)
-	p.waitForValue(`document.getElementById("injected")`, "^null$")
-
+	p := startGateway(t, 2000).openDashboard(t)
+	p.WaitForValue(`document.querySelectorAll(".tile").length`, "^2000$")
 	// These samples follow the store's restart, which must distort no figure.
-	p.waitForValue(`document.querySelectorAll(".tile.cached").length >= 1000`, "true")
-	p.waitForText("latency", "^35 ms$")
-	p.waitForText("arrivals-note", "^75% accepted")
-	p.waitForText("peer-share", `^99\.\d%$`)
-	p.waitForText("version", "seat-hold.*1.04×")
-	if *screenshotPath != "" {
-		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
-	}
+	p.WaitForText("#host-legend", `mean ?[6-9]\d`)
+	p.WaitForText("#latency", "^35 ms$")
+	p.WaitForText("#arrivals-note", "^75% accepted")
+	p.WaitForText("#peer-share", `^99\.\d%$`)
+	p.WaitForText("#version", "seat-hold.*1.04×")
+	p.SaveScreenshots("fleet")
+}
 
-	p.run(chromedp.Click(chromedp.CSS(`#functions button[value="payment"]`)))
-	p.waitForText("version", "payment")
-	gateway.Close()
-	p.waitForText("connection", "^Not live")
+func TestTroubleIsNamedAsText(t *testing.T) {
+	g := startGateway(t, 3)
+	p := g.openDashboard(t)
+	p.WaitForText("#redundancy", "can survive")
+	g.setEdit(func(overview *api.Overview) {
+		status := &overview.Status
+		status.State, status.FullyReplicated, status.Findings = api.StateFailing, false, []api.Finding{{Severity: api.StateFailing, Text: markup}}
+		status.Nodes[0].URL, status.Nodes[3].Draining, status.Nodes[4].Cell = "javascript:alert(1)", true, markup
+		status.AbsentNodes = []api.Node{
+			{Name: markup, Roles: []string{api.RoleHost}, Down: true},
+			{Name: "gateway-1", Roles: []string{api.RoleGateway}, Down: true, DownSince: time.Date(2020, 3, 15, 12, 0, 0, 0, time.UTC)},
+		}
+		overview.Functions[1] = api.FunctionLoad{
+			Function: "payment", State: api.StateFailing, ResultsPerSecond: 12, SuccessCount: 1, FailureCount: 3, LastErrorType: markup,
+			DurationP50Ms: new(8.0), DurationP99Ms: new(1500.0),
+		}
+	})
+	p.WaitForText("#state", "^Failing$")
+	p.WaitForValue("document.title", "^Failing")
+	p.WaitForText("#redundancy", "may not survive")
+	p.WaitForText("#findings", markup)
+	p.WaitForText("#roles", "Gateways ?1 of 2 .*Hosts ?2 of 4")
+	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since Mar 1., 2020.* host-0 host, draining "+markup+" host, down$")
+	p.WaitForText("#functions", "payment "+markup+" 12 75% 8 ms 1.5 s 0$")
+	p.WaitForText("#host-map", markup+" down "+markup+" host-1")
+	require.Equal(t, "null", p.Evaluate(`document.getElementById("injected")`))
+
+	p.Run(chromedp.EmulateViewport(360, 700))
+	require.Equal(t, "true", p.Evaluate("document.documentElement.scrollWidth <= innerWidth"))
+	g.Close()
+	p.WaitForText("#state", "^Unknown$")
+	require.Equal(t, "0", p.Evaluate("document.links.length"))
+}
+
+func TestUnreadValuesAreNotShownAsZero(t *testing.T) {
+	g := startGateway(t, 2)
+	p := g.openDashboard(t)
+	g.setEdit(func(overview *api.Overview) {
+		overview.Status.UnavailableShardCount, overview.Status.Nodes[3].HasSession, overview.IsActivityComplete = 4, false, false
+	})
+	p.WaitForText("#backlog", "^≥ 40,000$")
+	p.WaitForText("#busy", "^≥ 1$")
+	p.WaitForText("#functions", `^seat-hold \? \? \? \? ≥ 30,000`)
+	p.WaitForText(".tile", "^host-0 unknown$")
+
+	g.setEdit(func(overview *api.Overview) {
+		status := overview.Status
+		status.UnavailableShardCount, status.UnfinishedCount, status.Nodes[3].HasSession, status.Nodes[4].HasSession = 12, 0, false, false
+		*overview = api.Overview{
+			Status: status, IsVersionUnknown: true, Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}, Functions: []api.FunctionLoad{},
+		}
+	})
+	for _, figure := range []string{"#arrivals", "#latency", "#busy", "#backlog", "#peer-share"} {
+		p.WaitForText(figure, "^Unknown$")
+	}
+	p.WaitForText("#version", "seat-hold Version Unknown$")
+	p.WaitForText("#functions-note", "^Unknown: which functions are deployed")
+}
+
+func TestOutageIsExplainedAndLeftOutOfTheLastMinute(t *testing.T) {
+	g := startGateway(t, 2)
+	p := g.openDashboard(t)
+	for _, outage := range []struct {
+		expectedCause string
+		fault         http.HandlerFunc
+	}{
+		{"cannot be reached", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }},
+		{"answered with status 502", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", http.StatusBadGateway) }},
+		{"cannot report: no store", func(w http.ResponseWriter, _ *http.Request) { problem.Write(w, errors.New("no store")) }},
+		{"not in this page's format", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "<html>") }},
+		{"did not answer within 5 s", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }},
+	} {
+		g.setFault(outage.fault)
+		p.WaitForText("#outage-cause", outage.expectedCause)
+		p.WaitForText("#state", "^Unknown$")
+	}
+	p.WaitForText("#outage", `values below are from [\d:]+, \d+ s ago.*Open gateway-0`)
+	require.Equal(t, "stale", p.Evaluate(`document.querySelector("main").className`))
+	p.SaveScreenshots("stale")
+
+	// The gateway refused a billion requests during the outage.
+	g.setEdit(func(overview *api.Overview) { overview.Totals["gateway-0"].Refused += 1e9 })
+	g.setFault(nil)
+	p.WaitForText("#state", "^Healthy$")
+	p.WaitForText("#arrivals-note", `^75% accepted in the last \d+ s$`)
+	require.Empty(t, p.Evaluate(`document.querySelector("main").className`))
+}
+
+func TestAnyTextInTheFunctionFieldKeepsThePageLive(t *testing.T) {
+	g := startGateway(t, 2)
+	p := g.openDashboard(t)
+	p.Run(chromedp.SendKeys("#function", "seat hold/é&%"))
+	p.WaitForText("#functions-note", "No function's name contains")
+	g.setEdit(func(overview *api.Overview) { overview.Status.UnfinishedCount = 7 })
+	p.WaitForText("#backlog", "^7$")
+
+	p.Evaluate(`document.getElementById("function").value = " payment "`)
+	p.WaitForText("#version", "payment")
+	p.WaitForValue(listFunctionNames, "^payment$")
+}
+
+func TestClickSurvivesAChangeOfRanking(t *testing.T) {
+	g := startGateway(t, 2)
+	p := g.openDashboard(t)
+	var x, y float64
+	_, err := fmt.Sscan(p.Evaluate(`(({x, y}) => x + 5 + " " + (y + 5))(document.querySelector("[value=payment]").getBoundingClientRect())`), &x, &y)
+	require.NoError(t, err)
+	p.Run(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, x, y),
+		chromedp.MouseEvent(input.DispatchMouseEventTypeMousePressed, x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	g.setEdit(func(overview *api.Overview) {
+		overview.Functions = append(overview.Functions, api.FunctionLoad{Function: "refund", UnfinishedCount: 1e5})
+		slices.Reverse(overview.Functions)
+	})
+	p.WaitForValue(listFunctionNames, "^seat-hold,payment,refund$")
+	p.Run(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseReleased, x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	p.WaitForText("#version", "payment")
+	p.Run(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0))
+	p.WaitForValue(listFunctionNames, "^refund,payment,seat-hold$")
+}
+
+func TestHostsAreIdentifiedByKeyboardAndTouch(t *testing.T) {
+	g := startGateway(t, 200)
+	p := g.openDashboard(t)
+	p.Run(chromedp.Focus(chromedp.CSS("[value=payment]")), chromedp.KeyEvent(kb.Tab))
+	p.WaitForText("#host-details", "^host-0 in cell-0")
+	p.Run(chromedp.KeyEvent(kb.ArrowRight + kb.ArrowRight))
+	p.WaitForText("#host-details", `^host-2 in cell-0: up; 2 of 25 slots busy; [\d.]+% of the snapshot on disk, [\d.]+% in memory$`)
+
+	g.setEdit(func(overview *api.Overview) { overview.Status.Nodes = overview.Status.Nodes[:150] })
+	p.WaitForValue(`document.querySelectorAll(".tile").length`, "^147$")
+	require.Equal(t, "host-2", p.Evaluate("document.activeElement.value"))
+
+	p.Run(chromedp.EmulateViewport(390, 800, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	p.Evaluate(`document.querySelector("[value=host-70]").scrollIntoView({block: "center"})`)
+	p.Run(chromedp.Tap(chromedp.CSS("[value=host-70]")))
+	p.WaitForText("#host-details", "^host-70 in cell-1")
 }

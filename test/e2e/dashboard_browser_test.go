@@ -1,0 +1,62 @@
+//go:build browser
+
+package e2e
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/dashboard/browsertest"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 3})
+	c.deployPython(t, "seat-hold", "def handler(event, context):\n    return 1\n")
+	config := c.ClientConfig()
+	p := browsertest.OpenPage(t, config.Endpoints[0]+"/dashboard/#token="+url.PathEscape(config.Token))
+	waitForState := func(expected string) {
+		t.Helper()
+		p.WaitForText("#state", "^"+expected+"$")
+		c.waitForStatus(t, func(status api.Status) bool { return strings.EqualFold(status.State, expected) })
+	}
+	kill := func(names ...string) {
+		for _, name := range names {
+			require.NoError(t, c.Kill(t.Context(), name))
+		}
+	}
+	waitForState("Healthy")
+	p.WaitForText("#redundancy", "can survive")
+	p.WaitForText("#functions", "^seat-hold just deployed 0 ")
+	c.invoke(t, "seat-hold", "", "{}")
+	p.WaitForText("#functions", `^seat-hold just deployed \S+ 0% \S+ m?s \S+ m?s 0$`)
+
+	kill("gateway-1", "scheduler-0")
+	require.NoError(t, c.client.SetDraining(t.Context(), "host-2", true))
+	waitForState("Degraded")
+	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since .* scheduler-0 scheduler, down since .* host-2 host, draining$")
+	p.WaitForText("#redundancy", "may not survive")
+
+	c.deployPython(t, "payment", failingSource)
+	for range 3 {
+		c.invoke(t, "payment", "", "{}")
+	}
+	waitForState("Failing")
+	p.WaitForText("#functions", `^payment KeyError \S+ 100% `)
+	p.SaveScreenshots("failing-function")
+
+	kill("host-0", "host-1", "host-2")
+	p.WaitForText("#findings", "no host takes work")
+	p.WaitForText("#host-legend", "Down ?3")
+
+	kill("store-1", "store-2")
+	p.WaitForText("#backlog", "^Unknown$")
+	p.WaitForText("#version", "Version Unknown$")
+	p.WaitForText("#troubled-nodes", "gateway-1 .* store-1 .* store-2 .* host-0 ")
+	waitForState("Failing")
+	p.SaveScreenshots("no-quorum")
+}
