@@ -63,6 +63,8 @@ type HostOverview struct {
 	// that are on the host's disk and in its memory.
 	StoredPermille    uint32 `json:"stored_permille"`
 	InstalledPermille uint32 `json:"installed_permille"`
+	// IsUnmeasured is set if the host has or is receiving the working set, and has not measured its shares.
+	IsUnmeasured bool `json:"is_unmeasured,omitempty"`
 	// PeerBytes is the total of chunk bytes received from other hosts.
 	PeerBytes uint64 `json:"peer_bytes"`
 }

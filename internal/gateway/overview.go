@@ -60,7 +60,10 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 	s.overview.Status = s.collectStatus(ctx)
 
 	for name, host := range s.hosts {
-		s.overview.Hosts[name] = api.HostOverview{StoredPermille: host.StoredPermille, InstalledPermille: host.InstalledPermille, PeerBytes: host.PeerBytes}
+		s.overview.Hosts[name] = api.HostOverview{
+			StoredPermille: host.StoredPermille, InstalledPermille: host.InstalledPermille, PeerBytes: host.PeerBytes,
+			IsUnmeasured: host.StoredPermille == 0 && (host.HasVersion || host.IsVersionArriving),
+		}
 	}
 	roster := s.selectRoster()
 	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.activityReportCount == len(s.Router.Stores())

@@ -44,7 +44,7 @@ func TestOverviewShowsRunningInvocations(t *testing.T) {
 		require.Len(collect, overview.Hosts, 4)
 		for _, node := range overview.Status.Nodes {
 			if host, isHost := overview.Hosts[node.Name]; isHost {
-				require.Positive(collect, host.StoredPermille)
+				require.True(collect, host.StoredPermille > 0 || host.IsUnmeasured)
 				require.EqualValues(collect, 2, node.BusyCount)
 			}
 		}
@@ -66,7 +66,7 @@ func TestOverviewShowsRunningInvocations(t *testing.T) {
 func TestHostShareIsRightAfterRestarts(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Hosts: 1, Schedulers: 1})
 	c.deployPython(t, "seat-hold", "def handler(event, context):\n    return 1\n")
-	c.invoke(t, "seat-hold", "", "{}")
+	runCommand(t, c.newCommand(t, "prewarm", "seat-hold", "--concurrency", "1"))
 	waitForShare := func(minPermille, maxPermille uint32) (share uint32) {
 		t.Helper()
 		c.waitForOverview(t, "seat-hold", func(collect *assert.CollectT, overview api.Overview) {

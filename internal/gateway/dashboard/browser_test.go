@@ -90,7 +90,7 @@ func TestTroubleIsNamedAsText(t *testing.T) {
 	p.WaitForText("#redundancy", "may not survive")
 	p.WaitForText("#findings", markup)
 	p.WaitForText("#roles", "Gateways ?1 of 2 .*Hosts ?2 of 4")
-	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since Mar 1., 2020.* host-0 host, draining "+markup+" host, down$")
+	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since Mar 1., 2020.* "+markup+" host, down host-0 host, draining$")
 	p.WaitForText("#functions", "payment "+markup+" 12 75% 8 ms 1.5 s 0$")
 	p.WaitForText("#host-map", markup+" down "+markup+" host-1")
 	require.Equal(t, "null", p.Evaluate(`document.getElementById("injected")`))
@@ -107,11 +107,12 @@ func TestUnreadValuesAreNotShownAsZero(t *testing.T) {
 	p := g.openDashboard(t)
 	g.setEdit(func(overview *api.Overview) {
 		overview.Status.UnavailableShardCount, overview.Status.Nodes[3].HasSession, overview.IsActivityComplete = 4, false, false
+		overview.Hosts["host-1"] = api.HostOverview{IsUnmeasured: true}
 	})
 	p.WaitForText("#backlog", "^≥ 40,000$")
 	p.WaitForText("#busy", "^≥ 1$")
 	p.WaitForText("#functions", `^seat-hold \? \? \? \? ≥ 30,000`)
-	p.WaitForText(".tile", "^host-0 unknown$")
+	p.WaitForText("#host-map", "host-0 unknown host-1 some 1/25$")
 
 	g.setEdit(func(overview *api.Overview) {
 		status := overview.Status

@@ -156,13 +156,13 @@ func (a *assessment) checkRedundancy() {
 		count int
 	}{{api.RoleStore, 3}, {api.RoleGateway, 2}, {api.RoleScheduler, 2}, {api.RoleHost, 2}} {
 		if count := len(a.listServing(required.role)); count < required.count {
-			causes = append(causes, fmt.Sprintf("%d of the %d %ss that it needs", count, required.count, required.role))
+			causes = append(causes, fmt.Sprintf("%d %ss (has %d)", required.count, required.role, count))
 		}
 	}
 	var cause string
 	switch {
 	case len(causes) > 0:
-		cause = "it has " + strings.Join(causes, ", ")
+		cause = "that needs " + strings.Join(causes, ", ")
 	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:
 		cause = "not every group has three current replicas"
 	case !a.AreChunksReplicated:

@@ -24,6 +24,8 @@ export function replaceChanged(parent, children) {
   }
 }
 
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 export const capitalize = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -1,6 +1,6 @@
 // Shows the state that the gateway computed, or that it is unknown.
 
-import { capitalize, createElement, createLegendItem, findElement, formatCount, formatTime, replaceChanged, setText } from "./format.js";
+import { capitalize, compareNames, createElement, createLegendItem, findElement, formatCount, formatTime, replaceChanged, setText } from "./format.js";
 
 const roles = ["gateway", "scheduler", "store", "host"];
 
@@ -57,7 +57,7 @@ export function showHealth(status) {
   const nodes = listNodes(status);
   const troubled = nodes.filter((node) => getNodeState(node) !== "up");
   // There are few nodes other than hosts, so those come first.
-  troubled.sort((a, b) => (a.roles.join() === "host") - (b.roles.join() === "host"));
+  troubled.sort((a, b) => (a.roles.join() === "host") - (b.roles.join() === "host") || compareNames(a.name, b.name));
   replaceChanged(findElement("roles"), roles.map((role) => createRoleItem(role, nodes)));
   replaceChanged(findElement("troubled-nodes"), troubled.map(createNodeItem));
   findElement("troubled").hidden = troubled.length === 0;

@@ -1,6 +1,6 @@
 // One tile for each host, grouped by cell. Tiles are arranged again only when the set of hosts changes.
 
-import { createElement, createLegendItem, findElement, formatCount, formatShare, replaceChanged, setText, unknown } from "./format.js";
+import { compareNames, createElement, createLegendItem, findElement, formatCount, formatShare, replaceChanged, setText, unknown } from "./format.js";
 import { describeNodeState, getNodeState, listNodes } from "./health.js";
 
 // The first layout whose hostCount covers the fleet is used. Small tiles have no label.
@@ -10,8 +10,6 @@ const layouts = [
   { hostCount: 600, tile: 19, gap: 3, columns: 8, label: 0 },
   { hostCount: Infinity, tile: 11, gap: 2, columns: 8, label: 0 },
 ];
-
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 // listHosts gives a host its share only if both the version and the host's report are known.
 function listHosts(overview) {
@@ -25,7 +23,9 @@ function describeHost(host) {
   if (host.has_session) {
     parts.push(`${host.busy_count} of ${host.slots} slots busy`);
   }
-  if (host.share) {
+  if (host.share?.is_unmeasured) {
+    parts.push("has opened the snapshot, share not measured");
+  } else if (host.share) {
     parts.push(`${formatShare(host.share.stored_permille, 1000)} of the snapshot on disk, ${formatShare(host.share.installed_permille, 1000)} in memory`);
   }
   return parts.join("; ");
@@ -33,7 +33,7 @@ function describeHost(host) {
 
 function formatLabel(host) {
   const state = getNodeState(host);
-  const share = host.share ? `${Math.floor(host.share.stored_permille / 10)}%` : "";
+  const share = host.share && (host.share.is_unmeasured ? "some" : formatShare(host.share.stored_permille, 1000));
   return [host.name, state === "up" ? share : state, host.has_session && `${host.busy_count}/${host.slots}`].filter(Boolean).join("\n");
 }
 
@@ -60,13 +60,13 @@ export class HostMap {
     }
     for (const host of hosts) {
       const { tile } = Object.assign(this.#entries.get(host.name), { host });
-      tile.className = `tile ${getNodeState(host)}`;
+      tile.className = `tile ${getNodeState(host)}${host.share?.is_unmeasured ? " unmeasured" : ""}`;
       tile.title = tile.ariaLabel = describeHost(host);
       setText(tile, formatLabel(host));
       tile.style.setProperty("--share", `${(host.share?.stored_permille ?? 0) / 10}%`);
       tile.style.setProperty("--load", `${(100 * host.busy_count) / Math.max(1, host.slots)}%`);
     }
-    const shares = hosts.filter((host) => host.share).map((host) => host.share.stored_permille);
+    const shares = hosts.filter((host) => host.share && !host.share.is_unmeasured).map((host) => host.share.stored_permille);
     const meanShare = formatShare(shares.reduce((sum, share) => sum + share, 0), 1000 * shares.length);
     const countState = (state) => formatCount(hosts.filter((host) => getNodeState(host) === state).length);
     replaceChanged(findElement("host-legend"), [
@@ -84,6 +84,7 @@ export class HostMap {
     for (const entry of this.#entries.values()) {
       Object.assign(entry.tile, { tabIndex: entry === focusable ? 0 : -1, ariaPressed: entry === selected });
     }
+    findElement("host-details").classList.toggle("pinned", Boolean(selected));
     setText(findElement("host-details"), selected ? describeHost(selected.host) : "Select a host for its details.");
   }
 
