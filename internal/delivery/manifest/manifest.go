@@ -154,6 +154,11 @@ func (m *Manifest) GetChunkHash(ctx context.Context, chunkIndex int) (chunk.Hash
 	return segment[chunkIndex%hashesPerSegment], nil
 }
 
+// GetTableChunk returns the segment of the chunk table that names a data chunk.
+func (r *Root) GetTableChunk(chunkIndex int) chunk.Hash {
+	return r.TableChunks[chunkIndex/hashesPerSegment]
+}
+
 // PeekChunkHash is GetChunkHash without a fetch or a wait.
 func (m *Manifest) PeekChunkHash(chunkIndex int) (hash chunk.Hash, isKnown bool) {
 	if hashes := m.segments[chunkIndex/hashesPerSegment].hashes.Load(); hashes != nil {

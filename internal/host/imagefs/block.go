@@ -65,6 +65,9 @@ func (v *Volume) loadBlock(b *block) {
 		default:
 			// A subscription would queue behind the rest of the working sets.
 		}
+		if _, isKnown := v.manifest.PeekChunkHash(b.key.index); !isKnown {
+			v.source.expediteFetch(v.ctx, v.manifest.GetTableChunk(b.key.index))
+		}
 		*b.data, b.err = v.manifest.ReadChunk(v.ctx, (*b.data)[:0], b.key.index)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,6 +66,33 @@ func TestFailedFillLeavesVolumeReadable(t *testing.T) {
 	})
 	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted), "owner died")
 	f.requireMemoryIntact(volume)
+}
+
+func TestFaultDoesNotWaitForBulkTransfers(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	// Like the swarm, this bulk path delivers a chunk that a fault has fetched. It delivers no other table segment.
+	faulted := make(chan struct{})
+	signalFault := sync.OnceFunc(func() { close(faulted) })
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if hash == f.TableChunks[0] {
+				signalFault()
+			}
+			return f.Store.Get(ctx, hash)
+		}),
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			if hashes[0] == f.TableChunks[0] {
+				select {
+				case <-faulted:
+				case <-time.After(waitTimeout):
+					t.Error("the fault waited for the chunk table's subscription")
+				}
+			}
+			return subscribeTo(f.Store)(ctx, hashes, deliver)
+		},
+	})
+	require.NoError(t, volume.WaitInstalled(t.Context()))
+	f.readPages(volume, 500)
 }
 
 func TestSampleOfAnotherVolumeReplacesItsFaults(t *testing.T) {

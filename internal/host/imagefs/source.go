@@ -104,6 +104,13 @@ func (s *prefetchSource) expediteDelivery(ctx context.Context, hash chunk.Hash) 
 	select {
 	case <-subscribed.done:
 	default:
+		s.expediteFetch(ctx, hash)
+	}
+}
+
+// expediteFetch is expediteDelivery for a chunk that a Get may be waiting for already.
+func (s *prefetchSource) expediteFetch(ctx context.Context, hash chunk.Hash) {
+	if s.subscribe != nil {
 		ctx, cancel := context.WithTimeout(ctx, s.timeout)
 		defer cancel()
 		_, _ = s.faultSource.Get(ctx, hash)

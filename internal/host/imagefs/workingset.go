@@ -62,10 +62,13 @@ func (v *Volume) installInitialSets(roots []*manifest.WorkingSetRoot) {
 	time.AfterFunc(tableDelay, v.prefetchTable)
 }
 
+// HasEagerTable reports whether the volume fetches its whole chunk table unasked.
+func (v *Volume) HasEagerTable() bool { return len(v.manifest.TableChunks) <= maxEagerTableChunks }
+
 // startTablePrefetch subscribes to the whole chunk table, which faults would otherwise fetch one
 // segment at a time.
 func (v *Volume) startTablePrefetch() {
-	if len(v.manifest.TableChunks) > maxEagerTableChunks || v.ctx.Err() != nil {
+	if !v.HasEagerTable() || v.ctx.Err() != nil {
 		return
 	}
 	v.source.startPrefetch(v.ctx, v.manifest.TableChunks)

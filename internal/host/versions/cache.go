@@ -178,7 +178,7 @@ func (c *Cache) GetState(manifest chunk.Hash) State {
 	return StateLoading
 }
 
-// GetResidency returns zero for a version that has neither been filled nor has a small state.
+// GetResidency returns zero for a version that has not been measured.
 func (c *Cache) GetResidency(manifest chunk.Hash) Residency {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -25,7 +25,7 @@ type entry struct {
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
 	fillRequested        chan struct{}
-	// probes belongs to the run goroutine. It is nil unless the version has a small state or a fill has begun.
+	// probes belongs to the run goroutine. It is nil until the first measurement.
 	probes *probeSet
 	// isReplica is set once a scheduler has asked for a fill.
 	isReplica, hasAskedPeers atomic.Bool

@@ -93,7 +93,11 @@ func (e *entry) maintainResidency() {
 				nextFillAt = time.Now().Add(fillRetryDelay)
 			}
 		case <-ticker.C:
-			e.measureResidency()
+			if e.probes != nil {
+				e.measureResidency()
+			} else if e.volume.HasEagerTable() {
+				_ = e.startMeasuring(e.rankRanges())
+			}
 		case <-e.ctx.Done():
 			return
 		}
