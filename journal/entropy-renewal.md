@@ -66,7 +66,10 @@ V8's startup snapshot callbacks were considered, since `bson` 7 registers one. N
 | Hardware breakpoints (adopted) | The boot is traced already. They write no memory and are not inherited. There are only four. |
 
 The first two were not built. `PTRACE_SYSCALL` was added later for the first 10,000 calls, because no breakpoint sees a
-read of `/dev/urandom` or a direct `getrandom`. Go's function table gives the addresses in stripped programs. A source's memory may have
+read of `/dev/urandom` or a direct `getrandom`. Tracing from the start made 3,200 to 3,900 stops, and took a small Python or
+Node.js snapshot from 0.3 and 0.4 s to 1.0 s, on a 32-core virtual machine at a load average of 40. Those interpreters are now
+traced only after they open a random device or a library of the package: 0.35 and 0.43 s. A Go snapshot has about 800 stops, and
+takes 0.6 s in place of 0.5 s. Go's function table gives the addresses in stripped programs. A source's memory may have
 been freed, so it is renewed only if all 607 words continue its seed's sequence.
 
 - "A large seed after a draw in the same function is that draw" renewed a constant seed in the first test. Reading the

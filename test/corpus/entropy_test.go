@@ -209,3 +209,25 @@ export const handler = async () => ({
 });
 await handler();`))
 }
+
+func TestDeployNamesAReadOfTheRandomDevice(t *testing.T) {
+	t.Parallel()
+	expected := []string{"a read of /dev/urandom"}
+	require.Equal(t, expected, python.newInlineFunction(t, ".py", `
+KEY = open("/dev/urandom", "rb").read(16)
+def handler(event, context): pass`).listEntropyCallSites())
+	require.Equal(t, expected, node.newInlineFunction(t, ".js", `
+const fs = require("node:fs");
+fs.readSync(fs.openSync("/dev/random"), Buffer.alloc(16));
+exports.handler = async () => {};`).listEntropyCallSites())
+}
+
+func TestDeployNamesAnExtensionsCallOfGetentropy(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes
+ctypes.CDLL(None).getentropy(ctypes.create_string_buffer(16), 16)
+def handler(event, context): pass`).listEntropyCallSites()
+	require.Len(t, callSites, 1)
+	require.Contains(t, callSites[0], "(libffi.so")
+}

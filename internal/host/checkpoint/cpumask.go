@@ -80,7 +80,7 @@ func (m *CPUMask) handleStop(stop tracee.Stop) error {
 		if err := errors.Join(m.trapCPUID(thread), occupyV8Hints(thread), m.Entropy.Reset(thread)); err != nil {
 			return err
 		}
-		thread.StopsAtSyscalls = true
+		thread.StopsAtSyscalls = m.Entropy.NeedsSyscalls()
 	case stop.Event == 0 && stop.Signal == tracee.SyscallStopSignal:
 		m.Entropy.ObserveSyscall(thread)
 	case stop.Event == unix.PTRACE_EVENT_STOP && errors.Is(unix.Tgkill(m.pid, thread.ID, 0), unix.ESRCH):

@@ -17,7 +17,18 @@ import (
 
 const entryBreakpoint, getrandomBreakpoint, getentropyBreakpoint, srandomBreakpoint = 0, 1, 2, 3
 
+// In a bundled interpreter, these take the index of the entry point and that of getentropy.
+const openBreakpoint, dlopenBreakpoint = entryBreakpoint, getentropyBreakpoint
+
+// getentropyFrameWords bounds the stack frame of getentropy, with its return address.
+const getentropyFrameWords = 8
+
+const maxPathBytes = 512
+
 var (
+	interpreterFunctions = map[string]int{"getrandom": getrandomBreakpoint, "srandom": srandomBreakpoint, "open64": openBreakpoint, "dlopen": dlopenBreakpoint}
+	// tracedPath matches a random device, a library of the package, and the null path of dlopen.
+	tracedPath    = regexp.MustCompile(`^(/dev/u?random|/var/task/[^\x00]*\.(so[.\d]*|node)|)\x00`)
 	libcFunctions = map[string]int{"getrandom": getrandomBreakpoint, "getentropy": getentropyBreakpoint, "srandom": srandomBreakpoint}
 	// The bootstraps report their interpreters' draws, and OpenSSL reseeds when the process ID changes.
 	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
@@ -34,16 +45,26 @@ type libcObserver struct {
 	breakpoints breakpoints
 	// returnAddresses are distinct.
 	returnAddresses []uint64
-	// syscallFunction is the C library's syscall(3).
-	syscallFunction elf.Symbol
-	ruby            rubySeeds
+	// isInterpreter is set for a bundled Python or Node.js. Its system calls are traced only once it has
+	// opened a tracedPath, because tracing them all would triple the time of a small deploy.
+	isInterpreter, hasOpenedTracedPath  bool
+	hasEntered                          bool
+	syscallFunction, getentropyFunction elf.Symbol
+	ruby                                rubySeeds
 }
 
 func (o *libcObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
 func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
-	if index == entryBreakpoint {
+	if !o.hasEntered {
+		o.hasEntered = true
 		o.findFunctions()
+		return nil
+	}
+	if o.isInterpreter && (index == openBreakpoint || index == dlopenBreakpoint) {
+		if tracedPath.Match(readBytes(threadMemory(thread.ID), registers.Rdi, maxPathBytes)) {
+			o.hasOpenedTracedPath, thread.StopsAtSyscalls = true, true
+		}
 		return nil
 	}
 	if index == srandomBreakpoint && !isClockReading(int64(uint32(registers.Rdi))) {
@@ -60,10 +81,21 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 
 // recordSyscall records the code that makes a system call itself or through syscall(3), which has no stack frame.
 func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.PtraceRegs) {
-	if registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size {
-		registers.Rip = readWord(threadMemory(thread.ID), registers.Rsp)
+	switch memory := threadMemory(thread.ID); {
+	case registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size:
+		o.recordCall(readWord(memory, registers.Rsp))
+	case o.isInterpreter && registers.Rip-o.getentropyFunction.Value < o.getentropyFunction.Size:
+		mappings := o.listMappings()
+		for index := range uint64(getentropyFrameWords) {
+			word := readWord(memory, registers.Rsp+8*index)
+			if slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && contains(mapping, word) }) {
+				o.recordCall(word)
+				return
+			}
+		}
+	default:
+		o.recordCall(registers.Rip)
 	}
-	o.recordCall(registers.Rip)
 }
 
 func (o *libcObserver) recordCall(returnAddress uint64) {
@@ -75,6 +107,10 @@ func (o *libcObserver) recordCall(returnAddress uint64) {
 // findFunctions runs at the program's entry point, when the dynamic linker has loaded its libraries.
 func (o *libcObserver) findFunctions() {
 	o.breakpoints = breakpoints{}
+	functions := libcFunctions
+	if o.isInterpreter {
+		functions = interpreterFunctions
+	}
 	for _, mapping := range o.listMappings() {
 		if !mapping.Perms.Execute {
 			continue
@@ -83,10 +119,12 @@ func (o *libcObserver) findFunctions() {
 			o.ruby.code = append(o.ruby.code, mapping)
 		} else if strings.HasPrefix(path.Base(mapping.Pathname), "libc.so") {
 			for _, symbol := range readFunctions(o.pid, mapping) {
-				if index, isTracked := libcFunctions[symbol.Name]; isTracked {
+				if index, isTracked := functions[symbol.Name]; isTracked {
 					o.breakpoints[index] = symbol.Value
 				} else if symbol.Name == "syscall" {
 					o.syscallFunction = symbol
+				} else if symbol.Name == "getentropy" {
+					o.getentropyFunction = symbol
 				}
 			}
 		}

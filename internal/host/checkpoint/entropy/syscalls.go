@@ -16,6 +16,9 @@ const memoryDeviceMajor, randomMinor, urandomMinor = 1, 8, 9
 
 // NeedsSyscalls reports whether ObserveSyscall must be called for the process's next system calls.
 func (t *Tracker) NeedsSyscalls() bool {
+	if libc, isLibc := t.observer.(*libcObserver); isLibc && libc.isInterpreter && !libc.hasOpenedTracedPath {
+		return false
+	}
 	return t.observer != nil && t.syscallStopCount < maxSyscallStopCount
 }
 

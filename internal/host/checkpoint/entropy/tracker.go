@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -61,7 +62,9 @@ func (t *Tracker) Reset(thread *tracee.Thread) error {
 			entryPoint = binary.LittleEndian.Uint64(entry[8:])
 		}
 	}
-	*t = Tracker{observer: &libcObserver{pid: thread.ID, breakpoints: breakpoints{entryBreakpoint: entryPoint}}}
+	executable, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread.ID)) // fails only after an exit
+	isInterpreter := strings.HasPrefix(executable, "/var/lang/bin/")
+	*t = Tracker{observer: &libcObserver{pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}}}
 	if program := openProgram(fmt.Sprintf("/proc/%d/exe", thread.ID), entryPoint); program != nil {
 		t.observer = newGoObserver(program)
 	}
