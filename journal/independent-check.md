@@ -294,3 +294,54 @@ No finding lost data or gave a wrong answer. Each fix was confirmed with the fin
 | c844181: the simulation's leader confirmation waits for apply | Matches the store's contract. The earlier model was never committed, so it could not be compared. |
 | 408c228: CI uses AWS CLI 2.36.47 instead of 2.9.19 | The test is unchanged, but the client that failed it is no longer run. `docs/lambda.md` states that its retries run a function again. |
 | beac405: the cached host in `TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost` also runs the version | **Weaker**: it no longer shows that a cached working set alone beats a cold host. Unchanged at ac18012; `TestCachedWorkingSetAloneBeatsColdHost` was added after the check. |
+
+## Review of the fixes for damaged stores, ordered changes and faithful copies
+
+The reviewer wrote none of those fixes. It read every changed assertion since 5f5ce0b, and used a cluster of three stores, two
+gateways and two hosts through the command line and its own HTTP client. The machine had 32 cores and a load average of 25 to 65.
+No load ran beside the faults, so this does not replace the check above.
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| Node.js error types, a rejection after the result, `Decimal` | The old values differ from AWS's clients. The old rejection case is kept with its right answer. |
+| Replica counts with four and five stores | Still exact |
+| Thread IDs, the leader thread, the state `t`, XSAVEC, the format version | Still exact, for the new design |
+| Pauses, the host's lack of memory, the exit report, the benchmark's report, the verifier's 19 faults | The same limits and cases |
+| Another function beside 200 readers of a large result | **Too weak**: it allowed 50% failures, and the fault had 11%. It now allows 5%, plus twice the failures of an idle cluster. Measured: 0 of 186. |
+
+Run with the binary of 5f5ce0b, the tests of large retries, `aws-sdk-invocation-id`, slow clients, a small disk and Lambda's error
+types all fail. The slow-client test fails there before it reaches its bound on memory.
+
+Two replication tests had each timed out once under the race detector at a load average above 100. At 60, each passed three of
+three runs, in 19 to 30 s. They copy 6 and 20 MiB commands, so the cause is probably the CPU. The timeouts were not reproduced.
+
+### Cases tried
+
+| Kind | Cases | Result |
+| --- | --- | --- |
+| Damaged store | 4 KiB of zeros in each log; a MANIFEST cut by a third; every log deleted; an orderly restart beside a dead store | None of 60 to 90 results changed |
+| Late changes | A rollback repeated through two gateways; a late deletion and rollback; a rollback whose body stalls across a deploy | Applied once, or 409 |
+| Retries | 16 of a 5.8 MB result; `aws-sdk-invocation-id` through two gateways | One result each |
+| Results | The 11 known reproductions; nested `Decimal`; completion through an emitter, a map and `arguments` | Right. `cryptography` was conda-forge's build, which links OpenSSL dynamically. |
+| Clocks | Three Python clocks, `threading.Timer`, an unreferenced timer, `AbortSignal.timeout`, an overdue interval | True, and each fired once |
+| Finished code | A double-forked daemon that writes to a socket | No byte after the result; closed after the deletion |
+| Kernel state | umask, limits, rounding mode, thread name, timer slack, pipe size and data, a pending signal, an unlinked file | Restored |
+| Platform time | A cold scan of 300 MB with `--timeout 2s` | Three right answers |
+| Random values | `tempfile`, `ssl`, `arc4random`, a thread's generator, `gauss`, key pairs, `mkdtemp`, `vm`, SQLite | See below |
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| A burst of large results filled a small disk for good, in two of two runs | Fixed; see result-space.md |
+| A shutdown record was trusted during a change of the directory | Fixed; see store-recovery.md |
+| `Math.random` repeated in `vm` contexts, even those that the handler created | Fixed |
+| A Node.js plain value beside a stored context timed out | Fixed, unless the package also uses a `succeed`, `fail` or `done` method |
+| A store did not start during an outage of its bucket | Fixed |
+| Draining a host waited for unrelated problems | Fixed |
+| Reads of `/dev/urandom`, direct `getrandom` calls, and Java's and .NET's generators were not named | Named, not renewed |
+| SQLite's `randomblob` repeats once initialization has used it | Open. The deploy names only "a read of /dev/urandom". |
+| Go's `NewPCG` with a clock seed, and pools in Node.js workers, repeat and are not named | Open; not tried again |
+| One function can use all result space, and deploys are not refused for space | Open; not tried again |
