@@ -53,6 +53,8 @@ type outcome struct {
 	deliveredBytes                   uint64
 	// largeFillCount counts the fills of large versions, and mostLargeOpenCount is the most that one host opened.
 	largeFillCount, mostLargeOpenCount int
+	// largeOpenCount counts the large versions on all hosts, filled or not.
+	largeOpenCount int
 }
 
 const (
@@ -122,7 +124,11 @@ func (w *world) crashBusiestHost() (reruns []*invocation) {
 // newBurstScenario is the benchmark's burst profile on 100 hosts, or its cold profile if leadIn is zero.
 func newBurstScenario(leadIn time.Duration) scenario {
 	return scenario{hostCount: 100, slotsPerHost: 253, run: func(w *world) (sale, tail []*invocation) {
-		draw := w.drawUniform(appendVersions(nil, 3, largeWorkingSetBytes, largeStoredBytes))
+		var versions []*wire.Version
+		for _, storedBytes := range []uint64{75 << 20, 134 << 20, 125 << 20} {
+			versions = appendVersions(versions, len(versions)+1, largeWorkingSetBytes, storedBytes)
+		}
+		draw := w.drawUniform(versions)
 		if leadIn > 0 {
 			w.addArrivals(runningCount, time.Second, time.Second, time.Hour, draw)
 		}
@@ -203,11 +209,12 @@ func simulate(install strategy, s scenario, seed uint64) outcome {
 	for _, h := range w.hosts {
 		openCount := 0
 		for version, held := range h.holdings {
-			if version.StoredBytes == largeStoredBytes {
+			if version.StoredBytes > smallStoredBytes {
 				openCount++
 				result.largeFillCount += countIf(held.isFilled)
 			}
 		}
+		result.largeOpenCount += openCount
 		result.mostLargeOpenCount = max(result.mostLargeOpenCount, openCount)
 	}
 	return result
