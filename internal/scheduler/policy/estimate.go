@@ -35,6 +35,8 @@ const (
 	fullHostPenalty = 2 * time.Millisecond
 	// reservedHostPenalty, times the share of a host that replica sets reserve, keeps other functions off it.
 	reservedHostPenalty = 20 * time.Millisecond
+	// openingCostFactor is the delay that opening a large version causes to other starts, in first starts.
+	openingCostFactor = 2
 
 	// The following penalties rank a host after all others without ruling it out, so that neither
 	// can cause a refusal.
@@ -53,7 +55,7 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) || !p.request.Accepted && c.isTakingOverflow(h) {
 			continue
 		}
-		estimate := c.estimateDelay(h, p, slices.Contains(h.sets, set), now)
+		estimate := c.estimateDelay(h, p, set, now)
 		if slices.Contains(p.request.AvoidEpochs, h.member.Epoch) {
 			estimate += avoidedPenalty
 		}
@@ -75,15 +77,15 @@ func (c *Cell) isTakingOverflow(h *Host) bool {
 }
 
 // estimateDelay returns the time for which p would wait on h for CPU, its working set and page faults,
-// plus the cost to the replica sets that h belongs to.
-func (c *Cell) estimateDelay(h *Host, p *placement, isReplica bool, now time.Time) time.Duration {
+// plus the cost to the replica sets that h belongs to. set is that of p's function, or nil.
+func (c *Cell) estimateDelay(h *Host, p *placement, set *replicaSet, now time.Time) time.Duration {
 	estimate := scaleDuration(fullHostPenalty, h.getUtilization())
 	held, descriptor := h.holdings[p.version.key], p.request.Version
 	if c.options.IgnoreCache || held != nil && held.freeIdleCount() > 0 {
 		return estimate
 	}
 	estimate += h.estimateCPUDelay(estimateCPUTime(held, descriptor), now) + estimateStallTime(held, descriptor)
-	if !isReplica {
+	if !slices.Contains(h.sets, set) {
 		estimate += scaleDuration(reservedHostPenalty, h.reservedShare)
 	}
 	delivery := c.estimateDeliveryTime(descriptor)
@@ -94,8 +96,10 @@ func (c *Cell) estimateDelay(h *Host, p *placement, isReplica bool, now time.Tim
 		// A delivery that is overdue is not about to finish, so its remainder has a floor.
 		return estimate + max(delivery-now.Sub(held.arrivingSince), delivery/2)
 	default:
-		// Opening a version delays the host's other starts too, by about as much as its first start.
-		return estimate + scaleDuration(delivery+estimateStallTime(nil, descriptor), 1+h.reservedShare) - estimateStallTime(held, descriptor)
+		// Opening a large version delays the other starts of a host that a set has, or is about to get.
+		contention := max(h.reservedShare, float64(countIf(set.isInDemand())))
+		interference := scaleDuration(delivery+estimateStallTime(nil, descriptor), openingCostFactor*getSizeFactor(descriptor)*contention)
+		return estimate + delivery + interference
 	}
 }
 
