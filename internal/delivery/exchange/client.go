@@ -105,8 +105,15 @@ func (c *Client) Close() {
 	}
 }
 
+// GetWindowBytes returns the current limit on the bulk bytes that are requested and have not arrived.
+func (c *Client) GetWindowBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.window.limitBytes
+}
+
 // Flush sends what the Peer methods have queued, and the bulk requests that the window has room for.
-// The caller writes a fault's message itself if that cannot block, and should therefore hold no lock.
+// The caller writes each message itself if that cannot block, and should therefore hold no lock.
 func (c *Client) Flush() {
 	c.mu.Lock()
 	c.flushAndUnlock()

@@ -29,24 +29,36 @@ func (s *testService) Exchange(stream ServerStream) error { return s.server.Serv
 
 // startServer serves the stored bytes of chunks under their hashes, and leaves other requests open.
 func startServer(t *testing.T, chunks chunktest.Set) *transport.Endpoint {
+	endpoint, _ := startService(t, serveChunks(chunks))
+	return endpoint
+}
+
+func serveChunks(chunks chunktest.Set) func([]Request) {
 	storedByHash := map[chunk.Hash][]byte{}
 	for index, hash := range chunks.Hashes {
 		storedByHash[hash] = chunks.Stored[index]
 	}
-	endpoint := transporttest.NewEndpoint(t, "server")
-	service := &testService{server: Server{Handle: func(requests []Request) {
+	return func(requests []Request) {
 		for _, request := range requests {
 			if stored, found := storedByHash[request.Hash]; found {
-				request.Enqueue(func(context.Context) *wire.ChunkReply {
-					return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
-				})
+				enqueueChunk(request, stored)
 			}
 		}
-	}}}
+	}
+}
+
+func enqueueChunk(request Request, stored []byte) {
+	request.Enqueue(func(context.Context) *wire.ChunkReply {
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+	})
+}
+
+func startService(t *testing.T, handle func([]Request), options ...transporttest.Option) (*transport.Endpoint, *testService) {
+	endpoint, service := transporttest.NewEndpoint(t, "server", options...), &testService{server: Server{Handle: handle}}
 	service.server.Register(endpoint, HostService)
 	wire.RegisterSwarmServer(endpoint, service)
 	transporttest.Start(t, endpoint.Serve)
-	return endpoint
+	return endpoint, service
 }
 
 func openRawStream(t *testing.T, server *transport.Endpoint) wire.Swarm_ExchangeClient {
@@ -88,40 +100,36 @@ func TestMalformedRequestEndsTheStream(t *testing.T) {
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 }
 
-// recorder is a Listener that queues the status of each reply.
-type recorder chan wire.ChunkStatus
+// recorder is a Listener that queues the replies of each message.
+type recorder chan []*wire.ChunkReply
 
-func (r recorder) HandleReplies(_ *Peer, replies []*wire.ChunkReply) {
-	for _, reply := range replies {
-		r <- reply.Status
-	}
-}
-func (r recorder) HandleRecovery(*Peer, []chunk.Hash) {}
-func (r recorder) HandleSilence(*Peer, []chunk.Hash)  {}
+func (r recorder) HandleReplies(_ *Peer, replies []*wire.ChunkReply) { r <- replies }
+func (r recorder) HandleRecovery(*Peer, []chunk.Hash)                {}
+func (r recorder) HandleSilence(*Peer, []chunk.Hash)                 {}
 
 func startClient(t *testing.T) (*Client, recorder, prometheus.Counter) {
-	statuses, hashFailures := make(recorder, 16), RegisterHashFailures(nil)
+	messages, hashFailures := make(recorder, 4096), RegisterHashFailures(nil)
 	client := NewClient(ClientConfig{
-		Endpoint: transporttest.NewEndpoint(t, "reader"), Service: HostService, Listener: statuses,
+		Endpoint: transporttest.NewEndpoint(t, "reader"), Service: HostService, Listener: messages,
 		MinProbeTimeout: 10 * time.Millisecond, Congestion: new(Congestion), HashFailures: hashFailures,
 	})
 	t.Cleanup(client.Close)
-	return client, statuses, hashFailures
+	return client, messages, hashFailures
 }
 
 func TestCorruptReplyBecomesAMiss(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 2, 100)
 	server := startServer(t, chunktest.Set{Hashes: chunks.Hashes[:1], Stored: chunks.Stored[1:]})
-	client, statuses, hashFailures := startClient(t)
+	client, messages, hashFailures := startClient(t)
 	require.True(t, client.GetPeer(server.Address()).Send(Query{Hash: chunks.Hashes[0]}))
 	client.Flush()
-	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_MISS, <-statuses)
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_MISS, (<-messages)[0].Status)
 	require.EqualValues(t, 1, testutil.ToFloat64(hashFailures))
 }
 
 func TestHealthFollowsTheServer(t *testing.T) {
 	server := startServer(t, chunktest.Set{})
-	client, statuses, _ := startClient(t)
+	client, messages, _ := startClient(t)
 	peer := client.GetPeer(server.Address())
 	waitForHealth := func(expected Health) {
 		require.Eventually(t, func() bool {
@@ -138,7 +146,7 @@ func TestHealthFollowsTheServer(t *testing.T) {
 	require.Empty(t, client.RemoveUnusedPeers())
 
 	server.Close()
-	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, <-statuses)
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, (<-messages)[0].Status)
 	require.False(t, peer.Send(Query{}))
 	require.Equal(t, []string{server.Address()}, client.RemoveUnusedPeers())
 }

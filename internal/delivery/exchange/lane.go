@@ -8,8 +8,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// maxInlineCount is the most open faults with which a write is certain to fit the socket's buffer.
-const maxInlineCount = 16
+// maxInlineCount is the most unanswered requests, 16 kB of hashes, with which a write still fits the socket's buffer.
+const maxInlineCount = 512
 
 // clientStream is the reader's end of one connection.
 type clientStream interface {
@@ -120,9 +120,9 @@ func (l *lane) getOutboxLocked() *wire.ChunkRequests {
 	return l.outbox
 }
 
-// canWriteInlineLocked reports whether the next message is urgent and can be written without blocking.
+// canWriteInlineLocked reports whether the next message can be written without blocking.
 func (l *lane) canWriteInlineLocked() bool {
-	return !l.isBulk && l.peer.health == Healthy && len(l.queries) <= maxInlineCount && l.stream != nil && l.stream.isWritable()
+	return l.peer.health == Healthy && l.releasedCount <= maxInlineCount && l.stream != nil && l.stream.isWritable()
 }
 
 func (l *lane) writeMessages() {

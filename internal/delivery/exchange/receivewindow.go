@@ -10,6 +10,8 @@ import (
 
 const (
 	initialChunkBytes = 8 << 10
+	// minChunkBytes keeps a run of tiny chunks from releasing a large number of requests for ordinary ones.
+	minChunkBytes = 4 << 10
 	// chunkSizeMemory is the number of recent chunks whose mean size is expected of the next.
 	chunkSizeMemory = 64
 )
@@ -66,7 +68,7 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 	for len(w.flows) > 0 {
 		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.level) })
 		if index < 0 {
-			w.wasFull = true
+			w.round.isLimiting = true
 			return w.leases[0].startTime.Add(leaseDuration).Sub(now)
 		}
 		next := w.flows[index]
@@ -78,6 +80,8 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 	return 0
 }
 
+func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkBytes), minChunkBytes) }
+
 func (w *receiveWindow) hasRoom(level uint32) bool {
 	openCount := 0
 	for _, lease := range w.leases {
@@ -85,14 +89,14 @@ func (w *receiveWindow) hasRoom(level uint32) bool {
 			openCount += lease.openCount
 		}
 	}
-	return float64(openCount)*w.meanChunkBytes < float64(w.limitBytes)
+	return openCount*w.estimateChunkBytes() < w.limitBytes
 }
 
 func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
 	queue, lease := from.queues[peer], &receiveLease{startTime: now, level: from.level}
 	// A remainder of up to half a batch is not worth a message of its own.
-	count := min(int(float64(w.getBatchBytes())/w.meanChunkBytes), maxBatchCount) + 1
+	count := w.getBatchBytes()/w.estimateChunkBytes() + 1
 	if len(queue) <= count+count/2 {
 		count = len(queue)
 	}

@@ -46,8 +46,15 @@ func (w *sendWindow) commit(lease *sendLease, byteCount int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	lease.sendTime, lease.byteCount = time.Now(), byteCount
+	w.unmarkedBytes += byteCount
+	usedBytes, _ := w.sumLeasesLocked(lease.sendTime)
 	w.admitLocked(lease.sendTime)
-	if w.unmarkedBytes += byteCount; w.unmarkedBytes < w.limitBytes/batchesPerWindow {
+	// While half of the window is free, the readers' next requests are acknowledgements enough.
+	if usedBytes < w.limitBytes/2 {
+		return false
+	}
+	w.round.isLimiting = true
+	if w.unmarkedBytes < w.getBatchBytes() {
 		return false
 	}
 	w.unmarkedBytes = 0
@@ -73,26 +80,32 @@ func (w *sendWindow) acknowledge(sample transport.RoundTrip) {
 	}
 }
 
-func (w *sendWindow) admitLocked(now time.Time) {
-	leaseDuration, usedBytes := w.getLeaseDuration(), 0
+// sumLeasesLocked returns the bytes of the leases that have not expired, and when the first of them expires.
+// An expired lease is kept, because a late acknowledgement measures a long queue.
+func (w *sendWindow) sumLeasesLocked(now time.Time) (usedBytes int, expiryTime time.Time) {
 	w.leases = slices.DeleteFunc(w.leases, func(lease *sendLease) bool { return now.Sub(lease.startTime) >= maxSilence })
-	oldestTime := now
-	for _, lease := range w.leases {
-		if now.Sub(lease.startTime) < leaseDuration {
-			if usedBytes += lease.byteCount; lease.startTime.Before(oldestTime) {
-				oldestTime = lease.startTime
-			}
+	leaseDuration := w.getLeaseDuration()
+	expiryTime = now.Add(leaseDuration)
+	for _, lease := range slices.Backward(w.leases) {
+		if now.Sub(lease.startTime) >= leaseDuration {
+			break
 		}
+		usedBytes, expiryTime = usedBytes+lease.byteCount, lease.startTime.Add(leaseDuration)
 	}
+	return usedBytes, expiryTime
+}
+
+func (w *sendWindow) admitLocked(now time.Time) {
+	usedBytes, expiryTime := w.sumLeasesLocked(now)
 	for ; len(w.waiters) > 0 && usedBytes < w.limitBytes; w.waiters = w.waiters[1:] {
-		lease := &sendLease{startTime: now, byteCount: w.getBatchBytes()}
+		share := (w.limitBytes - usedBytes) / len(w.waiters)
+		lease := &sendLease{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
 		w.leases = append(w.leases, lease)
 		usedBytes += lease.byteCount
 		w.waiters[0] <- lease
 	}
 	if len(w.waiters) > 0 {
-		w.wasFull = true
-		resetTimer(&w.timer, oldestTime.Add(leaseDuration).Sub(now), w.expireLeases)
+		resetTimer(&w.timer, expiryTime.Sub(now), w.expireLeases)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// maxPendingCount bounds the unanswered requests of one connection.
 	maxPendingCount = 1 << 17
-	// maxBatchCount bounds the requests or replies of one message, however small their chunks are.
+	// maxBatchCount bounds the replies of one message, however small their chunks are.
 	maxBatchCount = 256
 	// While other bulk requests still wait for their chunks, fewer than minBatchCount replies, about 80 kB,
 	// wait up to lingerDelay for them.

@@ -30,8 +30,8 @@ const (
 // window limits a node's bulk bytes in flight, in one direction and over all of its peers, so that their
 // queue delay stays near targetDelay. It does no I/O and is not safe for concurrent use.
 //
-// It is adjusted once a round, by the least delay of that round: a queue on the node's own link delays
-// every peer, and a queue elsewhere is left to the window of the node that it belongs to.
+// It is adjusted once a round. The least delay of the round, which is the standing queue, may reach
+// targetDelay. The mean, which also reflects bursts and the queues on other nodes' links, may reach twice that.
 type window struct {
 	limitBytes int
 	// peakRate, in bytes per second, sets a floor: a window that drains in targetDelay at that rate is
@@ -40,11 +40,17 @@ type window struct {
 	// roundTrip is that of the last round, with its queue delay.
 	roundTrip time.Duration
 
-	roundStart  time.Time
-	roundBytes  int
-	leastSample transport.RoundTrip
-	// wasFull is set by the owner when the limit holds bytes back.
-	wasFull bool
+	round round
+}
+
+// round holds the observations since the last adjustment.
+type round struct {
+	startTime              time.Time
+	byteCount, sampleCount int
+	// base is the base round trip of the sample with leastDelay.
+	base, leastDelay, totalDelay time.Duration
+	// isLimiting is set by the owner when the bytes in flight come near the limit. Only then does it grow.
+	isLimiting bool
 }
 
 func newWindow() window { return window{limitBytes: initialWindowBytes} }
@@ -57,30 +63,27 @@ func (w *window) getLeaseDuration() time.Duration {
 
 // observeDelivery records that byteCount bytes have arrived. sample may be zero.
 func (w *window) observeDelivery(now time.Time, byteCount int, sample transport.RoundTrip) {
-	if now.Sub(w.roundStart) > 2*w.getLeaseDuration() {
-		w.startRound(now) // The link was idle.
+	current := &w.round
+	current.byteCount += byteCount
+	if !sample.SendTime.IsZero() {
+		if current.sampleCount == 0 || sample.QueueDelay < current.leastDelay {
+			current.base, current.leastDelay = sample.Base, sample.QueueDelay
+		}
+		current.sampleCount++
+		current.totalDelay += sample.QueueDelay
 	}
-	w.roundBytes += byteCount
-	if !sample.SendTime.IsZero() && (w.leastSample.SendTime.IsZero() || sample.QueueDelay < w.leastSample.QueueDelay) {
-		w.leastSample = sample
-	}
-	elapsed := now.Sub(w.roundStart)
-	if elapsed < max(minRoundDuration, w.leastSample.Base+w.leastSample.QueueDelay) {
+	elapsed := now.Sub(current.startTime)
+	roundTrip := current.base + max(current.leastDelay, current.totalDelay/time.Duration(max(2*current.sampleCount, 1)))
+	if elapsed < max(minRoundDuration, roundTrip) {
 		return
 	}
-	base, delay := w.leastSample.Base, w.leastSample.QueueDelay
-	w.roundTrip = base + delay
-	w.peakRate = max(w.peakRate*math.Exp2(-elapsed.Seconds()/peakRateHalfLife.Seconds()), float64(w.roundBytes)/elapsed.Seconds())
+	decay := math.Exp2(-min(elapsed, w.getLeaseDuration()).Seconds() / peakRateHalfLife.Seconds())
+	w.peakRate = max(w.peakRate*decay, float64(current.byteCount)/elapsed.Seconds())
 	// The throughput of a full link is the window divided by the round trip, so this factor meets the target.
-	factor := min(max((base+targetDelay).Seconds()/w.roundTrip.Seconds(), 0.5), 2)
-	if factor < 1 || w.wasFull {
+	factor := min(max((current.base+targetDelay).Seconds()/roundTrip.Seconds(), 0.5), 2)
+	if factor < 1 || current.isLimiting && current.byteCount >= w.getBatchBytes()/2 {
 		floor := min(int(w.peakRate*targetDelay.Seconds()), w.limitBytes)
 		w.limitBytes = min(max(int(float64(w.limitBytes)*factor), floor, minWindowBytes), maxWindowBytes)
 	}
-	w.startRound(now)
-	w.wasFull = false
-}
-
-func (w *window) startRound(now time.Time) {
-	w.roundStart, w.roundBytes, w.leastSample = now, 0, transport.RoundTrip{}
+	w.roundTrip, w.round = roundTrip, round{startTime: now}
 }

@@ -130,6 +130,7 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 
 // HandleReplies implements exchange.Listener.
 func (f *fetcher) HandleReplies(peer *exchange.Peer, replies []*wire.ChunkReply) {
+	f.metrics.replyMessages.Inc()
 	f.mu.Lock()
 	defer f.unlock()
 	for _, reply := range replies {

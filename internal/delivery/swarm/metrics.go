@@ -5,11 +5,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
 )
 
 type metrics struct {
 	servedBytes, peerBytes, originBytes, silentPeers, refusals prometheus.Counter
-	forwardedFaults                                            prometheus.Counter
+	forwardedFaults, replyMessages                             prometheus.Counter
 	faultSeconds                                               prometheus.Histogram
 	// peerByteCount equals peerBytes, which cannot be read cheaply.
 	peerByteCount atomic.Uint64
@@ -32,6 +34,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_refused_requests_total", Help: "Requests of other hosts that this host refused because it reached no store.",
 		}),
+		replyMessages: factory.NewCounter(prometheus.CounterOpts{
+			Name: "burst_chunk_received_messages_total", Help: "Messages in which this host received replies to its chunk requests.",
+		}),
 		forwardedFaults: factory.NewCounter(prometheus.CounterOpts{
 			Name: "burst_chunk_forwarded_faults_total", Help: "Faults of other hosts that this host passed on because it lacked the chunk.",
 		}),
@@ -40,6 +45,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
 	}
+}
+
+func registerWindowGauge(registerer prometheus.Registerer, source string, client *exchange.Client) {
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "burst_chunk_window_bytes", Help: "Bulk bytes that this host may have requested at once, by source.",
+		ConstLabels: prometheus.Labels{"source": source},
+	}, func() float64 { return float64(client.GetWindowBytes()) })
 }
 
 func (m *metrics) addReceivedBytes(isStore bool, byteCount int) {

@@ -82,6 +82,8 @@ func New(config Config) (*Node, error) {
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
 	n.fetcher.stores = exchange.NewClient(clientConfig)
+	registerWindowGauge(config.Metrics, "peer", n.fetcher.hosts)
+	registerWindowGauge(config.Metrics, "origin", n.fetcher.stores)
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}

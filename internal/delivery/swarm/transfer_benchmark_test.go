@@ -40,16 +40,20 @@ func BenchmarkFill(b *testing.B) {
 			f := startFleet(b, fleetConfig{hostCount: each.hostCount, linkBitsPerSecond: *benchmarkLinkMbit * 1e6})
 			f.runReads(f.hosts, f.deploy(0, 1024, 100), fillCache) // opens the connections
 			var elapsed, cpuTime time.Duration
+			var messageCount int64
 			for round := uint64(1); b.Loop(); round++ {
 				deployed := f.deploy(round, megabytes*1e6/heapChunkBytes, heapChunkBytes)
 				if each.isRetained {
 					require.NoError(b, f.hosts[0].Retain(b.Context(), deployed.id, deployed.Hashes))
 					time.Sleep(time.Second) // lets the owners write their caches
 				}
+				messageCount -= f.getMetric(f.hosts[0], "burst_chunk_received_messages_total")
 				startTime, startCPU := time.Now(), getCPUTime()
 				f.runReads(f.hosts[:each.readerCount], deployed, fillCache)
 				elapsed, cpuTime = elapsed+time.Since(startTime), cpuTime+getCPUTime()-startCPU
+				messageCount += f.getMetric(f.hosts[0], "burst_chunk_received_messages_total")
 			}
+			b.ReportMetric(float64(b.N*megabytes)*1e3/float64(messageCount), "kB/message")
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(b.N*megabytes)/elapsed.Seconds(), "MB/s")
 			b.ReportMetric(cpuTime.Seconds()*1e3/float64(b.N*megabytes*each.readerCount), "cpu-ms/MB")

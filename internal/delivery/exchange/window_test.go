@@ -1,0 +1,140 @@
+package exchange
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/transport"
+)
+
+// simulatedPath is a first-in, first-out link that a window keeps as full as it may.
+type simulatedPath struct {
+	bytesPerSecond float64
+	base           time.Duration
+	// Each delivery is noticed up to maxProcessorDelay late.
+	maxProcessorDelay time.Duration
+	random            *rand.Rand
+	now, linkFreeTime time.Time
+	messages          []simulatedMessage
+	usedBytes         int
+}
+
+type simulatedMessage struct {
+	byteCount   int
+	arrivalTime time.Time
+	sample      transport.RoundTrip
+}
+
+// run returns the share of the link that was used and the mean queue delay.
+func (p *simulatedPath) run(w *window, duration time.Duration) (utilization float64, meanDelay time.Duration) {
+	var deliveredBytes, messageCount int
+	for endTime := p.now.Add(duration); p.now.Before(endTime); messageCount++ {
+		for p.usedBytes < w.limitBytes {
+			byteCount, delay := w.getBatchBytes(), max(p.linkFreeTime.Sub(p.now), 0)
+			p.linkFreeTime = p.now.Add(delay + time.Duration(float64(byteCount)/p.bytesPerSecond*float64(time.Second)))
+			p.messages = append(p.messages, simulatedMessage{byteCount, p.linkFreeTime.Add(p.base), transport.RoundTrip{SendTime: p.now, Base: p.base, QueueDelay: delay}})
+			p.usedBytes += byteCount
+		}
+		w.round.isLimiting = true
+		next := p.messages[0]
+		if next.arrivalTime.After(p.now) {
+			p.now = next.arrivalTime.Add(time.Duration(p.random.Int64N(int64(p.maxProcessorDelay) + 1)))
+		}
+		w.observeDelivery(p.now, next.byteCount, next.sample)
+		p.messages, p.usedBytes = p.messages[1:], p.usedBytes-next.byteCount
+		deliveredBytes, meanDelay = deliveredBytes+next.byteCount, meanDelay+next.sample.QueueDelay
+	}
+	return float64(deliveredBytes) / p.bytesPerSecond / duration.Seconds(), meanDelay / time.Duration(messageCount)
+}
+
+func drawPath(t *rapid.T) *simulatedPath {
+	return &simulatedPath{
+		bytesPerSecond: rapid.Float64Range(12e6, 125e6).Draw(t, "bytesPerSecond"),
+		base:           time.Duration(rapid.IntRange(50, 10_000).Draw(t, "baseMicroseconds")) * time.Microsecond,
+		random:         rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+		now:            time.Unix(1, 0),
+	}
+}
+
+func TestWindowFillsALinkWithAShortQueue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		path, w := drawPath(t), newWindow()
+		// The second rate is that of a link which other traffic has begun to share.
+		for _, bytesPerSecond := range []float64{path.bytesPerSecond, max(path.bytesPerSecond/4, 12e6)} {
+			path.bytesPerSecond = bytesPerSecond
+			path.run(&w, 2*peakRateHalfLife)
+			utilization, meanDelay := path.run(&w, time.Second)
+			require.Greater(t, utilization, 0.95)
+			require.Less(t, meanDelay, 2*targetDelay)
+		}
+	})
+}
+
+func TestBusyProcessorDoesNotCollapseTheWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		path, w := drawPath(t), newWindow()
+		path.maxProcessorDelay = 20 * time.Millisecond
+		path.run(&w, time.Second)
+		utilization, meanDelay := path.run(&w, 3*time.Second)
+		require.Greater(t, utilization, 0.6)
+		require.Less(t, meanDelay, 3*targetDelay)
+	})
+}
+
+func TestLaterAcknowledgementReleasesADeadReadersMessage(t *testing.T) {
+	w := sendWindow{window: newWindow()}
+	w.roundTrip = time.Hour // No lease expires.
+	var leases [2]*sendLease
+	for index := range leases {
+		leases[index], _ = w.acquire()
+		require.True(t, w.commit(leases[index], initialWindowBytes/2))
+	}
+	w.acknowledge(transport.RoundTrip{SendTime: leases[1].sendTime})
+	usedBytes, _ := w.sumLeasesLocked(time.Now())
+	require.Zero(t, usedBytes)
+}
+
+func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
+	w := sendWindow{window: newWindow()}
+	startTime := time.Now()
+	for range 3 {
+		lease, _ := w.acquire()
+		w.commit(lease, initialWindowBytes)
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), 2*minLeaseDuration)
+}
+
+// queueFlow queues count bulk requests at a peer that never connects.
+func queueFlow(client *Client, flow uint64, level uint32, count int) *Peer {
+	peer := &Peer{client: client}
+	peer.fault, peer.bulk = lane{peer: peer}, lane{peer: peer, isBulk: true}
+	for index := range count {
+		peer.Send(Query{Hash: chunk.Hash{byte(index), byte(index >> 8)}, IsBulk: true, Flow: flow, Level: level})
+	}
+	return peer
+}
+
+func TestReceiveWindowIsSharedByFlowsAndYieldsToLowerLevels(t *testing.T) {
+	client, now := NewClient(ClientConfig{Congestion: new(Congestion), Listener: make(recorder)}), time.Now()
+	release := func(now time.Time, peers ...*Peer) (counts []int) {
+		client.mu.Lock()
+		defer client.mu.Unlock()
+		client.window.releaseBatches(now)
+		for _, peer := range peers {
+			counts = append(counts, peer.bulk.releasedCount)
+		}
+		return counts
+	}
+	fill := queueFlow(client, 1, 2, 1000)
+	windowCount := release(now, fill)[0]
+	require.InDelta(t, initialWindowBytes, windowCount*initialChunkBytes, initialWindowBytes/2)
+
+	workingSet, relay := queueFlow(client, 2, 2, 1000), queueFlow(client, 0, 1, 2)
+	require.Equal(t, []int{windowCount, 0, 2}, release(now, fill, workingSet, relay))
+	require.Equal(t, []int{windowCount * 3 / 2, windowCount / 2}, release(now.Add(minLeaseDuration), fill, workingSet))
+}
