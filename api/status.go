@@ -16,7 +16,7 @@ const (
 	StateHealthy = "healthy"
 	// StateDegraded means that invocations are served, but something needs an operator.
 	StateDegraded = "degraded"
-	// StateFailing means that invocations cannot be accepted or run, or that most of a function's fail.
+	// StateFailing means that invocations cannot be accepted or run, that most are refused, or that most of a function's fail.
 	StateFailing = "failing"
 )
 

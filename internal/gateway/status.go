@@ -19,6 +19,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/health"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -91,10 +92,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
 		s.startNodeQuery(scheduler.Name, func() error { return s.queryScheduler(ctx, scheduler) })
 	}
 	for _, gateway := range view.Gateways() {
-		s.startNodeQuery(gateway.Name, func() error {
-			_, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetNodeInfo(ctx, &wire.Empty{})
-			return err
-		})
+		s.startNodeQuery(gateway.Name, func() error { return s.queryGateway(ctx, gateway) })
 	}
 	for index := range uint32(s.status.ShardCount) {
 		s.queries.Go(func() { s.queryShard(ctx, index+1) })
@@ -256,6 +254,21 @@ func (s *statusCollector) queryOrigin(ctx context.Context) {
 			s.status.Problems = append(s.status.Problems, "origin: not every chunk has three replicas")
 		}
 	})
+}
+
+func (s *statusCollector) queryGateway(ctx context.Context, gateway *wire.Member) error {
+	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions}}
+	response, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetMetrics(ctx, request)
+	counts := map[string]uint64{}
+	for _, sample := range response.GetSamples() {
+		counts[sample.Labels["decision"]] = uint64(sample.Total)
+	}
+	s.update(func() {
+		s.observation.AcceptedCount += counts["accepted"]
+		s.observation.RefusedCount += counts["refused"]
+		s.observation.UnconfirmedCount += counts["unconfirmed"]
+	})
+	return err
 }
 
 func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {

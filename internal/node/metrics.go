@@ -21,7 +21,7 @@ func (s infoServer) GetMetrics(_ context.Context, request *wire.MetricsRequest) 
 		for _, series := range family.Metric {
 			sample := &wire.MetricSample{
 				Name: family.GetName(), Labels: map[string]string{},
-				Total: series.Counter.GetValue() + float64(series.Histogram.GetSampleCount()),
+				Total: series.Counter.GetValue() + series.Gauge.GetValue() + float64(series.Histogram.GetSampleCount()),
 			}
 			for _, label := range series.Label {
 				sample.Labels[label.GetName()] = label.GetValue()

@@ -125,12 +125,12 @@ func (x *MetricsRequest) GetNames() []string {
 	return nil
 }
 
-// MetricSample is one series of a counter or a histogram.
+// MetricSample is one series of a counter, a gauge or a histogram.
 type MetricSample struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A counter's value, or a histogram's number of observations.
+	// A counter's or a gauge's value, or a histogram's number of observations.
 	Total            float64   `protobuf:"fixed64,3,opt,name=total,proto3" json:"total,omitempty"`
 	BucketBounds     []float64 `protobuf:"fixed64,4,rep,packed,name=bucket_bounds,json=bucketBounds,proto3" json:"bucket_bounds,omitempty"`
 	CumulativeCounts []uint64  `protobuf:"varint,5,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulative_counts,omitempty"`

@@ -37,7 +37,7 @@ func TestOverviewShowsRunningInvocations(t *testing.T) {
 
 	c.waitForOverview(t, "slow", func(collect *assert.CollectT, overview api.Overview) {
 		require.Empty(collect, overview.Status.Problems)
-		require.Equal(collect, []api.Finding{{Severity: api.StateDegraded, Text: "every slot is busy, so new invocations get 429"}}, overview.Status.Findings)
+		require.Contains(collect, overview.Status.Findings, api.Finding{Severity: api.StateDegraded, Text: "every slot is busy, so new invocations get 429"})
 		expected := api.FunctionLoad{Function: "slow", State: api.StateHealthy, DeployedAt: version.CreatedAt, UnfinishedCount: invocationCount}
 		require.Equal(collect, []api.FunctionLoad{expected}, overview.Functions)
 		require.Equal(collect, version.Version, overview.Version.Version)
@@ -59,6 +59,12 @@ func TestOverviewShowsRunningInvocations(t *testing.T) {
 		require.Len(collect, overview.Totals["store-0"].StartCounts, len(overview.StartLatencyBoundsMs)+1)
 	})
 
+	for range 4 * invocationCount {
+		response, _ := c.sendRequest(t, http.MethodPost, "/v1/functions/slow/invocations", nil, "{}")
+		require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+	}
+	require.Regexp(t, `State: failing\n +failing: \d+ of \d+ requests in the last minute were not accepted`, runCommand(t, c.newCommand(t, "status")))
+
 	response, _ := c.sendRequest(t, http.MethodGet, "/v1/overview", http.Header{"Authorization": {"Bearer wrong"}}, "")
 	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
 }
@@ -66,7 +72,7 @@ func TestOverviewShowsRunningInvocations(t *testing.T) {
 func TestHostShareIsRightAfterRestarts(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Hosts: 1, Schedulers: 1})
 	c.deployPython(t, "seat-hold", "def handler(event, context):\n    return 1\n")
-	runCommand(t, c.newCommand(t, "prewarm", "seat-hold", "--concurrency", "1"))
+	c.invoke(t, "seat-hold", "", "{}")
 	waitForShare := func(minPermille, maxPermille uint32) (share uint32) {
 		t.Helper()
 		c.waitForOverview(t, "seat-hold", func(collect *assert.CollectT, overview api.Overview) {

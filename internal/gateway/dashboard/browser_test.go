@@ -124,6 +124,7 @@ func TestUnreadValuesAreNotShownAsZero(t *testing.T) {
 	for _, figure := range []string{"#arrivals", "#latency", "#busy", "#backlog", "#peer-share"} {
 		p.WaitForText(figure, "^Unknown$")
 	}
+	p.WaitForText("#arrivals-chart .legend", "^Accepted ?– Refused ?–")
 	p.WaitForText("#version", "seat-hold Version Unknown$")
 	p.WaitForText("#functions-note", "^Unknown: which functions are deployed")
 }

@@ -27,6 +27,8 @@ type Observation struct {
 	AreGroupsReplicated, AreChunksReplicated bool
 	StoreProblems, SpaceProblems             []string
 	Functions                                activity.Summaries
+	// These count the decisions of all gateways in the last minute.
+	AcceptedCount, RefusedCount, UnconfirmedCount uint64
 }
 
 var statesByRank = []string{api.StateFailing, api.StateDegraded, api.StateHealthy}
@@ -38,7 +40,11 @@ func CompareStates(a, b string) int {
 
 // AssessFunction returns the severity of a function's recent failures.
 func AssessFunction(summary *activity.Summary) string {
-	failures, results := float64(summary.FailureCount), float64(summary.FailureCount+summary.SuccessCount)
+	return assessFailures(summary.FailureCount, summary.FailureCount+summary.SuccessCount)
+}
+
+func assessFailures(failureCount, totalCount uint64) string {
+	failures, results := float64(failureCount), float64(totalCount)
 	switch {
 	case failures >= failingCount && failures > failingShare*results:
 		return api.StateFailing
@@ -59,6 +65,7 @@ func AssessStatus(status api.Status, observation Observation) api.Status {
 	a := &assessment{status, observation}
 	a.checkStores()
 	a.checkCapacity()
+	a.checkDecisions()
 	a.checkFunctions()
 	a.checkNodes()
 	a.checkRedundancy()
@@ -111,6 +118,14 @@ func (a *assessment) checkCapacity() {
 		a.addFinding(api.StateFailing, "no host takes work, so no invocation can start")
 	case !slices.ContainsFunc(hosts, func(host api.Node) bool { return host.BusyCount < host.Slots }):
 		a.addFinding(api.StateDegraded, "every slot is busy, so new invocations get 429")
+	}
+}
+
+func (a *assessment) checkDecisions() {
+	declinedCount := a.RefusedCount + a.UnconfirmedCount
+	if severity := assessFailures(declinedCount, declinedCount+a.AcceptedCount); severity != api.StateHealthy {
+		a.addFinding(severity, "%d of %d requests in the last minute were not accepted: %d got 429 and %d got 503",
+			declinedCount, declinedCount+a.AcceptedCount, a.RefusedCount, a.UnconfirmedCount)
 	}
 }
 

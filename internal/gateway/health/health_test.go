@@ -62,6 +62,8 @@ func TestAssessStatus(t *testing.T) {
 		"hosts full":          {editNodes(9, 12, func(node *api.Node) { node.BusyCount = 2 }), api.StateDegraded, "every slot is busy", true},
 		"shard unavailable":   {func(a *assessment) { a.UnavailableShardCount = 1 }, api.StateFailing, "1 of 12 shards", false},
 		"chunks missing":      {func(a *assessment) { a.AreChunksReplicated = false }, api.StateDegraded, "not every chunk", false},
+		"few refusals":        {func(a *assessment) { a.AcceptedCount, a.UnconfirmedCount = 1000, 10 }, api.StateHealthy, "", true},
+		"most refused":        {func(a *assessment) { a.AcceptedCount, a.RefusedCount = 10, 90 }, api.StateFailing, "90 of 100 requests", true},
 		"disk full":           {func(a *assessment) { a.SpaceProblems = []string{"no space"} }, api.StateFailing, "no space", true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -17,7 +17,12 @@ const (
 	decisionInvalid     = "invalid"
 )
 
+// MetricRecentDecisions lets a status request see refusals without an earlier sample.
+const MetricRecentDecisions = "burst_gateway_recent_decisions"
+
 type metrics struct {
+	creationTime    time.Time
+	recentCounts    map[string]*recentCount
 	decisionSeconds map[string]prometheus.Observer
 }
 
@@ -27,15 +32,21 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Help:    "Time from an event's last byte to the decision on it.",
 		Buckets: []float64{.001, .002, .005, .01, .02, .035, .05, .1, .3, 1},
 	}, []string{"decision"})
-	m := &metrics{decisionSeconds: map[string]prometheus.Observer{}}
+	m := &metrics{creationTime: time.Now(), recentCounts: map[string]*recentCount{}, decisionSeconds: map[string]prometheus.Observer{}}
 	for _, decision := range []string{decisionAccepted, decisionRefused, decisionUnconfirmed, decisionInvalid} {
 		m.decisionSeconds[decision] = histogram.WithLabelValues(decision)
+		recent := new(recentCount)
+		m.recentCounts[decision] = recent
+		promauto.With(registerer).NewGaugeFunc(
+			prometheus.GaugeOpts{Name: MetricRecentDecisions, Help: "Decisions in the last minute.", ConstLabels: prometheus.Labels{"decision": decision}},
+			func() float64 { return float64(recent.countEvents(time.Since(m.creationTime))) })
 	}
 	return m
 }
 
 func (m *metrics) recordDecision(decision string, latency time.Duration) {
 	m.decisionSeconds[decision].Observe(latency.Seconds())
+	m.recentCounts[decision].addEvent(time.Since(m.creationTime))
 }
 
 func getDecision(status wire.InvocationStatus) string {

@@ -44,6 +44,7 @@ export class Chart {
     const lines = this.#series.map(({ getValue }) => intervals.map((interval) => ({ time: interval.time, value: getValue(interval) })));
     const step = roundUpStep(Math.max(0, ...lines.flat().map((point) => point.value)) / gridStepCount);
     const { width, height } = this.#svg.getBoundingClientRect();
+    this.#svg.setAttribute("viewBox", `0 0 ${width} ${height}`); // scales a stale chart to a new width
     const scale = {
       getX: (time) => width - margin.right - ((now - time) / windowSeconds) * (width - margin.left - margin.right),
       getY: (value) => height - margin.bottom - (value / (step * gridStepCount)) * (height - margin.top - margin.bottom),

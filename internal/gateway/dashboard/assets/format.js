@@ -37,10 +37,8 @@ export function formatTime(date) {
 }
 
 export function formatCount(count) {
-  if (count > 0 && count < 0.05) {
-    return "<0.1";
-  }
-  return (count < 10 ? threeDigits : wholeNumber).format(Math.round(count * 10) / 10);
+  const scale = count < 0.1 ? 100 : 10;
+  return (count < 10 ? threeDigits : wholeNumber).format(Math.round(count * scale) / scale);
 }
 
 export function formatBytes(byteCount) {

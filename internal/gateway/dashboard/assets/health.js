@@ -36,7 +36,7 @@ function createRoleItem(role, nodes) {
   const members = nodes.filter((node) => node.roles.includes(role));
   const upCount = members.filter((node) => getNodeState(node) === "up").length;
   const color = upCount === members.length ? "green" : "amber";
-  return createLegendItem(upCount === 0 ? "red" : color, `${capitalize(role)}s`, `${formatCount(upCount)} of ${formatCount(members.length)}`);
+  return createLegendItem(upCount <= (role === "store" ? members.length / 2 : 0) ? "red" : color, `${capitalize(role)}s`, `${formatCount(upCount)} of ${formatCount(members.length)}`);
 }
 
 function createNodeItem(node) {

@@ -25,6 +25,7 @@ function addDifference(sum, current, previous = createInterval()) {
 
 export class History {
   // Each interval has the counters' increases, its end as time and its length as seconds. A gap has no seconds.
+  // Its roles are those of the nodes that were compared.
   intervals = [];
   #previous = null;
   #latencyBounds = [];
@@ -33,10 +34,14 @@ export class History {
   add(overview, time) {
     const sources = new Map([...Object.entries(overview.totals), ...Object.entries(overview.hosts).map(([name, host]) => [`host ${name}`, host])]);
     if (this.#previous) {
-      const interval = { ...createInterval(), time, seconds: 0 };
+      const interval = { ...createInterval(), time, seconds: 0, roles: new Set() };
       if (time - this.#previous.time <= maxIntervalSeconds) {
         interval.seconds = time - this.#previous.time;
         sources.forEach((totals, name) => addDifference(interval, totals, this.#previous.sources.get(name) ?? totals));
+        for (const { name, roles } of overview.status.nodes) {
+          const isCompared = (key) => sources.has(key) && this.#previous.sources.has(key);
+          roles.filter((role) => isCompared(role === "host" ? `host ${name}` : name)).forEach((role) => interval.roles.add(role));
+        }
       }
       this.intervals = [...this.intervals, interval].filter((kept) => kept.time - kept.seconds >= time - windowSeconds);
     }

@@ -10,16 +10,16 @@ const maxStartLatencyMs = 300;
 
 const samples = new History();
 
-const rateOf = (counter) => (interval) => (interval.seconds ? interval[counter] / interval.seconds : null);
+const rateOf = (role, counter) => (interval) => (interval.roles.has(role) ? interval[counter] / interval.seconds : null);
 const latencyAt = (quantile) => (interval) => samples.estimateLatency(interval, quantile);
 const countArrivals = (interval) => interval.accepted + interval.refused + interval.unconfirmed;
 const describeWindow = ({ seconds }) => `in the last ${Math.max(1, Math.round(seconds))} s`;
 
 const charts = [
   new Chart(findElement("arrivals-chart"), formatCount, [
-    { label: "Accepted", color: "green", getValue: rateOf("accepted") },
-    { label: "Refused", color: "amber", getValue: rateOf("refused") },
-    { label: "Unconfirmed", color: "red", getValue: rateOf("unconfirmed") },
+    { label: "Accepted", color: "green", getValue: rateOf("gateway", "accepted") },
+    { label: "Refused", color: "amber", getValue: rateOf("gateway", "refused") },
+    { label: "Unconfirmed", color: "red", getValue: rateOf("gateway", "unconfirmed") },
   ]),
   new Chart(findElement("latency-chart"), formatDuration, [
     { label: "p50", color: "green", getValue: latencyAt(0.5) },
@@ -27,8 +27,8 @@ const charts = [
     { label: "p99", color: "violet", getValue: latencyAt(0.99) },
   ]),
   new Chart(findElement("bytes-chart"), formatBytes, [
-    { label: "From peers", color: "blue", getValue: rateOf("peer_bytes") },
-    { label: "From the origin", color: "amber", getValue: rateOf("origin_bytes") },
+    { label: "From peers", color: "blue", getValue: rateOf("host", "peer_bytes") },
+    { label: "From the origin", color: "amber", getValue: rateOf("store", "origin_bytes") },
   ]),
 ];
 
