@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"net/http"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/common/expfmt"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -53,4 +57,19 @@ func TestScanFillsTheVersionAndLaterCopiesDoNotFault(t *testing.T) {
 	expected := cluster.getHostCounts(t, faultMetric)
 	invokeTable([2]int{0, tableBytes})
 	require.Equal(t, expected, cluster.getHostCounts(t, faultMetric))
+}
+
+func TestGoWorkingSetEndsAtTheHandlersEntry(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := client.Deployment{Function: "entry", Path: t.TempDir()}
+	runCommand(t, exec.Command("go", "build", "-o", filepath.Join(deployment.Path, "bootstrap"), "./testdata/entryfaults"))
+	for _, rawHandler := range []string{"", "1"} {
+		deployment.Runtime, deployment.Env = api.RuntimeProvided, map[string]string{"RAW_HANDLER": rawHandler}
+		deployment.NoPreseed = true
+		require.Less(t, cluster.deploy(t, deployment).WorkingSetBytes, uint64(8<<20), "the deploy must not run the handler")
+		faultCount, err := strconv.Atoi(string(cluster.invoke(t, "entry", "", `{"Seat": 7}`).Body))
+		require.NoError(t, err)
+		t.Logf("RAW_HANDLER=%q: %d faults before the handler", rawHandler, faultCount)
+		require.Less(t, faultCount, 30)
+	}
 }

@@ -70,6 +70,9 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
 	if len(b.spec.WarmupEvents) == 0 {
+		if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided {
+			traces[0] = appendNewPages(traces[0], b.traceGoClient(ctx, volume.Manifest()))
+		}
 		return traces, nil
 	}
 	volume.StartTrace()
@@ -79,6 +82,14 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 		}
 	}
 	return append(traces, volume.StopTrace()), nil
+}
+
+func appendNewPages(pages, further []manifest.Page) []manifest.Page {
+	known := slices.SortedFunc(slices.Values(pages), manifest.ComparePages)
+	return append(pages, slices.DeleteFunc(further, func(page manifest.Page) bool {
+		_, isKnown := slices.BinarySearchFunc(known, page, manifest.ComparePages)
+		return isKnown
+	})...)
 }
 
 // useCopies calls useCopy once for our own bootstraps, which touch the same pages every time. Another
