@@ -187,7 +187,9 @@ type ChunkRequest struct {
 	// Origin only.
 	Report *ReaderReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// A server that lacks the chunk takes the direct route for it instead of going up the tree.
-	Direct        bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
+	Direct bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
+	// No sandbox waits for these bulk chunks, so other bulk chunks go first.
+	Fill          bool `protobuf:"varint,7,opt,name=fill,proto3" json:"fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *ChunkRequest) GetDirect() bool {
 	return false
 }
 
+func (x *ChunkRequest) GetFill() bool {
+	if x != nil {
+		return x.Fill
+	}
+	return false
+}
+
 // ReaderReport tells the origin why the reader has no other source.
 type ReaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -275,9 +284,7 @@ type ReaderReport struct {
 	// The reader has another request for the chunk open, at a store that does not answer.
 	Hedge bool `protobuf:"varint,6,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// The reader has recently asked every possible holder.
-	Searched bool `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
-	// Time since the fleet's caches were dropped; zero if they never were.
-	CacheAgeUs    uint64 `protobuf:"varint,5,opt,name=cache_age_us,json=cacheAgeUs,proto3" json:"cache_age_us,omitempty"`
+	Searched      bool `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,13 +352,6 @@ func (x *ReaderReport) GetSearched() bool {
 		return x.Searched
 	}
 	return false
-}
-
-func (x *ReaderReport) GetCacheAgeUs() uint64 {
-	if x != nil {
-		return x.CacheAgeUs
-	}
-	return 0
 }
 
 type ChunkReply struct {
@@ -437,8 +437,10 @@ type ChunkReplies struct {
 	Replies []*ChunkReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// Asks for a frame in return, even an empty one.
 	NeedsAcknowledgement bool `protobuf:"varint,2,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// All replies are to fill requests.
+	Fill          bool `protobuf:"varint,3,opt,name=fill,proto3" json:"fill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkReplies) Reset() {
@@ -481,6 +483,13 @@ func (x *ChunkReplies) GetReplies() []*ChunkReply {
 func (x *ChunkReplies) GetNeedsAcknowledgement() bool {
 	if x != nil {
 		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
+func (x *ChunkReplies) GetFill() bool {
+	if x != nil {
+		return x.Fill
 	}
 	return false
 }
@@ -962,33 +971,33 @@ const file_delivery_proto_rawDesc = "" +
 	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x1f\n" +
 	"\vbulk_credit\x18\x05 \x01(\x03R\n" +
 	"bulkCredit\x12\x14\n" +
-	"\x05probe\x18\x06 \x01(\bR\x05probe\"\xb2\x01\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probe\"\xc6\x01\n" +
 	"\fChunkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12.\n" +
 	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x12\x16\n" +
-	"\x06direct\x18\x06 \x01(\bR\x06direct\"\xcb\x01\n" +
+	"\x06direct\x18\x06 \x01(\bR\x06direct\x12\x12\n" +
+	"\x04fill\x18\a \x01(\bR\x04fill\"\xaf\x01\n" +
 	"\fReaderReport\x12!\n" +
 	"\flost_holders\x18\x01 \x03(\tR\vlostHolders\x12%\n" +
 	"\x0esilent_holders\x18\x02 \x03(\tR\rsilentHolders\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\x12\x14\n" +
 	"\x05hedge\x18\x06 \x01(\bR\x05hedge\x12\x1a\n" +
-	"\bsearched\x18\x04 \x01(\bR\bsearched\x12 \n" +
-	"\fcache_age_us\x18\x05 \x01(\x04R\n" +
-	"cacheAgeUs\"\x95\x01\n" +
+	"\bsearched\x18\x04 \x01(\bR\bsearchedJ\x04\b\x05\x10\x06\"\x95\x01\n" +
 	"\n" +
 	"ChunkReply\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.burst.v1.ChunkStatusR\x06status\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"s\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\"\x87\x01\n" +
 	"\fChunkReplies\x12.\n" +
 	"\areplies\x18\x01 \x03(\v2\x14.burst.v1.ChunkReplyR\areplies\x123\n" +
-	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\"\xb4\x01\n" +
+	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\x12\x12\n" +
+	"\x04fill\x18\x03 \x01(\bR\x04fill\"\xb4\x01\n" +
 	"\n" +
 	"ChunkClaim\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +

@@ -73,6 +73,17 @@ func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
 	})
 }
 
+func TestFillRepliesGoLastAndInTheirOwnMessage(t *testing.T) {
+	chunks, version := chunktest.GenerateSet(1, 3, 100), make([]byte, chunk.HashSize)
+	current, messages := (&Server{Handle: serveChunks(chunks)}).newSession(true), make(recorder, 2)
+	current.sendNext = func() { messages <- current.loadReplies(maxBatchBytes) }
+	require.NoError(t, current.handleMessage(&wire.ChunkRequests{Requests: []*wire.ChunkRequest{
+		{Version: version, Hashes: chunk.JoinHashes(chunks.Hashes[:2]), Fill: true}, {Version: version, Hashes: chunks.Hashes[2][:]},
+	}}))
+	require.Equal(t, chunks.Stored[2], (<-messages)[0].Stored)
+	require.Len(t, <-messages, 2)
+}
+
 func TestFaultOvertakesItsBulkRequest(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 1, 100)
 	requests := make(chan Request, 2)

@@ -42,7 +42,9 @@ type Query struct {
 	Level         uint32
 	IsBulk        bool
 	IsDirect      bool
-	Report        *wire.ReaderReport
+	// IsFill marks a bulk request that no sandbox waits for. Other bulk requests go first, on both nodes.
+	IsFill bool
+	Report *wire.ReaderReport
 	// Flow names a group of bulk requests. Groups take turns, and those of one group are sent in order.
 	Flow uint64
 }
@@ -150,6 +152,16 @@ func (p *Peer) RepeatAsFault(hash chunk.Hash) {
 	p.fault.addLocked(repeated)
 }
 
+// ClearFill moves a fill request ahead of the others, unless the window has released it already.
+func (p *Peer) ClearFill(hash chunk.Hash) {
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	if queued := p.bulk.queries[hash]; queued != nil && !queued.isReleased {
+		queued.IsFill = false
+		p.bulk.addLocked(queued.Query)
+	}
+}
+
 // Cancel ends an open request without a reply.
 func (p *Peer) Cancel(hash chunk.Hash) {
 	p.client.mu.Lock()
@@ -200,10 +212,14 @@ func (p *Peer) receiveReplies(ctx context.Context, from *lane) error {
 		if err != nil {
 			return err
 		}
-		if err := p.verifyReplies(message.Replies); err != nil {
+		runFillWork(message.Fill, func() {
+			if err = p.verifyReplies(message.Replies); err == nil {
+				p.handleMessage(from, message, roundTrip)
+			}
+		})
+		if err != nil {
 			return err
 		}
-		p.handleMessage(from, message, roundTrip)
 	}
 }
 

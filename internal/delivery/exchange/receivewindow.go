@@ -21,6 +21,7 @@ const (
 //
 // A server that lacks a chunk requests it at a lower level, so a request waits only for those of its own
 // and lower levels. Otherwise two hosts could fill their windows with requests that wait for each other.
+// Fill requests wait for all others, and no other waits for them.
 type receiveWindow struct {
 	window
 	meanChunkBytes float64
@@ -30,26 +31,32 @@ type receiveWindow struct {
 	timer  *time.Timer
 }
 
-// flow holds the queued requests that share a Query.Flow and a level.
+// flow holds queued requests that are sent in order.
 type flow struct {
-	id     uint64
-	level  uint32
+	flowKey
 	peers  []*Peer
 	queues map[*Peer][]*openQuery
+}
+
+type flowKey struct {
+	id     uint64
+	level  uint32
+	isFill bool
 }
 
 // receiveLease is the share of the window of one batch.
 type receiveLease struct {
 	startTime time.Time
-	level     uint32
+	flowKey
 	openCount int
 }
 
 func (w *receiveWindow) enqueue(peer *Peer, query *openQuery) {
-	index := slices.IndexFunc(w.flows, func(queued *flow) bool { return queued.id == query.Flow && queued.level == query.Level })
+	key := flowKey{id: query.Flow, level: query.Level, isFill: query.IsFill}
+	index := slices.IndexFunc(w.flows, func(queued *flow) bool { return queued.flowKey == key })
 	if index < 0 {
 		index = 0
-		w.flows = slices.Insert(w.flows, 0, &flow{id: query.Flow, level: query.Level, queues: map[*Peer][]*openQuery{}})
+		w.flows = slices.Insert(w.flows, 0, &flow{flowKey: key, queues: map[*Peer][]*openQuery{}})
 	}
 	target := w.flows[index]
 	if target.queues[peer] == nil {
@@ -66,7 +73,7 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 		return lease.openCount == 0 || now.Sub(lease.startTime) >= leaseDuration
 	})
 	for len(w.flows) > 0 {
-		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.level) })
+		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.flowKey) })
 		if index < 0 {
 			w.round.isLimiting = true
 			return w.leases[0].startTime.Add(leaseDuration).Sub(now)
@@ -82,10 +89,10 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 
 func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkBytes), minChunkBytes) }
 
-func (w *receiveWindow) hasRoom(level uint32) bool {
+func (w *receiveWindow) hasRoom(key flowKey) bool {
 	openCount := 0
 	for _, lease := range w.leases {
-		if lease.level <= level {
+		if lease.level <= key.level && (key.isFill || !lease.isFill) {
 			openCount += lease.openCount
 		}
 	}
@@ -94,7 +101,7 @@ func (w *receiveWindow) hasRoom(level uint32) bool {
 
 func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
-	queue, lease := from.queues[peer], &receiveLease{startTime: now, level: from.level}
+	queue, lease := from.queues[peer], &receiveLease{startTime: now, flowKey: from.flowKey}
 	// A remainder of up to half a batch is not worth a message of its own.
 	count := w.getBatchBytes()/w.estimateChunkBytes() + 1
 	if len(queue) <= count+count/2 {

@@ -3,12 +3,14 @@ package exchange
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/transport"
 )
 
-// sendWindow admits a server's bulk messages, in order of arrival, as fast as its link carries them.
+// sendWindow admits a server's bulk messages, as fast as its link carries them. They go in order of
+// arrival, except that those with only fill replies go last.
 //
 // The link is first in, first out, so a frame from any reader acknowledges all messages that were sent,
 // to any reader, before the one that it echoes. Few messages need an acknowledgement of their own, and a
@@ -17,7 +19,7 @@ type sendWindow struct {
 	mu sync.Mutex
 	window
 	leases  []*sendLease // oldest first
-	waiters []chan *sendLease
+	waiters []sendWaiter
 	timer   *time.Timer
 	// unmarkedBytes were sent after the last message that asked for an acknowledgement.
 	unmarkedBytes int
@@ -30,11 +32,17 @@ type sendLease struct {
 	byteCount int
 }
 
+type sendWaiter struct {
+	// isUrgent may become true during the wait.
+	isUrgent *atomic.Bool
+	granted  chan *sendLease
+}
+
 // acquire waits for room, and returns the size that the message should have.
-func (w *sendWindow) acquire() (lease *sendLease, batchBytes int) {
+func (w *sendWindow) acquire(isUrgent *atomic.Bool) (lease *sendLease, batchBytes int) {
 	granted := make(chan *sendLease, 1)
 	w.mu.Lock()
-	w.waiters = append(w.waiters, granted)
+	w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
 	w.admitLocked(time.Now())
 	w.mu.Unlock()
 	lease = <-granted
@@ -97,12 +105,14 @@ func (w *sendWindow) sumLeasesLocked(now time.Time) (usedBytes int, expiryTime t
 
 func (w *sendWindow) admitLocked(now time.Time) {
 	usedBytes, expiryTime := w.sumLeasesLocked(now)
-	for ; len(w.waiters) > 0 && usedBytes < w.limitBytes; w.waiters = w.waiters[1:] {
+	for len(w.waiters) > 0 && usedBytes < w.limitBytes {
 		share := (w.limitBytes - usedBytes) / len(w.waiters)
 		lease := &sendLease{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
 		w.leases = append(w.leases, lease)
 		usedBytes += lease.byteCount
-		w.waiters[0] <- lease
+		index := max(slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.isUrgent.Load() }), 0)
+		w.waiters[index].granted <- lease
+		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}
 	if len(w.waiters) > 0 {
 		resetTimer(&w.timer, expiryTime.Sub(now), w.expireLeases)

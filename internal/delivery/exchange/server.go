@@ -9,6 +9,7 @@ package exchange
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -39,9 +40,9 @@ type Server struct {
 	// LoadConcurrency is the number of load functions that run at once for a connection. Above one, they
 	// are taken to be slow, and each reply is sent as soon as it is loaded.
 	LoadConcurrency int
-	// LoadsFaultsInline lets the goroutine that has read a fault load and send its reply. The reader's
-	// probes wait meanwhile, so a slow load makes the server Silent.
-	LoadsFaultsInline bool
+	// HasFastLoads is set if load functions wait for nothing but the local disk. The goroutine that has read
+	// a fault then loads and sends its reply, while the reader's probes wait, and fill loads use runFillWork.
+	HasFastLoads bool
 
 	endpoint *transport.Endpoint
 	window   sendWindow
@@ -56,6 +57,7 @@ type Request struct {
 	IsBulk bool
 	// IsDirect asks for the route with the fewest hops.
 	IsDirect bool
+	IsFill   bool
 	Report   *wire.ReaderReport
 
 	session *session
@@ -77,7 +79,7 @@ func (s *Server) Register(endpoint *transport.Endpoint, service Service) {
 func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 	current := s.newSession(isBulk)
 	defer current.close()
-	current.isInline = s.LoadsFaultsInline && !isBulk
+	current.isInline = s.HasFastLoads && !isBulk
 	current.sendNext = func() {
 		if message := s.loadMessage(current); len(message.Replies) > 0 || message.NeedsAcknowledgement {
 			_ = conn.Send(message)
@@ -108,13 +110,29 @@ func (s *Server) loadMessage(from *session) *wire.ChunkReplies {
 		message.Replies = from.loadReplies(0)
 	}
 	if from.isBulk {
-		lease, batchBytes := s.window.acquire()
+		lease, batchBytes := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
-			message.Replies = from.loadReplies(batchBytes)
+			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
+				message.Fill = !from.isUrgent.Load()
+				message.Replies = from.loadReplies(batchBytes)
+			})
 		}
 		message.NeedsAcknowledgement = s.window.commit(lease, sumStoredBytes(message.Replies))
 	}
 	return message
+}
+
+// fillSlots leaves half of the scheduler's processors free of fill work. The Go runtime polls the network only
+// on an idle processor, or every 10 ms, so a fault would otherwise wait for every fill message that has arrived.
+var fillSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+// runFillWork calls work, which must not wait for another node, within the share of fills if isFill is set.
+func runFillWork(isFill bool, work func()) {
+	if isFill {
+		fillSlots <- struct{}{}
+		defer func() { <-fillSlots }()
+	}
+	work()
 }
 
 func sumStoredBytes(replies []*wire.ChunkReply) (byteCount int) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -17,9 +18,10 @@ const (
 	// maxBatchCount bounds the replies of one message, however small their chunks are.
 	maxBatchCount = 256
 	// While other bulk requests still wait for their chunks, fewer than minBatchCount replies, about 80 kB,
-	// wait up to lingerDelay for them.
-	minBatchCount = 16
-	lingerDelay   = 10 * time.Millisecond
+	// wait up to lingerDelay for them, or fillLingerDelay if all are fill replies.
+	minBatchCount   = 16
+	lingerDelay     = 2 * time.Millisecond
+	fillLingerDelay = 20 * time.Millisecond
 )
 
 // session is the server's state of one connection.
@@ -31,11 +33,14 @@ type session struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	reader   string
+	// isUrgent is set while ready holds a request that is not a fill.
+	isUrgent atomic.Bool
 
 	mu      sync.Mutex
 	pending map[chunk.Hash]*pendingRequest
-	// ready may include requests that were cancelled since.
+	// ready may include requests that were cancelled since. Its first urgentCount requests are not fills.
 	ready       []*pendingRequest
+	urgentCount int
 	senderCount int
 	// isHandling holds replies back until the server has seen all requests of a message.
 	isHandling  bool
@@ -60,7 +65,7 @@ func (s *session) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.pending)
-	s.ready = nil
+	s.ready, s.urgentCount = nil, 0
 }
 
 // Enqueue schedules the reply. It does nothing if the request has been answered or cancelled.
@@ -70,9 +75,19 @@ func (r Request) Enqueue(load Load) {
 	defer s.mu.Unlock()
 	if pending := s.pending[r.Hash]; pending != nil {
 		pending.load = load
-		s.ready = append(s.ready, pending)
+		if pending.IsFill {
+			s.ready = append(s.ready, pending)
+		} else {
+			s.ready = slices.Insert(s.ready, s.urgentCount, pending)
+			s.setUrgentCountLocked(s.urgentCount + 1)
+		}
 		s.startSendersLocked()
 	}
+}
+
+func (s *session) setUrgentCountLocked(count int) {
+	s.urgentCount = count
+	s.isUrgent.Store(count > 0)
 }
 
 // IsPending reports whether the reader still waits for the reply.
@@ -132,7 +147,7 @@ func (s *session) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
 		for _, hash := range hashes {
 			request := Request{
 				Hash: hash, Version: version, Reader: s.reader, Level: group.Level,
-				IsBulk: s.isBulk, IsDirect: group.Direct, Report: group.Report, session: s,
+				IsBulk: s.isBulk, IsDirect: group.Direct, IsFill: group.Fill && s.isBulk, Report: group.Report, session: s,
 			}
 			s.pending[hash] = &pendingRequest{Request: request}
 			requests = append(requests, request)
@@ -168,15 +183,22 @@ func (s *session) isMessageDueLocked() bool {
 		return false
 	case !s.isBulk || s.server.LoadConcurrency > 1 || len(s.ready) >= min(minBatchCount, len(s.pending)):
 		return true
-	case s.lingerDeadline.IsZero():
-		s.lingerDeadline = time.Now().Add(lingerDelay)
-		resetTimer(&s.lingerTimer, lingerDelay, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.startSendersLocked()
-		})
 	}
-	return !time.Now().Before(s.lingerDeadline)
+	now, delay := time.Now(), fillLingerDelay
+	if s.urgentCount > 0 {
+		delay = lingerDelay
+	}
+	if s.lingerDeadline.IsZero() || s.lingerDeadline.Sub(now) > delay {
+		s.lingerDeadline = now.Add(delay)
+		resetTimer(&s.lingerTimer, delay, s.startSenders)
+	}
+	return !now.Before(s.lingerDeadline)
+}
+
+func (s *session) startSenders() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startSendersLocked()
 }
 
 func (s *session) sendReady() {
@@ -191,12 +213,15 @@ func (s *session) sendReady() {
 }
 
 // loadReplies loads ready replies until they hold more than byteLimit bytes, or one if that is zero.
+// Fill replies do not join a message that has others, which they would delay.
 func (s *session) loadReplies(byteLimit int) (replies []*wire.ChunkReply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for byteCount := 0; len(s.ready) > 0 && len(replies) < maxBatchCount; {
+	isUrgent := s.urgentCount > 0
+	for byteCount := 0; len(s.ready) > 0 && (!isUrgent || s.urgentCount > 0) && len(replies) < maxBatchCount; {
 		pending := s.ready[0]
 		s.ready[0], s.ready = nil, s.ready[1:]
+		s.setUrgentCountLocked(max(s.urgentCount-1, 0))
 		load := pending.load
 		if load == nil || s.pending[pending.Hash] != pending {
 			continue

@@ -13,7 +13,7 @@ const (
 
 	initialWindowBytes = 128 << 10
 	minWindowBytes     = 32 << 10
-	maxWindowBytes     = 4 << 20
+	maxWindowBytes     = 2 << 20
 	// A window is used in about batchesPerWindow messages, so that the link stays busy while one is replaced.
 	batchesPerWindow = 4
 	maxBatchBytes    = 256 << 10

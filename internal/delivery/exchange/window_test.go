@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestLaterAcknowledgementReleasesADeadReadersMessage(t *testing.T) {
 	w.roundTrip = time.Hour // No lease expires.
 	var leases [2]*sendLease
 	for index := range leases {
-		leases[index], _ = w.acquire()
+		leases[index], _ = w.acquire(new(atomic.Bool))
 		require.True(t, w.commit(leases[index], initialWindowBytes/2))
 	}
 	w.acknowledge(transport.RoundTrip{SendTime: leases[1].sendTime})
@@ -103,23 +104,24 @@ func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
 	w := sendWindow{window: newWindow()}
 	startTime := time.Now()
 	for range 3 {
-		lease, _ := w.acquire()
+		lease, _ := w.acquire(new(atomic.Bool))
 		w.commit(lease, initialWindowBytes)
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), 2*minLeaseDuration)
 }
 
 // queueFlow queues count bulk requests at a peer that never connects.
-func queueFlow(client *Client, flow uint64, level uint32, count int) *Peer {
+func queueFlow(client *Client, query Query, count int) *Peer {
 	peer := &Peer{client: client}
 	peer.fault, peer.bulk = lane{peer: peer}, lane{peer: peer, isBulk: true}
 	for index := range count {
-		peer.Send(Query{Hash: chunk.Hash{byte(index), byte(index >> 8)}, IsBulk: true, Flow: flow, Level: level})
+		query.Hash, query.IsBulk = chunk.Hash{byte(index), byte(index >> 8)}, true
+		peer.Send(query)
 	}
 	return peer
 }
 
-func TestReceiveWindowIsSharedByFlowsAndYieldsToLowerLevels(t *testing.T) {
+func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 	client, now := NewClient(ClientConfig{Congestion: new(Congestion), Listener: make(recorder)}), time.Now()
 	release := func(now time.Time, peers ...*Peer) (counts []int) {
 		client.mu.Lock()
@@ -130,11 +132,12 @@ func TestReceiveWindowIsSharedByFlowsAndYieldsToLowerLevels(t *testing.T) {
 		}
 		return counts
 	}
-	fill := queueFlow(client, 1, 2, 1000)
+	fill := queueFlow(client, Query{Flow: 1, Level: 2, IsFill: true}, 1000)
 	windowCount := release(now, fill)[0]
 	require.InDelta(t, initialWindowBytes, windowCount*initialChunkBytes, initialWindowBytes/2)
 
-	workingSet, relay := queueFlow(client, 2, 2, 1000), queueFlow(client, 0, 1, 2)
-	require.Equal(t, []int{windowCount, 0, 2}, release(now, fill, workingSet, relay))
-	require.Equal(t, []int{windowCount * 3 / 2, windowCount / 2}, release(now.Add(minLeaseDuration), fill, workingSet))
+	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, IsFill: true}, 1000), queueFlow(client, Query{Level: 1, IsFill: true}, 2)
+	workingSet := queueFlow(client, Query{Flow: 3, Level: 2}, 10)
+	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
+	require.Equal(t, []int{windowCount * 3 / 2, windowCount / 2}, release(now.Add(minLeaseDuration), fill, otherFill))
 }

@@ -20,7 +20,7 @@ const (
 // mode selects the priority and the route of a fetch.
 type mode struct {
 	isBulk, isDirect bool
-	// isFill marks a chunk that is fetched only into the cache.
+	// isFill marks a chunk that no sandbox waits for.
 	isFill bool
 	// flow identifies a subscription, for its share of the bulk window. It is zero for other hosts' requests.
 	flow uint64
@@ -85,7 +85,7 @@ func (c *fetch) hasWorkingSource(now time.Time) bool {
 
 // send opens a request, which replaces any other to the same peer.
 func (c *fetch) send(opened attempt, report *wire.ReaderReport) bool {
-	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, Report: report, Flow: c.flow}
+	query := exchange.Query{Hash: c.hash, Version: c.version, Level: opened.level, IsBulk: c.isBulk, IsDirect: c.isDirect, IsFill: c.isFill, Report: report, Flow: c.flow}
 	if !opened.peer.Send(query) {
 		return false
 	}

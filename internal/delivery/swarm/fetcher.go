@@ -80,12 +80,14 @@ func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
 		current.level = min(current.level, joining.level)
 	}
 	current.waiters = append(current.waiters, joining)
-	if current.isBulk && !joining.isBulk {
-		current.isBulk = false
-		for _, open := range current.attempts {
+	for _, open := range current.attempts {
+		if current.isBulk && !joining.isBulk {
 			open.peer.RepeatAsFault(hash)
+		} else if current.isFill && !joining.isFill {
+			open.peer.ClearFill(hash)
 		}
 	}
+	current.isBulk, current.isFill = current.isBulk && joining.isBulk, current.isFill && joining.isFill
 	f.advanceLocked(current)
 	return true
 }

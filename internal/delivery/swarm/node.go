@@ -87,7 +87,7 @@ func New(config Config) (*Node, error) {
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}
-	service.exchange = exchange.Server{Handle: service.handleRequests, LoadsFaultsInline: true}
+	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
 	wire.RegisterSwarmServer(config.Endpoint, service)
 	wire.RegisterRetentionServer(config.Endpoint, retentionServer{node: n})

@@ -81,13 +81,17 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 // Subscribe fetches chunks in bulk. It requests them in the given order, a bounded number ahead of deliver,
 // and takes turns with other subscriptions. It calls deliver on the caller's goroutine, once for each index,
 // in the order of arrival. The bytes are verified and must not be modified. A slow deliver does not delay
-// forwarding to other hosts, and a nil one fetches only into the cache.
+// forwarding to other hosts, and a nil one fetches only into the cache, behind all other reads.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
+	return n.subscribe(ctx, version, hashes, deliver == nil, deliver)
+}
+
+func (n *Node) subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, isFill bool, deliver func(index int, stored []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &subscription{
 		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
-		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), isFill: deliver == nil, flow: n.subscriptionCount.Add(1)},
+		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), isFill: isFill, flow: n.subscriptionCount.Add(1)},
 	}
 	for current.nextIndex < len(hashes) || current.pendingCount > 0 {
 		step := current.receiveChunk

@@ -90,7 +90,7 @@ func (n *Node) requestHold(ctx context.Context, address string, version chunk.Ha
 
 func (n *Node) holdChunks(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
 	missing := slices.DeleteFunc(slices.Clone(hashes), n.cache.MarkOwned)
-	return n.Subscribe(ctx, version, missing, func(index int, _ []byte) { n.cache.MarkOwned(missing[index]) })
+	return n.subscribe(ctx, version, missing, true, func(index int, _ []byte) { n.cache.MarkOwned(missing[index]) })
 }
 
 // getCacheClassLocked returns the class of a chunk that has arrived. The host keeps it as its owner also if

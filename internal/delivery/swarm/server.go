@@ -38,7 +38,7 @@ func (s *server) handleRequestLocked(request exchange.Request) {
 			return s.buildReply(stored)
 		})
 	}
-	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect}, isPending: request.IsPending, finish: finish}
+	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
 	if s.fetcher.joinLocked(request.Version, request.Hash, joining) {
 		if !request.IsBulk && request.Level != tree.OriginLevel {
 			s.fetcher.metrics.forwardedFaults.Inc()

@@ -160,6 +160,45 @@ func measureLinkQueue(b *testing.B, byteCount int64, call func() error, transfer
 	b.ReportMetric(getQuantile(milliseconds, 0.99), "call-p99-ms")
 }
 
+// BenchmarkReadsDuringFill times one host's faults and working sets while it fills its cache with another
+// version. Run it with -benchtime 1x, and with -cpu 2 to saturate the processors.
+func BenchmarkReadsDuringFill(b *testing.B) {
+	const workingSetCount = 200
+	f := startFleet(b, fleetConfig{hostCount: *benchmarkHostCount, linkBitsPerSecond: *benchmarkLinkMbit * 1e6})
+	f.runReads(f.hosts, f.deploy(0, 1024, 100), fillCache)
+	filled, read, host := f.deploy(1, 40_000, heapChunkBytes), f.deploy(2, 20_000, heapChunkBytes), f.hosts[0]
+	for _, deployed := range []version{filled, read} {
+		require.NoError(b, host.Retain(b.Context(), deployed.id, deployed.Hashes))
+	}
+	time.Sleep(time.Second) // lets the owners write their caches
+	var faultTimes, workingSetTimes []float64
+	measure := func(milliseconds *[]float64, run func() error) {
+		startTime := time.Now()
+		require.NoError(b, run())
+		*milliseconds = append(*milliseconds, time.Since(startTime).Seconds()*1e3)
+	}
+	fillResult, startTime := make(chan error, 1), time.Now()
+	go func() { fillResult <- host.Subscribe(b.Context(), filled.id, filled.Hashes, nil) }()
+	for hashes := range slices.Chunk(slices.DeleteFunc(read.Hashes, host.HasChunk), workingSetCount+20) {
+		if len(fillResult) > 0 || len(hashes) < workingSetCount {
+			break
+		}
+		measure(&workingSetTimes, func() error {
+			return host.Subscribe(b.Context(), read.id, hashes[:workingSetCount], func(int, []byte) {})
+		})
+		for _, hash := range hashes[workingSetCount:] {
+			time.Sleep(time.Millisecond)
+			measure(&faultTimes, func() error { _, err := host.Source(read.id).Get(b.Context(), hash); return err })
+		}
+	}
+	require.NoError(b, <-fillResult)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(filled.StoredBytes)/1e6/time.Since(startTime).Seconds(), "fill-MB/s")
+	b.ReportMetric(getQuantile(faultTimes, 0.5), "fault-p50-ms")
+	b.ReportMetric(getQuantile(faultTimes, 0.99), "fault-p99-ms")
+	b.ReportMetric(getQuantile(workingSetTimes, 0.5), "1MB-p50-ms")
+}
+
 // startTCPProbe returns a function that sends a small request and reads a reply of the size of a chunk.
 func startTCPProbe(b *testing.B) func() {
 	const requestBytes = 100
