@@ -12,6 +12,35 @@ paths:
   /v1/functions/{function}/invocations:
     parameters:
       - $ref: "#/components/parameters/Function"
+    get:
+      operationId: listInvocations
+      summary: List invocations by arrival, newest first
+      parameters:
+        - {name: failed, in: query, schema: {type: boolean, default: false}}
+        - {name: since, in: query, description: The greatest time since arrival., schema: {type: string, examples: [10m]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
+      responses:
+        "200":
+          description: One page. The last has no next_cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next_cursor: {type: string}
+                  invocations:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {$ref: "#/components/schemas/InvocationID"}
+                        time: {type: string, format: date-time}
+                        version: {$ref: "#/components/schemas/VersionID"}
+                        state: {enum: [unfinished, succeeded, failed]}
+                        error_type: {type: string}
+        "503": {$ref: "#/components/responses/Refused"}
+        "4XX": {$ref: "#/components/responses/Problem"}
     post:
       operationId: submitInvocation
       summary: Submit an event

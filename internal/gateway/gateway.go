@@ -65,6 +65,7 @@ func Mount(mux *http.ServeMux, config Config) (run func(context.Context) error) 
 		handle     problem.HandlerFunc
 	}{
 		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
+		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, g.listInvocations},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, g.getLogs},
 		{"GET /v1/functions", auth.Administer, g.listVersions},

@@ -188,6 +188,8 @@ type ReleaseRequest struct {
 	Event         []byte   `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
 	Attempt       uint32   `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	ClientContext string   `protobuf:"bytes,8,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
+	// The value of Lambda-Runtime-Trace-Id.
+	TraceId       string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *ReleaseRequest) GetAttempt() uint32 {
 func (x *ReleaseRequest) GetClientContext() string {
 	if x != nil {
 		return x.ClientContext
+	}
+	return ""
+}
+
+func (x *ReleaseRequest) GetTraceId() string {
+	if x != nil {
+		return x.TraceId
 	}
 	return ""
 }
@@ -705,7 +714,7 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x91\x02\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xac\x02\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -715,7 +724,8 @@ const file_host_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
 	"\x05event\x18\x06 \x01(\fR\x05event\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12%\n" +
-	"\x0eclient_context\x18\b \x01(\tR\rclientContext\"j\n" +
+	"\x0eclient_context\x18\b \x01(\tR\rclientContext\x12\x19\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\"j\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\x89\x02\n" +

@@ -156,6 +156,8 @@ type SubmitRequest struct {
 	OfferedEventBytes uint32 `protobuf:"varint,10,opt,name=offered_event_bytes,json=offeredEventBytes,proto3" json:"offered_event_bytes,omitempty"`
 	// The caller reads a large result's body with ReadResultPart.
 	AcceptsBodyReference bool `protobuf:"varint,11,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
+	// The request's X-Amzn-Trace-Id.
+	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// The answer is UNKNOWN_FUNCTION if the current version does not serve this kind. A store of cluster
 	// version 1 ignores it, so a gateway sets it only after GetFunctionURL has returned a URL.
 	CallerKind CallerKind `protobuf:"varint,20,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
@@ -270,6 +272,13 @@ func (x *SubmitRequest) GetAcceptsBodyReference() bool {
 		return x.AcceptsBodyReference
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetTraceId() string {
+	if x != nil {
+		return x.TraceId
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetCallerKind() CallerKind {
@@ -730,6 +739,221 @@ func (x *StoreSpace) GetMarginBytes() int64 {
 	return 0
 }
 
+type ListInvocationsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function   string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	OnlyFailed bool                   `protobuf:"varint,3,opt,name=only_failed,json=onlyFailed,proto3" json:"only_failed,omitempty"`
+	// The earliest arrival to list.
+	SinceUnixNs int64 `protobuf:"varint,4,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
+	// The last entry of the previous page.
+	After         *InvocationSummary `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32             `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInvocationsRequest) Reset() {
+	*x = ListInvocationsRequest{}
+	mi := &file_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInvocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInvocationsRequest) ProtoMessage() {}
+
+func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInvocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListInvocationsRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListInvocationsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListInvocationsRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *ListInvocationsRequest) GetOnlyFailed() bool {
+	if x != nil {
+		return x.OnlyFailed
+	}
+	return false
+}
+
+func (x *ListInvocationsRequest) GetSinceUnixNs() int64 {
+	if x != nil {
+		return x.SinceUnixNs
+	}
+	return 0
+}
+
+func (x *ListInvocationsRequest) GetAfter() *InvocationSummary {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListInvocationsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type InvocationList struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Summaries          []*InvocationSummary   `protobuf:"bytes,1,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	IsFunctionDeployed bool                   `protobuf:"varint,2,opt,name=is_function_deployed,json=isFunctionDeployed,proto3" json:"is_function_deployed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *InvocationList) Reset() {
+	*x = InvocationList{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvocationList) ProtoMessage() {}
+
+func (x *InvocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvocationList.ProtoReflect.Descriptor instead.
+func (*InvocationList) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *InvocationList) GetSummaries() []*InvocationSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *InvocationList) GetIsFunctionDeployed() bool {
+	if x != nil {
+		return x.IsFunctionDeployed
+	}
+	return false
+}
+
+// InvocationSummary is also stored in a shard's state.
+type InvocationSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InvocationId  string                 `protobuf:"bytes,1,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	ArrivalUnixNs int64                  `protobuf:"varint,2,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	Manifest      []byte                 `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	FunctionError string                 `protobuf:"bytes,4,opt,name=function_error,json=functionError,proto3" json:"function_error,omitempty"`
+	IsUnfinished  bool                   `protobuf:"varint,5,opt,name=is_unfinished,json=isUnfinished,proto3" json:"is_unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvocationSummary) Reset() {
+	*x = InvocationSummary{}
+	mi := &file_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvocationSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvocationSummary) ProtoMessage() {}
+
+func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvocationSummary.ProtoReflect.Descriptor instead.
+func (*InvocationSummary) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InvocationSummary) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *InvocationSummary) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
+func (x *InvocationSummary) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *InvocationSummary) GetFunctionError() string {
+	if x != nil {
+		return x.FunctionError
+	}
+	return ""
+}
+
+func (x *InvocationSummary) GetIsUnfinished() bool {
+	if x != nil {
+		return x.IsUnfinished
+	}
+	return false
+}
+
 type ActivityReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WindowMs      uint32                 `protobuf:"varint,1,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
@@ -740,7 +964,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +976,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +989,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ActivityReport) GetWindowMs() uint32 {
@@ -798,7 +1022,7 @@ type FunctionActivity struct {
 
 func (x *FunctionActivity) Reset() {
 	*x = FunctionActivity{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1034,7 @@ func (x *FunctionActivity) String() string {
 func (*FunctionActivity) ProtoMessage() {}
 
 func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1047,7 @@ func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionActivity.ProtoReflect.Descriptor instead.
 func (*FunctionActivity) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FunctionActivity) GetFunction() string {
@@ -887,7 +1111,7 @@ type InvocationState struct {
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1123,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1136,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -985,7 +1209,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1221,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1234,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompleteRequest) GetRun() *RunID {
@@ -1052,7 +1276,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1288,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1301,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1110,7 +1334,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1346,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1359,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1165,7 +1389,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1401,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1414,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1263,7 +1487,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1499,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1512,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1334,7 +1558,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1570,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1583,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1407,7 +1631,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1643,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1656,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -1452,7 +1676,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1688,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1701,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -1506,7 +1730,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1742,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1755,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -1571,13 +1795,15 @@ type LedgerRecord struct {
 	Slot *LedgerSlot `protobuf:"bytes,10,opt,name=slot,proto3" json:"slot,omitempty"`
 	// When the handler of an earlier attempt first received the event; zero if none is known to have.
 	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since cluster version 2.
+	TraceId       string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1815,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1828,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -1682,6 +1908,13 @@ func (x *LedgerRecord) GetFirstStartedUnixNs() int64 {
 	return 0
 }
 
+func (x *LedgerRecord) GetTraceId() string {
+	if x != nil {
+		return x.TraceId
+	}
+	return ""
+}
+
 // LedgerResult is a completed invocation.
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1693,7 +1926,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1938,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1951,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -1746,7 +1979,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1991,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +2004,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -1798,7 +2031,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2043,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2056,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -1852,7 +2085,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2097,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2110,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2010,7 +2243,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2255,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2268,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2081,7 +2314,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2326,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2339,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2151,7 +2384,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2396,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2409,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2211,7 +2444,7 @@ type LedgerCommand_Complete struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	// Store a large body in parts, and count the result's bytes. Since cluster version 2.
+	// Store a large body in parts, index the result for listing, and count its bytes. Since cluster version 2.
 	UseParts      bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2219,7 +2452,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2464,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2477,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2279,7 +2512,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2524,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2537,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2331,7 +2564,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2576,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2589,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2384,7 +2617,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2629,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2642,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{27, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -2430,7 +2663,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\xfd\x03\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\x98\x04\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2443,7 +2676,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\x12.\n" +
 	"\x13offered_event_bytes\x18\n" +
 	" \x01(\rR\x11offeredEventBytes\x124\n" +
-	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\x125\n" +
+	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\x12\x19\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\x125\n" +
 	"\vcaller_kind\x18\x14 \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
 	"callerKind\x12!\n" +
 	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\"I\n" +
@@ -2486,7 +2720,24 @@ const file_ledger_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
-	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"g\n" +
+	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"\xd8\x01\n" +
+	"\x16ListInvocationsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1f\n" +
+	"\vonly_failed\x18\x03 \x01(\bR\n" +
+	"onlyFailed\x12\"\n" +
+	"\rsince_unix_ns\x18\x04 \x01(\x03R\vsinceUnixNs\x121\n" +
+	"\x05after\x18\x05 \x01(\v2\x1b.burst.v1.InvocationSummaryR\x05after\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\"}\n" +
+	"\x0eInvocationList\x129\n" +
+	"\tsummaries\x18\x01 \x03(\v2\x1b.burst.v1.InvocationSummaryR\tsummaries\x120\n" +
+	"\x14is_function_deployed\x18\x02 \x01(\bR\x12isFunctionDeployed\"\xc8\x01\n" +
+	"\x11InvocationSummary\x12#\n" +
+	"\rinvocation_id\x18\x01 \x01(\tR\finvocationId\x12&\n" +
+	"\x0farrival_unix_ns\x18\x02 \x01(\x03R\rarrivalUnixNs\x12\x1a\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12%\n" +
+	"\x0efunction_error\x18\x04 \x01(\tR\rfunctionError\x12#\n" +
+	"\ris_unfinished\x18\x05 \x01(\bR\fisUnfinished\"g\n" +
 	"\x0eActivityReport\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x128\n" +
 	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xf8\x01\n" +
@@ -2555,7 +2806,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xa2\x03\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xbd\x03\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -2572,7 +2823,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12(\n" +
 	"\x04slot\x18\n" +
 	" \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x121\n" +
-	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\"^\n" +
+	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\x12\x19\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -2636,10 +2888,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
 	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
-	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\xcf\x05\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\x9e\x06\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
-	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12G\n" +
+	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12M\n" +
+	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
 	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x128\n" +
@@ -2663,7 +2916,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -2675,96 +2928,103 @@ var file_ledger_proto_goTypes = []any{
 	(*ReadResultPartRequest)(nil),     // 7: burst.v1.ReadResultPartRequest
 	(*ResultPart)(nil),                // 8: burst.v1.ResultPart
 	(*StoreSpace)(nil),                // 9: burst.v1.StoreSpace
-	(*ActivityReport)(nil),            // 10: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),          // 11: burst.v1.FunctionActivity
-	(*InvocationState)(nil),           // 12: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 13: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 14: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 15: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 16: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 17: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 18: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 19: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 20: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 21: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 22: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 23: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 24: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 25: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 26: burst.v1.LedgerCommand
-	nil,                               // 27: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 28: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 29: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 30: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 31: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 32: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 33: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 34: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 35: burst.v1.FunctionURL
-	(*Result)(nil),                    // 36: burst.v1.Result
-	(*RunID)(nil),                     // 37: burst.v1.RunID
-	(*Version)(nil),                   // 38: burst.v1.Version
-	(*Empty)(nil),                     // 39: burst.v1.Empty
+	(*ListInvocationsRequest)(nil),    // 10: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),            // 11: burst.v1.InvocationList
+	(*InvocationSummary)(nil),         // 12: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),            // 13: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),          // 14: burst.v1.FunctionActivity
+	(*InvocationState)(nil),           // 15: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 16: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 17: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 18: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 19: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 20: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 21: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 22: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 23: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 24: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 25: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 26: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 27: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 28: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 29: burst.v1.LedgerCommand
+	nil,                               // 30: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 31: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 32: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 33: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 34: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 35: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 36: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 37: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 38: burst.v1.FunctionURL
+	(*Result)(nil),                    // 39: burst.v1.Result
+	(*RunID)(nil),                     // 40: burst.v1.RunID
+	(*Version)(nil),                   // 41: burst.v1.Version
+	(*Empty)(nil),                     // 42: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	0,  // 0: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	35, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	11, // 2: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 3: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	36, // 4: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	6,  // 5: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	37, // 6: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	36, // 7: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	38, // 8: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	27, // 9: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	17, // 10: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	38, // 11: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	21, // 12: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	12, // 13: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	28, // 14: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	17, // 15: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	29, // 16: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	30, // 17: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	31, // 18: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	14, // 19: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	33, // 20: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	34, // 21: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	32, // 22: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	22, // 23: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 24: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	37, // 25: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	21, // 26: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	37, // 27: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	36, // 28: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	18, // 29: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	17, // 30: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	2,  // 31: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	5,  // 32: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	7,  // 33: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	3,  // 34: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	39, // 35: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	39, // 36: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	13, // 37: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	14, // 38: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	15, // 39: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	18, // 40: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	20, // 41: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	12, // 42: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	12, // 43: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	8,  // 44: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	4,  // 45: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	9,  // 46: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	10, // 47: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	39, // 48: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	39, // 49: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	16, // 50: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	19, // 51: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	17, // 52: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	42, // [42:53] is the sub-list for method output_type
-	31, // [31:42] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	38, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	12, // 2: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	12, // 3: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	14, // 4: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 5: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	39, // 6: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	6,  // 7: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	40, // 8: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	39, // 9: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	41, // 10: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	30, // 11: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	20, // 12: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	41, // 13: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	24, // 14: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	15, // 15: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	31, // 16: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	20, // 17: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	32, // 18: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	33, // 19: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	34, // 20: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	17, // 21: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	36, // 22: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	37, // 23: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	35, // 24: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	25, // 25: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 26: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	40, // 27: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	24, // 28: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	40, // 29: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	39, // 30: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	21, // 31: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	20, // 32: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	2,  // 33: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	5,  // 34: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	10, // 35: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	7,  // 36: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	3,  // 37: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	42, // 38: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	42, // 39: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	16, // 40: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	17, // 41: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	18, // 42: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	21, // 43: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	23, // 44: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	15, // 45: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	15, // 46: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	11, // 47: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	8,  // 48: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	4,  // 49: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	9,  // 50: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	13, // 51: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	42, // 52: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	42, // 53: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	19, // 54: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	22, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	20, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	45, // [45:57] is the sub-list for method output_type
+	33, // [33:45] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2773,7 +3033,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[24].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[27].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -2788,7 +3048,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Submit_FullMethodName         = "/burst.v1.Ledger/Submit"
-	Ledger_Get_FullMethodName            = "/burst.v1.Ledger/Get"
-	Ledger_ReadResultPart_FullMethodName = "/burst.v1.Ledger/ReadResultPart"
-	Ledger_GetFunctionURL_FullMethodName = "/burst.v1.Ledger/GetFunctionURL"
-	Ledger_GetStoreSpace_FullMethodName  = "/burst.v1.Ledger/GetStoreSpace"
-	Ledger_GetActivity_FullMethodName    = "/burst.v1.Ledger/GetActivity"
-	Ledger_Complete_FullMethodName       = "/burst.v1.Ledger/Complete"
-	Ledger_SetFunction_FullMethodName    = "/burst.v1.Ledger/SetFunction"
-	Ledger_GetShardStatus_FullMethodName = "/burst.v1.Ledger/GetShardStatus"
-	Ledger_AcquireTokens_FullMethodName  = "/burst.v1.Ledger/AcquireTokens"
-	Ledger_RecallTokens_FullMethodName   = "/burst.v1.Ledger/RecallTokens"
+	Ledger_Submit_FullMethodName          = "/burst.v1.Ledger/Submit"
+	Ledger_Get_FullMethodName             = "/burst.v1.Ledger/Get"
+	Ledger_ListInvocations_FullMethodName = "/burst.v1.Ledger/ListInvocations"
+	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
+	Ledger_GetStoreSpace_FullMethodName   = "/burst.v1.Ledger/GetStoreSpace"
+	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
+	Ledger_Complete_FullMethodName        = "/burst.v1.Ledger/Complete"
+	Ledger_SetFunction_FullMethodName     = "/burst.v1.Ledger/SetFunction"
+	Ledger_GetShardStatus_FullMethodName  = "/burst.v1.Ledger/GetShardStatus"
+	Ledger_AcquireTokens_FullMethodName   = "/burst.v1.Ledger/AcquireTokens"
+	Ledger_RecallTokens_FullMethodName    = "/burst.v1.Ledger/RecallTokens"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -44,6 +45,8 @@ type LedgerClient interface {
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InvocationState], error)
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error)
+	// ListInvocations returns Unimplemented before cluster version 2.
+	ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
@@ -95,6 +98,16 @@ func (c *ledgerClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InvocationState)
 	err := c.cc.Invoke(ctx, Ledger_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InvocationList)
+	err := c.cc.Invoke(ctx, Ledger_ListInvocations_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -203,6 +216,8 @@ type LedgerServer interface {
 	Submit(*SubmitRequest, grpc.ServerStreamingServer[InvocationState]) error
 	// Get returns the state, after waiting up to wait_ms for the result.
 	Get(context.Context, *GetRequest) (*InvocationState, error)
+	// ListInvocations returns Unimplemented before cluster version 2.
+	ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
@@ -236,6 +251,9 @@ func (UnimplementedLedgerServer) Submit(*SubmitRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedLedgerServer) Get(context.Context, *GetRequest) (*InvocationState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedLedgerServer) ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListInvocations not implemented")
 }
 func (UnimplementedLedgerServer) ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadResultPart not implemented")
@@ -310,6 +328,24 @@ func _Ledger_Get_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Get(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListInvocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListInvocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListInvocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListInvocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListInvocations(ctx, req.(*ListInvocationsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -486,6 +522,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Get",
 			Handler:    _Ledger_Get_Handler,
+		},
+		{
+			MethodName: "ListInvocations",
+			Handler:    _Ledger_ListInvocations_Handler,
 		},
 		{
 			MethodName: "ReadResultPart",

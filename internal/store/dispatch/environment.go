@@ -52,7 +52,7 @@ func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
 			}
 		}
 		if complete := command.GetComplete(); complete != nil {
-			complete.UseParts = l.supportsParts()
+			complete.UseParts = l.isAtVersion2()
 		}
 		outcome, err := l.commitCommand(command)
 		if errors.Is(err, errTermEnded) {

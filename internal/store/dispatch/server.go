@@ -94,6 +94,9 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 		replies.EventHash = eventHash[:]
 	}
 	defer replies.close()
+	if !l.isAtVersion2() {
+		request.TraceId = ""
+	}
 	l.startStep(func() { l.coordinator.Submit(request, &replies.Caller) })
 	// The request outlives the wait for the result, but only the coordinator's budget may hold the event.
 	request.Event = nil

@@ -92,6 +92,9 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
 	l.saveResult(state, key, result, complete.UseParts)
+	if complete.UseParts {
+		l.addToListing(state, record, complete.Result)
+	}
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
 	l.mu.Lock()

@@ -69,19 +69,29 @@ func encodeMessage(message proto.Message) []byte {
 	return encoded
 }
 
-// scanTable decodes every value of a table and passes it to visit with the rest of its key.
-func scanTable[T any, P interface {
+// messagePointer constrains P to a pointer to the message type T.
+type messagePointer[T any] interface {
 	*T
 	proto.Message
-}](state kv.Reader, table byte, visit func(suffix string, message P)) (err error) {
-	state.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+}
+
+// scanTable decodes every value of a table and passes it to visit with the rest of its key.
+func scanTable[T any, P messagePointer[T]](state kv.Reader, table byte, visit func(suffix string, message P)) error {
+	return scanRange(state, []byte{table}, []byte{table + 1}, func(key []byte, message P) bool {
+		visit(string(key[1:]), message)
+		return true
+	})
+}
+
+// scanRange is kv.Reader.Scan with decoded values.
+func scanRange[T any, P messagePointer[T]](state kv.Reader, start, end []byte, visit func(key []byte, message P) bool) (err error) {
+	state.Scan(start, end, func(key, value []byte) bool {
 		message := P(new(T))
 		if err = proto.Unmarshal(value, message); err != nil {
 			err = fmt.Errorf("decode value of key %q: %w", key, err)
 			return false
 		}
-		visit(string(key[1:]), message)
-		return true
+		return visit(key, message)
 	})
 	return err
 }

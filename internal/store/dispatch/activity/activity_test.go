@@ -68,3 +68,23 @@ func TestSummaryCoversTheLastMinuteOfEveryStore(t *testing.T) {
 		require.Zero(t, testutil.CollectAndCount(tables[0]))
 	})
 }
+
+func Benchmark6000Functions(b *testing.B) {
+	table, result := NewTable(), &wire.Result{StartedUnixNs: 1}
+	for index := range 6000 {
+		table.Record(fmt.Sprint(index), result, time.Now())
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(table)
+	for name, operation := range map[string]func(){
+		"Record":       func() { table.Record("1", result, time.Time{}) },
+		"ReportRecent": func() { table.ReportRecent() },
+		"Gather":       func() { _, _ = registry.Gather() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation()
+			}
+		})
+	}
+}

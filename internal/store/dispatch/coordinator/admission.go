@@ -127,6 +127,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 		EventHash:     caller.EventHash,
 		EventBytes:    uint32(len(request.Event)),
 		ClientContext: request.ClientContext,
+		TraceId:       request.TraceId,
 		ArrivalUnixNs: request.ArrivalUnixNs,
 	}
 }

@@ -67,6 +67,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		Event:         inv.event,
 		Attempt:       record.Attempt,
 		ClientContext: record.ClientContext,
+		TraceId:       record.TraceId,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(inv.event), func(response *wire.ReleaseResponse) {
 		c.dropEvent(inv)

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// listTimeout covers an election.
+const listTimeout = 10 * time.Second
+
+// listInvocations fails unless every shard answers, because a partial list would hide failures.
+func (g *Gateway) listInvocations(w http.ResponseWriter, r *http.Request) error {
+	request, err := g.parseListRequest(r)
+	if err != nil {
+		return problem.New(http.StatusBadRequest, "%v", err)
+	}
+	limit := int(request.Limit)
+	request.Limit++ // shows whether another page follows
+	lists, err := g.listOnEveryShard(r.Context(), request)
+	if status.Code(err) == codes.Unimplemented {
+		return problem.New(http.StatusConflict, "invocations are listed once every node has been upgraded")
+	} else if err != nil {
+		return err
+	}
+	var summaries []*wire.InvocationSummary
+	for _, list := range lists {
+		summaries = append(summaries, list.Summaries...)
+	}
+	if len(summaries) == 0 && request.After == nil && !slices.ContainsFunc(lists, (*wire.InvocationList).GetIsFunctionDeployed) {
+		return problem.New(http.StatusNotFound, "function %q is not deployed", request.Function)
+	}
+	slices.SortFunc(summaries, ledger.CompareSummaries)
+	page := api.InvocationPage{Invocations: []api.InvocationSummary{}}
+	for _, summary := range summaries[:min(len(summaries), limit)] {
+		page.Invocations = append(page.Invocations, describeSummary(summary))
+	}
+	if len(summaries) > limit {
+		last := summaries[limit-1]
+		cursor, err := proto.Marshal(&wire.ListInvocationsRequest{
+			SinceUnixNs: request.SinceUnixNs, After: &wire.InvocationSummary{ArrivalUnixNs: last.ArrivalUnixNs, InvocationId: last.InvocationId},
+		})
+		if err != nil {
+			return fmt.Errorf("encode cursor: %w", err)
+		}
+		page.NextCursor = base64.RawURLEncoding.EncodeToString(cursor)
+	}
+	return writeJSON(w, http.StatusOK, page)
+}
+
+func (g *Gateway) parseListRequest(r *http.Request) (*wire.ListInvocationsRequest, error) {
+	query := r.URL.Query()
+	request := &wire.ListInvocationsRequest{Function: r.PathValue("function")}
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(api.DefaultListLimit)))
+	if err != nil || limit < 1 || limit > api.MaxListLimit {
+		return nil, fmt.Errorf("limit=%.40q must be from 1 to %d", query.Get("limit"), api.MaxListLimit)
+	}
+	request.Limit = uint32(limit)
+	if request.OnlyFailed, err = strconv.ParseBool(cmp.Or(query.Get("failed"), "false")); err != nil {
+		return nil, fmt.Errorf("failed=%.40q must be true or false", query.Get("failed"))
+	}
+	if text := query.Get("since"); text != "" {
+		age, err := time.ParseDuration(text)
+		if err != nil || age <= 0 {
+			return nil, fmt.Errorf("since=%.40q must be a positive duration such as 10m", text)
+		}
+		request.SinceUnixNs = g.Clock.Now().UnixNano() - int64(age)
+	}
+	if text := query.Get("cursor"); text != "" {
+		cursor := &wire.ListInvocationsRequest{}
+		if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || proto.Unmarshal(encoded, cursor) != nil || cursor.After == nil {
+			return nil, fmt.Errorf("cursor=%.40q is not the next_cursor of a page", text)
+		}
+		request.SinceUnixNs, request.After = cursor.SinceUnixNs, cursor.After
+	}
+	return request, api.ValidateFunctionName(request.Function)
+}
+
+func (g *Gateway) listOnEveryShard(ctx context.Context, request *wire.ListInvocationsRequest) ([]*wire.InvocationList, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	if err := g.Router.WaitReady(ctx); err != nil {
+		return nil, fmt.Errorf("reach a store: %w", err)
+	}
+	lists := make([]*wire.InvocationList, g.Router.ShardCount())
+	calls, ctx := errgroup.WithContext(ctx)
+	for index := range lists {
+		shardRequest := proto.CloneOf(request)
+		shardRequest.Shard = uint32(index + 1)
+		calls.Go(func() error {
+			err := g.Router.CallBulk(ctx, shardRequest.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (byteCount int, err error) {
+				lists[index], err = wire.NewLedgerClient(conn).ListInvocations(ctx, shardRequest)
+				return proto.Size(lists[index]), err
+			})
+			if err != nil {
+				return fmt.Errorf("list the invocations of shard %d: %w", shardRequest.Shard, err)
+			}
+			return nil
+		})
+	}
+	return lists, calls.Wait()
+}
+
+func describeSummary(summary *wire.InvocationSummary) api.InvocationSummary {
+	state := api.StateSucceeded
+	if summary.IsUnfinished {
+		state = api.StateUnfinished
+	} else if summary.FunctionError != "" {
+		state = api.StateFailed
+	}
+	return api.InvocationSummary{
+		ID: summary.InvocationId, Time: time.Unix(0, summary.ArrivalUnixNs).UTC(),
+		Version: hex.EncodeToString(summary.Manifest), State: state, ErrorType: summary.FunctionError,
+	}
+}
