@@ -113,6 +113,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Store {{ $labels.instance }} is running out of room for results. Without it, new invocations get 429.
+      - alert: BurstLogsDropped
+        expr: sum by (instance, cause) (increase(burst_log_dropped_lines_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops handlers' output, with the cause {{ $labels.cause }}."
       - alert: BurstCertificateExpiring
         expr: burst_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 60 * 60
         labels: {severity: warning}

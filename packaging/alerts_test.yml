@@ -65,3 +65,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, function: flaky}
             exp_annotations: {summary: 10% of the invocations of flaky fail.}
+
+  - name: only a host that drops lines is named
+    interval: 15s
+    input_series:
+      - {series: 'burst_log_dropped_lines_total{instance="host-0", cause="queue_full"}', values: 0x9 5x30}
+      - {series: 'burst_log_dropped_lines_total{instance="host-1", cause="queue_full"}', values: 0x40}
+    alert_rule_test:
+      - alertname: BurstLogsDropped
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: host-0, cause: queue_full}
+            exp_annotations: {summary: "host-0 drops handlers' output, with the cause queue_full."}

@@ -27,6 +27,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -94,6 +95,7 @@ type Host struct {
 	versions   *versions.Cache
 	slots      *slots.Pool[*versions.Sandbox]
 	runs       *runs.Table[*versions.Sandbox]
+	logs       *logexport.Exporter
 	lease      *membership.Lease
 	sessions   *session.Client
 	stores     *relay.Client
@@ -141,7 +143,7 @@ func New(config Config) (*Host, error) {
 	h.stores = relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: h.stores.Complete,
-		Clock: config.Clock, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
 	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, service{Host: h})
@@ -151,6 +153,10 @@ func New(config Config) (*Host, error) {
 func (h *Host) openMachineResources() (err error) {
 	config := &h.config
 	if err := sandbox.CheckPrerequisites(); err != nil {
+		return err
+	}
+	h.logs, err = logexport.New(logexport.Config{NodeName: config.Endpoint.Name(), Clock: config.Clock, Logger: config.Logger, Metrics: config.Metrics})
+	if err != nil {
 		return err
 	}
 	h.swarm, err = swarm.New(swarm.Config{
@@ -191,6 +197,7 @@ func (h *Host) closeMachineResources() error {
 
 // Run serves until ctx ends, then kills every sandbox and unmounts the image file system.
 func (h *Host) Run(ctx context.Context) error {
+	defer h.logs.Start()()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.swarm.Run(ctx) })
 	group.Go(func() error { return h.lease.Run(ctx) })

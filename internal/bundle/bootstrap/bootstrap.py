@@ -34,6 +34,7 @@ _WARM_UP_REPLY = (
 
 _request_id = ""
 _entered_ns = 0
+_trace_id = b""
 
 
 class PlatformError(Exception):
@@ -105,12 +106,24 @@ def call_handler(handler: Handler, head: bytes, body: bytes) -> bytes:
         raise PlatformError("Runtime.MarshalError", f"Unable to marshal response: {error}") from None
 
 
+def set_trace_id(trace_id: bytes) -> None:
+    """Set _X_AMZN_TRACE_ID, or remove it if trace_id is empty."""
+    global _trace_id
+    _trace_id = trace_id
+    if trace_id:
+        os.environb[b"_X_AMZN_TRACE_ID"] = trace_id
+    else:
+        os.environb.pop(b"_X_AMZN_TRACE_ID", None)
+
+
 def run_invocation(client: Client, handler: Handler) -> None:
     """Receive one event, then send its result and the next poll in one write."""
     global _request_id
     head, body = client.receive_reply()
     raw_id = get_header(head, b"\r\nLambda-Runtime-Aws-Request-Id: ")
     _request_id = raw_id.decode(errors="replace")
+    if (trace_id := get_header(head, b"\r\nLambda-Runtime-Trace-Id: ")) or _trace_id:
+        set_trace_id(trace_id)
     try:
         action, result = b"response", call_handler(handler, head, body)
     except Exception as error:

@@ -4,6 +4,7 @@
 const { formatPost, getHeader } = require("./client.js");
 const { createPlatformError, createStringifyError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
 const { logError, REQUEST_ID } = require("./logging.js");
+const { CONTEXT_PROTOTYPE, moveW3CFields, setTraceID } = require("./trace.js");
 const { waitUntilUnreachable } = require("./reachability.js");
 
 const functionName = process.env.AWS_LAMBDA_FUNCTION_NAME;
@@ -147,7 +148,9 @@ class Invocation {
   #createContext(complete) {
     const { head } = this.#reply;
     const clientContext = getHeader(head, "\r\nLambda-Runtime-Client-Context: ");
-    return {
+    setTraceID(getHeader(head, "\r\nLambda-Runtime-Trace-Id: "));
+    const context = {
+      __proto__: CONTEXT_PROTOTYPE,
       callbackWaitsForEmptyEventLoop: true,
       succeed: (value) => complete(null, value, false),
       fail: (error) => complete(error ?? "handled"),
@@ -164,6 +167,10 @@ class Invocation {
       tenantId: undefined,
       getRemainingTimeInMillis: createCountdown(Number(getHeader(head, "\r\nLambda-Runtime-Deadline-Ms: "))),
     };
+    if (context.clientContext?.w3c !== undefined) {
+      moveW3CFields(context);
+    }
+    return context;
   }
 }
 

@@ -35,6 +35,7 @@ type Event struct {
 	arrivalUnixNs int64
 	receivedAt    time.Time
 	lease         *lease
+	trace         traceContext
 }
 
 // ReadEvent reads the body of a request for function. The error is an *UnconfirmedError when the
@@ -45,7 +46,7 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function str
 	}
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
-	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead)}
+	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead), trace: readTraceContext(r.Header)}
 	var body io.Reader = http.MaxBytesReader(w, r.Body, api.MaxEventBytes)
 	if r.ContentLength < 0 || r.ContentLength > smallEventBytes {
 		event.hasher = sha256.New()

@@ -155,7 +155,8 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 		send := func(data, offeredHash []byte) (stream wire.Ledger_SubmitClient, err error) {
 			stream, err = wire.NewLedgerClient(conn).Submit(ctx, &wire.SubmitRequest{
 				Shard: shard, Function: request.Function, InvocationId: request.ID, Event: data, OfferedEventHash: offeredHash,
-				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0, ClientContext: request.ClientContext,
+				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0,
+				ClientContext: event.trace.extendClientContext(request.ClientContext), TraceId: event.trace.amazonTraceID,
 				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
 				OfferedEventBytes: uint32(len(event.data) - len(data)), AcceptsBodyReference: true,
 				CallerKind: request.CallerKind, RequestHash: event.requestHash,

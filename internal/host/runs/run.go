@@ -47,7 +47,9 @@ func newRun() *run {
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) *wire.CompleteRequest {
 	defer r.closeDelivered()
 	isReused := slot.IsUsed()
-	result, err := t.invokeHandler(ctx, r, request, slot)
+	output := t.config.Logs.OpenStream(request)
+	result, err := t.invokeHandler(ctx, r, request, slot, output.Append)
+	output.Close(result.FunctionError, err)
 	t.config.Slots.Free(slot, err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
 
 	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch}
@@ -74,7 +76,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	return outcome
 }
 
-func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) (runtimeapi.Result, error) {
+func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S], onOutput func([]byte)) (runtimeapi.Result, error) {
 	sandbox, err := t.waitForSandbox(ctx, slot)
 	if err != nil {
 		return runtimeapi.Result{}, err
@@ -85,6 +87,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	initialSuspension := t.suspension.advance()
 	invocation := runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
+		TraceID: request.TraceId, OnOutput: onOutput,
 		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
 		StallTime:   func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },

@@ -19,6 +19,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/host/expiring"
+	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -55,6 +56,8 @@ type Config[S Sandbox] struct {
 	// Complete returns nil once the outcome is committed or superseded.
 	Complete func(context.Context, *wire.CompleteRequest) error
 	Clock    *clock.Clock
+	// Logs is nil if output is not exported.
+	Logs *logexport.Exporter
 	// StageSeconds has one label, the stage.
 	StageSeconds prometheus.ObserverVec
 	Logger       *slog.Logger

@@ -30,6 +30,8 @@ type run struct {
 // and that the invocation should run elsewhere. After an error, or a result that
 // is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
+	s.log.attach(invocation.OnOutput)
+	defer s.log.detach()
 	current, poll, err := s.beginRun(ctx, invocation)
 	if posted, ok := errors.AsType[*startError](err); ok {
 		result := newErrorResult(posted.Type, "%s", posted.Message)
@@ -117,7 +119,7 @@ func (s *Session) finishRun(current *run, cause error, timeout time.Duration) (R
 }
 
 func formatEventHeader(invocation Invocation, now time.Time) []byte {
-	header := make([]byte, 0, 256+len(invocation.ID)+len(invocation.FunctionARN)+len(invocation.ClientContext))
+	header := make([]byte, 0, 256+len(invocation.ID)+len(invocation.FunctionARN)+len(invocation.ClientContext)+len(invocation.TraceID))
 	header = append(header, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: "...)
 	header = strconv.AppendInt(header, int64(len(invocation.Event)), 10)
 	header = append(header, "\r\nLambda-Runtime-Deadline-Ms: "...)
@@ -125,6 +127,7 @@ func formatEventHeader(invocation Invocation, now time.Time) []byte {
 	header = appendHeader(header, "Lambda-Runtime-Aws-Request-Id", invocation.ID)
 	header = appendHeader(header, "Lambda-Runtime-Invoked-Function-Arn", invocation.FunctionARN)
 	header = appendHeader(header, "Lambda-Runtime-Client-Context", invocation.ClientContext)
+	header = appendHeader(header, "Lambda-Runtime-Trace-Id", invocation.TraceID)
 	if invocation.IsDryRun {
 		header = appendHeader(header, "Burst-Dry-Run", "1")
 	}

@@ -22,16 +22,17 @@ const (
 
 var logBuffers = sync.Pool{New: func() any { return new([logReadBytes]byte) }}
 
-// logTail keeps the last LogTailBytes of a process's output. An idle one holds
-// no buffer.
+// logTail keeps the last LogTailBytes of an invocation's output, and the last
+// InitOutputBytes of any other. An idle one holds no buffer.
 type logTail struct {
 	mu       sync.Mutex // held across each read, which keeps the output in order
 	file     *os.File
 	raw      syscall.RawConn
 	isClosed bool
 	tail     []byte
-	// extraBytes are kept besides, for TakeInitOutput.
-	extraBytes int
+	// isAttached is set during an invocation. onOutput is nil otherwise.
+	isAttached bool
+	onOutput   func([]byte)
 }
 
 // ServeLog reads the process's output from file in a new goroutine, and owns
@@ -53,11 +54,25 @@ func (s *Session) ServeLog(file *os.File) {
 // TakeLogTail returns the end of the output that no result or error has carried.
 func (s *Session) TakeLogTail() []byte { return s.log.take() }
 
-// KeepInitOutput makes the session keep the last InitOutputBytes of output. It must precede ServeLog.
-func (s *Session) KeepInitOutput() { s.log.extraBytes = InitOutputBytes - LogTailBytes }
-
-// TakeInitOutput is TakeLogTail with the limit that KeepInitOutput sets.
+// TakeInitOutput is TakeLogTail with InitOutputBytes as the limit.
 func (s *Session) TakeInitOutput() []byte { return s.log.takeAll() }
+
+// attach passes the output that has not been taken to onOutput, which may be nil, and then all further
+// output until the next take or detach.
+func (l *logTail) attach(onOutput func([]byte)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isAttached, l.onOutput = true, onOutput
+	if onOutput != nil && len(l.tail) > 0 {
+		onOutput(l.tail)
+	}
+}
+
+func (l *logTail) detach() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isAttached, l.onOutput = false, nil
+}
 
 func (l *logTail) follow(raw syscall.RawConn) {
 	unpausedBytes := 0
@@ -86,7 +101,13 @@ func (l *logTail) readLocked(fd uintptr) (int, error) {
 	defer logBuffers.Put(buffer)
 	byteCount, err := syscall.Read(int(fd), buffer[:])
 	if byteCount > 0 {
-		limit := LogTailBytes + l.extraBytes
+		if l.onOutput != nil {
+			l.onOutput(buffer[:byteCount])
+		}
+		limit := InitOutputBytes
+		if l.isAttached {
+			limit = LogTailBytes
+		}
 		output := buffer[max(0, byteCount-limit):byteCount]
 		if excess := len(l.tail) + len(output) - limit; excess > 0 {
 			l.tail = l.tail[:copy(l.tail, l.tail[excess:])]
@@ -120,7 +141,7 @@ func (l *logTail) takeAll() []byte {
 	defer l.mu.Unlock()
 	l.drainLocked()
 	tail := l.tail
-	l.tail = nil
+	l.tail, l.isAttached, l.onOutput = nil, false, nil
 	return tail
 }
 

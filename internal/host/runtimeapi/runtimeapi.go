@@ -46,6 +46,7 @@ type Invocation struct {
 	Timeout       time.Duration
 	FunctionARN   string
 	ClientContext string // decoded JSON
+	TraceID       string // the caller's X-Amzn-Trace-Id
 
 	// IsDryRun makes our own bootstraps run a stand-in for the handler. Any other
 	// client ignores it and runs the handler.
@@ -59,6 +60,10 @@ type Invocation struct {
 	// OnDelivered, if set, is called once the process has read the event, or cannot
 	// any more. It must not block.
 	OnDelivered func(time.Time)
+
+	// OnOutput, if set, receives the process's output in order, from the end of the
+	// previous invocation until Invoke returns. It must not block or keep its argument.
+	OnOutput func([]byte)
 }
 
 // Result is the outcome of an invocation that the function is responsible for.

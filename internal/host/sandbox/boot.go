@@ -82,7 +82,6 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		return SnapshotInfo{}, err
 	}
 	defer func() { s.Kill(); <-s.done }()
-	s.session.KeepInitOutput()
 	var process *checkpoint.Process
 	logInfo, statErr := s.process.Log.Stat()
 	prepareErr := s.process.WaitPrepared()

@@ -1,0 +1,51 @@
+package invoker
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+)
+
+// maxTraceHeaderBytes is twice the 512 characters of tracestate that W3C Trace Context asks to keep. It
+// keeps the headers far below the size that Runtime API clients accept.
+const maxTraceHeaderBytes = 1024
+
+// traceContext holds a request's trace headers. Tracing never fails a request, so a value that is
+// too long, or is not UTF-8, is left out.
+type traceContext struct {
+	amazonTraceID string
+	w3c           w3cFields
+}
+
+type w3cFields struct {
+	TraceParent string `json:"traceparent"`
+	TraceState  string `json:"tracestate,omitempty"`
+	Baggage     string `json:"baggage,omitempty"`
+}
+
+func readTraceContext(header http.Header) traceContext {
+	readValue := func(canonicalName string) string {
+		if value := strings.Join(header[canonicalName], ","); len(value) <= maxTraceHeaderBytes && utf8.ValidString(value) {
+			return value
+		}
+		return ""
+	}
+	return traceContext{readValue("X-Amzn-Trace-Id"), w3cFields{readValue("Traceparent"), readValue("Tracestate"), readValue("Baggage")}}
+}
+
+// extendClientContext adds the member "w3c", which is where Lambda's runtime clients read the W3C
+// headers. clientContext is empty or a JSON object, and a "w3c" of its own takes precedence.
+func (t traceContext) extendClientContext(clientContext string) string {
+	if t.w3c.TraceParent == "" {
+		return clientContext
+	}
+	var members map[string]json.RawMessage
+	if json.Unmarshal([]byte(cmp.Or(clientContext, "{}")), &members) != nil || members == nil || members["w3c"] != nil {
+		return clientContext
+	}
+	members["w3c"], _ = json.Marshal(t.w3c) // strings always encode
+	extended, _ := json.Marshal(members)    // every member is valid JSON
+	return string(extended)
+}
