@@ -17,7 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-const failingSource = `
+const orderSource = `
 import time
 def handler(event, context):
     time.sleep(event.get("sleep", 0))
@@ -48,7 +48,7 @@ func (c *testCluster) sumSeries(t require.TestingT, role, series string) (total 
 
 func TestFailuresAreCountedAndListed(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Hosts: 2})
-	deployment := newPythonDeployment(t, "pay", failingSource)
+	deployment := newPythonDeployment(t, "pay", orderSource)
 	deployment.TimeoutMs = 600_000
 	version := c.deploy(t, deployment).Version
 	var expected, expectedFailures []api.InvocationSummary
