@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -117,33 +115,14 @@ func (e *entry) startMeasuring(ranking manifest.Ranking) error {
 	return nil
 }
 
-// fill brings the version's chunks to the disk cache, while the page cache follows at a lower priority.
+// fill measures the version's residency while fillCaches runs.
 func (e *entry) fill() error {
 	startedAt, ranking := time.Now(), e.rankRanges()
 	if err := e.startMeasuring(ranking); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
-	group.Go(func() error {
-		defer e.cache.config.Processors.Boost()()
-		err := e.storeRanges(ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
-		if err == nil {
-			e.cache.observeStage("fill_disk", startedAt)
-		}
-		return err
-	})
-	group.Go(func() error {
-		ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
-		if err := e.volume.Fill(e.ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
-			return err
-		}
-		e.cache.observeStage("fill_memory", startedAt)
-		// That the installer has finished shows that the host has CPU time to spare.
-		return e.storeRanges(ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
-	})
 	result := make(chan error, 1)
-	go func() { result <- group.Wait() }()
+	go func() { result <- e.fillCaches(ranking, startedAt) }()
 	for {
 		select {
 		case <-time.After(fillMeasureInterval):
@@ -153,6 +132,25 @@ func (e *entry) fill() error {
 			return err
 		}
 	}
+}
+
+// fillCaches fills the disk cache first, because a remote fault costs at least ten times as much as a local one.
+func (e *entry) fillCaches(ranking manifest.Ranking, startedAt time.Time) error {
+	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
+	endBoost := e.cache.config.Processors.Boost()
+	err := e.storeRanges(ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
+	if endBoost(); err != nil {
+		return err
+	}
+	e.cache.observeStage("fill_disk", startedAt)
+
+	ranges, chunkSize := ranking.ListWorthInstalling(), int64(e.volume.Manifest().ChunkSize())
+	if err := e.volume.Fill(e.ctx, ranges[:e.cache.claimMemory(e, int64(len(ranges))*chunkSize)/chunkSize]); err != nil {
+		return err
+	}
+	e.cache.observeStage("fill_memory", startedAt)
+	// That the installer has finished shows that the host has CPU time to spare.
+	return e.storeRanges(ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
 }
 
 // limitToCacheShare returns how many of the version's chunkCount chunks fit its share of the disk cache.
