@@ -22,6 +22,7 @@ value of a series that did not exist five minutes ago, and a promtool case cover
 
 The leader counts a result after its commit, outside the shard's mutex, in 0.23 µs. Each function has its own lock, because
 a scrape of 6,000 functions takes 34 ms and the dashboard's report 17 ms; under one lock, results would wait that long.
+These metrics have their own registry, since each poll of the dashboard gathers the main one and would pay the 34 ms too.
 
 ## Listing
 

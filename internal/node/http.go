@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
@@ -98,7 +99,7 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
 }
 
 func (n *node) addRoutes() {
-	n.mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	n.mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.metrics, n.functionMetrics}, promhttp.HandlerOpts{DisableCompression: true}))
 	n.mux.Handle("GET /healthz", problem.HandlerFunc(n.checkHealth))
 	n.mux.Handle("/", problem.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) error {
 		return problem.New(http.StatusNotFound, "no route matches %s %.200q", r.Method, r.URL.Path)

@@ -36,17 +36,19 @@ const heapBallastBytes = 128 << 20
 
 // node holds what all roles of a process share.
 type node struct {
-	config   Config
-	logger   *slog.Logger
-	metrics  *prometheus.Registry
-	clock    *clock.Clock
-	link     *link.Link
-	stores   []*wire.Store
-	endpoint *transport.Endpoint
-	router   *router.Router
-	members  *membership.Watcher
-	mux      *http.ServeMux
-	httpURL  string
+	config  Config
+	logger  *slog.Logger
+	metrics *prometheus.Registry
+	// functionMetrics is separate, because GetMetrics gathers all of metrics for each poll of the dashboard.
+	functionMetrics *prometheus.Registry
+	clock           *clock.Clock
+	link            *link.Link
+	stores          []*wire.Store
+	endpoint        *transport.Endpoint
+	router          *router.Router
+	members         *membership.Watcher
+	mux             *http.ServeMux
+	httpURL         string
 
 	// Roles append to these while they are added.
 	keyPairs        []*pki.KeyPair
@@ -76,7 +78,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if !config.HasRole(api.RoleHost) {
 		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	}
-	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
+	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), functionMetrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, add := range []func() error{n.addTransport, n.addClusterView, n.addHTTPServer, n.addRoles} {
 		if err := add(); err != nil {

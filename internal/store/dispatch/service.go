@@ -75,6 +75,8 @@ type Config struct {
 	MaxAttempts     int
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
+	// FunctionMetrics receives the metrics that have series for each function.
+	FunctionMetrics prometheus.Registerer
 }
 
 // Service holds the shards of one store node.
@@ -126,8 +128,8 @@ func New(config Config) (*Service, error) {
 	s.shortageLog.Interval = time.Minute
 	s.registerBacklogMetrics()
 	s.registerSpaceMetrics()
-	if config.Metrics != nil {
-		config.Metrics.MustRegister(s.activity)
+	if config.FunctionMetrics != nil {
+		config.FunctionMetrics.MustRegister(s.activity)
 	}
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
 	return s, nil
