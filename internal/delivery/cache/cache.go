@@ -1,7 +1,7 @@
 // Package cache is a host's size-bounded chunk cache on disk.
 //
 // The chunks that the host owns are the fleet's copy and have their own chunk log, which is evicted only
-// while it takes more than two thirds of the cache. The other chunks follow S3-FIFO with one log for
+// while the other chunks have less than their reserve. Those follow S3-FIFO with one log for
 // each queue. A chunk enters the probation log. When its segment is evicted, it moves to the protected log
 // if it was read in the meantime, and is dropped otherwise. A scan of chunks that are used once therefore
 // cycles through probation and leaves the protected log alone. The protected log is first in, first out,
@@ -35,8 +35,6 @@ const (
 	// The capacity is divided into about targetSegmentCount segments, the unit of eviction.
 	targetSegmentCount = 32
 	maxSegmentBytes    = 16 << 20
-	// unownedDivisor reserves a third of a full cache for chunks that the host does not own.
-	unownedDivisor = 3
 	// probationDivisor reserves a fifth of the unowned chunks' space for new ones.
 	probationDivisor = 5
 	// maxCredit is the most passes through the owned log that earlier reads can pay for.
@@ -83,8 +81,9 @@ type Cache struct {
 
 	evictedOwnedBytes atomic.Uint64
 
-	// diskMu is held while the logs are modified, and guards ghosts. It is taken before the queue's mutex.
-	diskMu sync.Mutex
+	// diskMu is held while the logs are modified, and guards reserve and ghosts. It is taken before the queue's mutex.
+	diskMu  sync.Mutex
+	reserve *reserve
 	// ghosts lists chunks recently dropped from probation. One that returns is protected at once.
 	ghosts *simplelru.LRU[chunk.Hash, struct{}]
 }
@@ -95,7 +94,7 @@ func Open(config Config) (*Cache, error) {
 		config.CapacityBytes = DefaultCapacityBytes
 	}
 	segmentBytes := min(config.CapacityBytes/targetSegmentCount, maxSegmentBytes)
-	c := &Cache{config: config, queue: newWriteQueue(int(min(segmentBytes, maxBatchBytes)))}
+	c := &Cache{config: config, reserve: newReserve(), queue: newWriteQueue(int(min(segmentBytes, maxBatchBytes)))}
 	var err error
 	if c.ghosts, err = simplelru.NewLRU[chunk.Hash, struct{}](int(min(config.CapacityBytes/chunk.Size+1, maxGhostCount)), nil); err != nil {
 		return nil, err
@@ -220,6 +219,7 @@ func (c *Cache) Clear() error {
 	defer c.diskMu.Unlock()
 	c.queue.clear()
 	c.ghosts.Purge()
+	c.reserve = newReserve()
 	for _, log := range c.logs {
 		for _, segment := range log.ListSegments() {
 			if err := log.DeleteSegment(segment.ID); err != nil {

@@ -103,6 +103,19 @@ func TestFillsEvictNoOwnedChunkAndSurviveTheirArrival(t *testing.T) {
 	require.Zero(t, c.GetEvictedOwnedBytes())
 }
 
+func TestOwnedChunksThatAreNeededAgainGetMoreSpace(t *testing.T) {
+	c := openCache(t, t.TempDir(), testCapacity)
+	owned := chunktest.GenerateSet(1, 216, testChunkSize)
+	putAndWrite(t, c, owned, ClassOwned)
+	putAndWrite(t, c, chunktest.GenerateSet(2, 256, testChunkSize), ClassFilled)
+	require.NotZero(t, c.GetEvictedOwnedBytes())
+	for round := range uint64(3) {
+		putAndWrite(t, c, owned, ClassOwned)
+		putAndWrite(t, c, chunktest.GenerateSet(3+round, 256, testChunkSize), ClassFilled)
+	}
+	require.Equal(t, 216, countHits(t, c, owned))
+}
+
 func TestEvictionOfOwnedChunksIsCounted(t *testing.T) {
 	c := openCache(t, t.TempDir(), testCapacity)
 	owned := chunktest.GenerateSet(1, 2*testCapacity/testChunkSize, testChunkSize)

@@ -68,6 +68,9 @@ func (c *Cache) writeBatch() (isEmpty bool, err error) {
 		if byteCount+recordBytes > c.config.CapacityBytes || c.isWritten(queued.Hash) {
 			continue
 		}
+		if queued.class == ClassOwned {
+			c.reserve.observeArrival(queued.Hash)
+		}
 		if c.ghosts.Remove(queued.Hash) {
 			queued.class = max(queued.class, ClassFilled)
 		}
@@ -104,7 +107,7 @@ func (c *Cache) evictFor(byteCount int64) error {
 func (c *Cache) selectVictim() Class {
 	probationBytes, protectedBytes, ownedBytes := c.logs[ClassRead].SizeBytes(), c.logs[ClassFilled].SizeBytes(), c.logs[ClassOwned].SizeBytes()
 	switch unownedBytes := probationBytes + protectedBytes; {
-	case unownedBytes*unownedDivisor < unownedBytes+ownedBytes:
+	case unownedBytes*c.reserve.getDivisor() < unownedBytes+ownedBytes:
 		return ClassOwned
 	case probationBytes*probationDivisor < unownedBytes:
 		return ClassFilled
@@ -137,6 +140,9 @@ func (c *Cache) evictSegment() error {
 		}
 		if class == ClassRead {
 			c.ghosts.Add(record.Hash, struct{}{})
+		}
+		if class == ClassOwned {
+			c.reserve.observeEviction(record.Hash)
 		}
 		c.metrics.evictedChunks.Inc()
 	}

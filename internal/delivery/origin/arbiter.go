@@ -15,7 +15,7 @@ import (
 const (
 	// The wait for an owner starts at minOwnerTimeout. When an owner that was taken for silent answers
 	// a ping, it is maxOwnerTimeout for the next slowOwnerMemory.
-	minOwnerTimeout = 300 * time.Millisecond
+	minOwnerTimeout = time.Second
 	maxOwnerTimeout = 5 * time.Second
 	slowOwnerMemory = 30 * time.Second
 	// silenceLifetime is how long a store counts as silent after a call to it has timed out.

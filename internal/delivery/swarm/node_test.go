@@ -181,7 +181,9 @@ func TestDyingPeerInMidTransfer(t *testing.T) {
 			wait := f.startReads(f.listHostsExcept(failedHost), deployed, subscribeAndFault)
 			f.waitUntil(func() bool { return f.getMetric(failedHost, servedBytesMetric) > 0 })
 			fail(failedHost)
+			failTime := time.Now()
 			wait()
+			t.Logf("reads ended %s after the failure", time.Since(failTime))
 			require.Less(t, f.getOriginRatio(deployed), originBound)
 		})
 	}
