@@ -2,11 +2,10 @@ package origin
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -15,9 +14,11 @@ import (
 const (
 	// The wait for an owner starts at minOwnerTimeout. When an owner that was taken for silent answers
 	// a ping, it is maxOwnerTimeout for the next slowOwnerMemory.
-	minOwnerTimeout = time.Second
+	minOwnerTimeout = 300 * time.Millisecond
 	maxOwnerTimeout = 5 * time.Second
 	slowOwnerMemory = 30 * time.Second
+	// timeoutStepCount is several times the number of goroutine hand-offs in a call.
+	timeoutStepCount = 60
 	// silenceLifetime is how long a store counts as silent after a call to it has timed out.
 	silenceLifetime = statusTimeout + time.Second
 )
@@ -97,16 +98,31 @@ func (a *arbiter) askOwner(ctx context.Context, store *wire.Store, request *wire
 		return nil, false
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go cancelAfterScheduledTime(ctx, cancel, timeout)
 	reply, err := newControlClient(a.config.Endpoint, store).DecideClaim(ctx, request)
-	if status.Code(err) == codes.DeadlineExceeded {
+	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		state.silentUntil = time.Now().Add(silenceLifetime)
 		a.startPingLocked(store, state)
 	}
 	return reply, err == nil && verdict(reply.Verdict) <= grantExcessRead
+}
+
+// cancelAfterScheduledTime cancels ctx after timeout plus timeoutStepCount waits in this process's run queue.
+// An overloaded store would otherwise take its own delay for the owner's silence, and start a second budget.
+func cancelAfterScheduledTime(ctx context.Context, cancel context.CancelCauseFunc, timeout time.Duration) {
+	for range timeoutStepCount {
+		select {
+		case <-time.After(timeout / timeoutStepCount):
+			runtime.Gosched()
+		case <-ctx.Done():
+			return
+		}
+	}
+	cancel(context.DeadlineExceeded)
 }
 
 // startPingLocked finds out in the background whether a silent store is only slow.
