@@ -48,7 +48,8 @@ func (b *rootBuilder) addNode(ctx context.Context, program string) error {
 	}
 	return errors.Join(append(errs,
 		b.root.addAlias(toolDirectory+"/node", nodeExecutable),
-		b.root.add(runtimeDirectory+"/reseed_openssl.node", newContentEntry(buildReseedAddon())),
+		b.root.add(runtimeDirectory+"/reseed_openssl.node", newContentEntry(buildAddon(assembleReseed))),
+		b.root.add(runtimeDirectory+"/fill_heap.node", newContentEntry(buildAddon(assembleHeapFill))),
 		b.addBootstrapFiles("bootstrap.js", "client.js", "dry-run.js", "errors.js", "invocation.js", "loader.js", "logging.js", "reachability.js", "snapshot-restore.js", "trace.js"),
 		b.addBootstrapFiles("draws.js", "generators.js", "pools.js", "reseed.js"),
 		// Both require and import search the node_modules of TaskRoot's ancestors.

@@ -10,6 +10,7 @@ const { getHeapCodeStatistics } = require("node:v8");
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
 const { runDry } = require("./dry-run.js");
 const { createPlatformError, describeError, HAS_NODE_24_RULES } = require("./errors.js");
+const fillHeap = require("./fill_heap.node");
 const { Invocation } = require("./invocation.js");
 const { loadHandler } = require("./loader.js");
 const { configureLogging, REQUEST_ID } = require("./logging.js");
@@ -152,6 +153,7 @@ async function waitForRestore() {
   mayHavePendingCallbacks = hasActiveHandle() || hooks.afterRestoreHooks.length > 0;
   collectGarbage();
   prepareSnapshot();
+  fillHeap();
   await runPendingCallbacks();
 
   client.send(RESTORE_NEXT);
