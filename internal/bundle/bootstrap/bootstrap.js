@@ -6,6 +6,7 @@
 
 const fs = require("node:fs");
 
+const { setTimeout: sleep } = require("node:timers/promises");
 const { getHeapCodeStatistics } = require("node:v8");
 const { Client, connect, formatPost, INVOCATION_NEXT, RESTORE_NEXT } = require("./client.js");
 const { runDry } = require("./dry-run.js");
@@ -82,7 +83,7 @@ async function startInvocation(connection, handler, onSettled) {
 }
 
 /**
- * Runs the invocation path on canned replies, so that V8 compiles it before the
+ * Runs the invocation path and a timer on canned replies, so that V8 compiles them before the
  * snapshot and not in every copy.
  */
 async function warmUp() {
@@ -92,7 +93,7 @@ async function warmUp() {
   const cannedClient = new Client(descriptor);
   for (let index = 0; index < WARM_UP_COUNT; index++) {
     mayHavePendingCallbacks = index % 2 === 0;
-    const request = await new Promise((resolve) => startInvocation(cannedClient, async (event) => event, resolve));
+    const request = await new Promise((resolve) => startInvocation(cannedClient, (event) => sleep(0, event), resolve));
     await new Promise(setImmediate);
     cannedClient.send(request);
     reseed();
