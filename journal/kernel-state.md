@@ -10,9 +10,9 @@ the size of glibc's XSAVE buffer. I compared the checkpoint with CRIU's image de
 | --- | --- |
 | Cannot exist, because the seccomp filter refuses the call | personality, System V IPC, AIO, io_uring, userfaultfd, protection keys, `mseal`, LDT, keys, BPF, fanotify, namespaces |
 | The same in every sandbox | credentials, capabilities, `no_new_privs`, session, terminal, cgroup |
-| Now restored | guard pages, `mlock`, `membarrier`, all resource limits, nice, policy, affinity, timer slack, parent-death signal, subreaper, dumpable, THP, KSM, MDWE, TSC mode, machine-check policy, speculation control, AMX permission, `siginfo` queues, zombies, socket options, UDP peers, memfd seals, extended attributes, a directory read to its end |
-| Now fails by name | a seccomp filter in any thread, syscall user dispatch, shadow stacks, address masking, unshared tables, `O_ASYNC` and owners, socket filters, a partly read directory, ACLs, `MAP_GROWSDOWN` |
-| Dropped | paging hints, area names, `coredump_filter`, timer overrun counts, multicast memberships. `MADV_HUGEPAGE` on a mapped snapshot would ask for 2 MiB at each fault. |
+| Now restored | guard pages, `mlock`, `membarrier`, all resource limits, nice, policy, affinity, timer slack, parent-death signal, subreaper, dumpable, THP, KSM, MDWE, TSC mode, machine-check policy, speculation control, AMX permission, `siginfo` queues, zombies, socket options, UDP peers, memfd seals, extended attributes, a directory read to its end, shared locks on package files, paging hints on untouched memory |
+| Now fails by name | a seccomp filter in any thread, syscall user dispatch, shadow stacks, address masking, unshared tables, `O_ASYNC` and owners, socket filters, a partly read directory, ACLs, `MAP_GROWSDOWN`, multicast memberships, unread UDP datagrams, an exclusive lock on a package file |
+| Dropped | paging hints on stored memory, area names, `coredump_filter`, timer overrun counts. `MADV_HUGEPAGE` on a mapped snapshot would ask for 2 MiB at each fault. |
 
 ## Decisions
 
@@ -35,7 +35,7 @@ reports. That helps neither format 1 nor a builder without CPUID faulting. Refus
 leave a version with no host, so the host finds `xsave_state_size` in the dynamic linker's data, by its two neighbours, and
 raises it. With a size of 896 and without that edit, the first lazy binding ends in a segmentation fault.
 
-## Not solved
+**Multicast memberships.** No option lists them, but they are the only thing besides a filter that a UDP socket usually charges to its
+option memory, which `SO_MEMINFO` reports.
 
-`mremap` that grows or moves snapshot memory with a guard page inside ends the sandbox as a platform failure, because the host
-copies the range.
+**`mremap` across a guard page.** The thread copies the ranges between the guards, and installs the guards again.

@@ -17,10 +17,11 @@ from a controlled run. The prototype had not seen it, because it reused a few cg
 | --- | --- |
 | No cgroups by default | No exact memory limit anywhere, for the sake of an unusual density. |
 | Attach a sandbox after it has used some CPU time | Not built. Moving another process takes a machine-wide lock, and a fast allocation could finish first. |
-| Cgroups while they are cheap, `RLIMIT_DATA` beyond | Chosen. |
+| Cgroups while they are cheap, `RLIMIT_DATA` beyond | Chosen at first, and removed: the limit became weaker under load, and only a counter showed it. |
+| A cgroup for every sandbox | Chosen. `--slots` bounds their number. |
 
-A host may always create 16 cgroups, and more while the machine has fewer than 2,048. A fleet with 20 sandboxes on each
-host never reaches that. Sandboxes beyond it get the looser limit that `docs/security.md` describes, and a counter shows it.
+With 4,000 cgroups, a copy costs no more CPU time than with 1,000 ([sandbox-supervisor.md](sandbox-supervisor.md#density)). Only a temporary
+cluster that stands for many machines goes far beyond that, so above 4,096 slots it passes `--cgroups=false` and prints a notice.
 
 Four host processes each restored 5,000 Python copies and kept them all alive (quiet 32-core AMD EPYC virtual machine,
 commit 1bcfd7b, `-bench AndKeep -benchtime 5000x`). Together they made 1,140, 5,240 and 5,600 restores a second in three
@@ -40,7 +41,8 @@ load, alternating, 300 each, on the busy development machine:
 | 5 | 6.5 | 12.2 | 24.7 |
 | 0 | 6.2 | 10.8 | 19.8 |
 
-I chose 10 first. On two saturated cores the package's tests then took 116 s for 62 s of CPU time, so it is now 5.
+I chose 10 first. On two saturated cores the package's tests then took 116 s for 62 s of CPU time, so it is now 5. The threads' own nice
+value has since become 0, with the host's at -5 ([start-cost.md](start-cost.md#late-timers)).
 
 ## Large files in /tmp
 

@@ -1,4 +1,4 @@
-# One tracer for each copy
+# Tracing each copy
 
 ## Problem
 
@@ -41,12 +41,15 @@ Only the last row of each table was built. The verdicts on the others come from 
 
 - The restore program waits once, after it has created its threads, until the tracer has attached. Attaching later would keep
   that round trip off the start, but a thread created in the gap would escape freezing.
-- Each copy has a host thread, because `waitid` for any tracee is linear in the caller's tracees, and replacing snapshot memory
-  blocks the tracer for as long as a page takes.
+- 32 copies share a host thread. See [Density](#density).
 - Freezing starts 10 ms after a slot becomes idle, so a sandbox that is reused at once, or reserved and then released, pays
   nothing. Thawing runs beside the delivery of the event.
 - A traced thread wakes even for an ignored signal, and then `recv` with a timeout returns `EINTR`. The tracer restarts such
-  calls, also after a freeze. An `epoll_wait` with a finite timeout still returns `EINTR`, and a large blocking write can be short.
+  calls, also after a freeze. A blocking write to a pipe or stream socket, or a receive with `MSG_WAITALL`, would return a short
+  count. The tracer makes the thread transfer the rest, with a stop at that call's entry and exit, and adds up the counts.
+- Subprocesses stay traced during initialization too, so their intercepted calls are restarted.
+- `sysinfo` is answered by writing to the sandbox's memory. If that page is not mapped in, the host would wait for its own FUSE
+  server, so the thread first touches it with an injected `getrandom`.
 
 ## Cost
 
@@ -66,16 +69,49 @@ only the CPU times mean much. They cover the host and the sandbox, and a restore
 | Reuse after 20 ms, Go | 2.3, 2.5, 2.4 | 4.1, 3.4, 3.5 | 3.1, 2.7, 2.4 | 2.3, 3.0, 2.3 |
 | Reuse after 20 ms, Node.js | 2.1, 1.9, 2.0 | 3.3, 3.1, 3.4 | 1.4, 1.6, 1.5 | 1.8, 2.1, 1.7 |
 
-So a restore costs about 12% more CPU, and a freeze with its thaw about 1.1 ms on that machine. Keeping tracer threads for reuse might
-recover part of the first, and was not tried.
+So a restore costs about 12% more CPU, and a freeze with its thaw about 1.1 ms on that machine. These figures are with a
+thread for each copy.
 
-I had expected no cost that grows with density. With 4,000 copies in one host process, one run each at a load average of 100 or more,
+## Density
+
+At first each copy had a thread, and I had expected no cost that grows with density. With 4,000 copies in one host process, one run each at a load average of 100 or more,
 restores fell from 802 to 116 a second, and the samples of a profile rose from 5,952 to 10,185. They were in `waitid`, on the kernel's task
 list lock, and in `sigprocmask`. My reading is that the kernel walks all waiters of a process at each exit, and all its threads while a
 `SIGCHLD` is pending. At 1,500 copies the rates were 567 and 259 against 474 and 222 before, and the samples 7,194 against 6,999. The host
-now discards `SIGCHLD`. I did not repeat the run with 4,000, so thousands of `--slots` in one process remain doubtful.
+now discards `SIGCHLD`, but that was not the main cause. A profile with 4,000 copies still had 152 s of CPU time, three quarters of it on
+spinlocks. All threads of a process wait on one queue, which every stop and exit walks under the task list lock.
+
+| Option | Verdict |
+| --- | --- |
+| One thread for all copies | Not built. `waitid` for any tracee walks all of the caller's, which is the same linear cost. |
+| `SIGCHLD` from a signalfd, then `waitid` for that thread | Not built. The signals coalesce, so a walk is needed anyway. |
+| 32 copies to a thread | Chosen. With 4,000 copies, an event visits 125 waiters and 100 to 200 tracees. |
+
+A shared thread must never wait for one tracee. Replacing snapshot memory therefore runs as a coroutine (`iter.Pull`), which keeps
+the OS thread that ptrace requires. Each round collects all stops before it resumes any, so a storm of signals starves no neighbour.
+A new thread is matched to its copy by its user ID, because it can stop before its creator's event.
+
+`-bench AndKeep -cpu 4`, alternately, on the same machine at a load average of about 80. CPU time is that of the whole run: one
+snapshot, the restores, and killing all copies. "After" also has a cgroup for each copy, where "before" had 2,048 at most.
+
+| Copies | CPU for each, before (ms) | After | Restores a second, before | After |
+| --- | --- | --- | --- | --- |
+| 1,000 | 18.4, 17.9, 17.7 | 16.5, 16.5, 17.4 | 169, 371, 399 | 152, 382, 388 |
+| 4,000, one run | 32.7 | 15.2 | 434 | 438 |
+
+So the cost no longer grows. The rate of 116 did not recur, even before: most of the old cost came when the copies exited together.
+
+## Two flaky tests
+
+- `127.77.0.1:9001: address already in use`. A child between `fork` and `exec` holds every descriptor of the host, so closing a listener did
+  not free its port for the namespace's next sandbox. A test that duplicates the listeners gives the same error. They are now shut down first.
+- `TestFreezingIsInvisibleToTheFunction`. Its child returned from `pause` after `SIGCONT`, ran the rest of the handler, and raced with its parent
+  to answer. That is from reading the test; the failure did not recur here.
 
 ## Not covered
 
-- A subprocess that runs during initialization is not traced, so its intercepted calls can still return `EINTR`.
+- An `epoll_wait` with a finite timeout returns `EINTR` after a freeze or an ignored signal. The kernel does not tell how much of the timeout
+  has passed, so a restart could nearly double an event loop's timer, while every event loop handles `EINTR` exactly. Recording each call's
+  start would take a stop for each call.
+- During initialization, an ignored signal or the checkpoint itself can shorten a blocked write.
 - A blocked signal that the function takes with `sigwait` or a signalfd causes no stop, so its sender is not seen.
