@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,12 +51,19 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 
 	deliveredAt := time.Now()
 	poll.answer(formatEventHeader(invocation, deliveredAt), invocation.Event)
-	waitUntilRead(poll.Conn)
-	readAt := time.Now()
-	if invocation.OnDelivered != nil {
-		invocation.OnDelivered(readAt)
-	}
+	recordRead := sync.OnceValue(func() time.Time {
+		readAt := time.Now()
+		if invocation.OnDelivered != nil {
+			invocation.OnDelivered(readAt)
+		}
+		return readAt
+	})
+	go func() { // a client may answer on another connection, and never read the whole event
+		waitUntilRead(poll.Conn)
+		recordRead()
+	}()
 	cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
+	readAt := recordRead()
 
 	result, err := s.finishRun(current, cause, invocation.Timeout)
 	if err != nil {
