@@ -1,5 +1,7 @@
 # Placement policy
 
+[replica-sets.md](replica-sets.md) has since replaced the delivery heuristics, demand hints and the affinity cap described here.
+
 ## Problem
 
 A sale needs 2,650 restores a second on hosts that mostly lack the 24 MB working set, which takes

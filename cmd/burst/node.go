@@ -63,7 +63,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.IntVar(&config.Nice, "nice", node.DefaultNice, "CPU priority of a node without the host role, from -20 (highest) to 19")
 
 	flags.BoolVar(&config.Placement.IgnoreCache, "place-by-load", false, "store, scheduler: ignore what hosts have cached (for comparisons)")
-	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: deliver a version only where it is placed (for comparisons)")
+	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: fill no version ahead of demand (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableReserveAhead, "no-reserve-ahead", false, "store: restore no sandbox before its invocation arrives (for comparisons)")
 
 	flags.IntVar(&config.ShardCount, "shards", 0, "store: ledger shards, fixed when the cluster is bootstrapped (default 12)")

@@ -180,3 +180,65 @@ func TestPrewarm(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(failure), "9 of 1000 sandboxes are ready", "a host that has room for only some must count them")
 }
+
+// listFilledHosts returns the hosts that store the function's current version, and the number that have opened it.
+func listFilledHosts(overview api.Overview) (names []string, openCount int) {
+	for name, host := range overview.Hosts {
+		if host.StoredPermille >= 950 {
+			names = append(names, name)
+		}
+		if host.StoredPermille > 0 || host.IsUnmeasured {
+			openCount++
+		}
+	}
+	slices.Sort(names)
+	return names, openCount
+}
+
+func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
+	const runningCount, hostCount = 6, 4
+	c := startCluster(t, localcluster.Options{Hosts: hostCount, Slots: 100})
+	deploy := func(function, revision string) {
+		deployment := newPythonDeployment(t, function, "import time\ndef handler(event, context):\n    time.sleep(event)\n")
+		deployment.Env, deployment.TimeoutMs = map[string]string{"REVISION": revision}, uint32(api.MaxTimeout.Milliseconds())
+		c.deploy(t, deployment)
+	}
+	getFilledHosts := func(function string) (names []string, openCount int) {
+		_, body := c.sendRequest(t, http.MethodGet, "/v1/overview?function="+function, nil, "")
+		return listFilledHosts(decodeJSON[api.Overview](t, body))
+	}
+	functions := []string{"left", "right"}
+	for _, function := range functions {
+		deploy(function, "1")
+		require.Empty(t, c.invoke(t, function, "", "0").FunctionError)
+		_, openCount := getFilledHosts(function)
+		require.Equal(t, 1, openCount, "sparse traffic runs on the host that the deploy prepared")
+	}
+
+	// A few samples do not fix the shares, so either function may get one host or three.
+	for range runningCount {
+		for _, function := range functions {
+			_, err := c.client.Enqueue(newContext(t), client.Request{Function: function, Event: []byte("600")})
+			require.NoError(t, err)
+		}
+	}
+	require.Eventually(t, func() bool {
+		left, _ := getFilledHosts("left")
+		right, _ := getFilledHosts("right")
+		return len(left) > 0 && len(right) > 0 && len(slices.Compact(slices.Sorted(slices.Values(append(left, right...))))) == hostCount
+	}, waitTimeout, pollInterval)
+
+	deploy("left", "2")
+	require.Eventually(t, func() bool {
+		filled, _ := getFilledHosts("left")
+		return len(filled) > 0
+	}, waitTimeout, pollInterval, "the new version has had no invocation")
+}
+
+func TestStatusSaysWhenTheCachesCannotHoldTheVersions(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, CacheBytes: 32 << 20})
+	c.deployTable(t, 64<<20)
+	c.waitForStatus(t, func(status api.Status) bool {
+		return strings.Contains(fmt.Sprint(status.Findings), "caches cannot hold every version")
+	})
+}
