@@ -99,6 +99,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
 	}
 	s.queries.Wait()
 
+	s.queryCacheShortage(ctx)
 	s.addReplication()
 	s.addAbsentNodes()
 	if missingCount := len(view.Hosts()) - len(s.hosts); missingCount > 0 {

@@ -245,7 +245,7 @@ func (h *Host) handleLease(state membership.State) {
 func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	wasExhausted := false
+	wasExhausted, reportedEvictedBytes := false, uint64(0)
 	for {
 		select {
 		case <-ctx.Done():
@@ -259,8 +259,9 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.versions.SampleCPU(now)
 		h.updateMemoryBudget()
 		h.relieveMemoryPressure()
-		if isExhausted := !h.canRestore(); isExhausted != wasExhausted {
-			wasExhausted = isExhausted
+		isExhausted, evictedBytes := !h.canRestore(), h.swarm.GetEvictedOwnedBytes()
+		if isExhausted != wasExhausted || evictedBytes != reportedEvictedBytes {
+			wasExhausted, reportedEvictedBytes = isExhausted, evictedBytes
 			h.sessions.MarkLoadChanged()
 		}
 	}

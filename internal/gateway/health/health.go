@@ -27,6 +27,8 @@ type Observation struct {
 	AreGroupsReplicated, AreChunksReplicated bool
 	StoreProblems, SpaceProblems             []string
 	Functions                                activity.Summaries
+	// OverflowingCells is the result of ListOverflowingCells.
+	OverflowingCells []string
 	// These count the decisions of all gateways in the last minute.
 	AcceptedCount, RefusedCount, UnconfirmedCount uint64
 }
@@ -66,6 +68,7 @@ func AssessStatus(status api.Status, observation Observation) api.Status {
 	a.checkStores()
 	a.checkCapacity()
 	a.checkDecisions()
+	a.checkCaches()
 	a.checkFunctions()
 	a.checkNodes()
 	a.checkRedundancy()
