@@ -15,6 +15,9 @@ const (
 	filledPermille = 950
 	// fillRepeatInterval is well below the minute for which a host keeps a filled version open.
 	fillRepeatInterval = 20 * time.Second
+	// A set whose first starts need surgeCPUShare of the cell's CPU fills only from the age of surgeFillDelay.
+	surgeCPUShare  = 0.1
+	surgeFillDelay = 500 * time.Millisecond
 	// prefetchBackoff is the least time before a host that failed or dropped a fill is sent another.
 	prefetchBackoff = time.Second
 	maxPeerCount    = 2
@@ -48,24 +51,33 @@ func (h *Host) releaseFillWaiters(isReleased func(fillWaiter) bool) {
 	})
 }
 
+// isSurgingFromSilence reports whether fills would delay the working sets and first faults of the set's own hosts.
+func (s *replicaSet) isSurgingFromSilence(now time.Time) bool {
+	// Demand is reported some milliseconds after its first starts.
+	const reportDelay = 2 * minDemandInterval
+	age := now.Sub(s.createdAt)
+	return age < surgeFillDelay && s.coldCPUShare*float64(startWindow)/float64(age+reportDelay) > surgeCPUShare
+}
+
 // commandFills sends the fill command to the replicas that have not had it lately, or have dropped the
-// version. A host that fails it leaves the set.
+// version. A host that fails it leaves the set. In a surge from silence, the hosts load only the working set at first.
 func (c *Cell) commandFills(set *replicaSet, now time.Time) {
 	if !set.isInDemand() {
 		return
 	}
-	key := KeyOf(set.version.Manifest)
+	key, mayFill := KeyOf(set.version.Manifest), !set.isSurgingFromSilence(now)
+	c.isPlanStale = c.isPlanStale || !mayFill
 	for index := range set.replicas {
 		r := &set.replicas[index]
 		h, age := r.host, now.Sub(r.commandedAt)
 		switch held := h.holdings[key]; {
-		case r.filledKey != key || r.commandedAt.IsZero():
-			c.Counters.DeliveredAhead++
+		case r.commandedKey != key || r.commandedAt.IsZero() || mayFill && !r.isFilling:
+			c.Counters.DeliveredAhead += uint64(countIf(mayFill))
 		case held == nil && age < prefetchBackoff, held != nil && (age < fillRepeatInterval || held.prefetchingCount > 0):
 			continue
 		}
-		r.filledKey, r.commandedAt = key, now
-		c.startPrefetch(h, &wire.Prefetch{Version: set.version, Fill: true}, func(result *wire.PrefetchResult) {
+		r.commandedKey, r.commandedAt, r.isFilling = key, now, mayFill
+		c.startPrefetch(h, &wire.Prefetch{Version: set.version, Fill: mayFill}, func(result *wire.PrefetchResult) {
 			if !result.GetSucceeded() {
 				set.removeHost(h)
 				c.isPlanStale = true
@@ -105,7 +117,7 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), n
 // Prewarm grows the function's replica set to hold the requested idle sandboxes, and spreads them evenly
 // over it. It returns the number of hosts asked, and calls done once for each with its ready sandboxes.
 func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount int), now time.Time) int {
-	set, key := c.getSet(request.Version), KeyOf(request.Version.Manifest)
+	set, key := c.getSet(request.Version, now), KeyOf(request.Version.Manifest)
 	set.prewarmedCount = int(request.SandboxCount)
 	set.prewarmedUntil = now.Add(max(time.Duration(request.HoldMs)*time.Millisecond, shrinkDelay))
 	c.resizeSets(now)

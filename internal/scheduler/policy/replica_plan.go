@@ -39,7 +39,7 @@ func (c *Cell) ApplyDemand(demand *wire.FleetDemand, now time.Time) {
 	}
 	for _, function := range demand.Functions {
 		if function.Version != nil {
-			c.getSet(function.Version)
+			c.getSet(function.Version, now)
 		}
 	}
 	c.demand, c.demandAt, c.isPlanStale = demand, now, true
@@ -98,7 +98,7 @@ func (c *Cell) updateQuotas(now time.Time) {
 	}
 	total := 0.0
 	for _, set := range c.sets {
-		set.quota, set.sampleCount = 0, math.Inf(1)
+		set.quota, set.sampleCount, set.coldCPUShare = 0, math.Inf(1), 0
 		if now.Before(set.prewarmedUntil) && c.slots > 0 {
 			set.quota = prewarmFactor * hostCount * float64(set.prewarmedCount) / float64(c.slots)
 			total += set.quota
@@ -107,13 +107,14 @@ func (c *Cell) updateQuotas(now time.Time) {
 	for _, function := range c.demand.GetFunctions() {
 		fleetSlots := float64(max(1, int(c.demand.Slots), c.slots))
 		slotShare := float64(function.BusyCount) / fleetSlots
-		cpuShare := float64(function.StartRate) * startCPUTime.Seconds() * float64(c.slots) / fleetSlots / max(1, coreCount*saturatedUtilization)
-		quota := surgeFactor * hostCount * max(slotShare, cpuShare)
+		startsPerCore := float64(function.StartRate) * float64(c.slots) / fleetSlots / max(1, coreCount)
+		quota := surgeFactor * hostCount * max(slotShare, startsPerCore*startCPUTime.Seconds()/saturatedUtilization)
 		if set := c.sets[function.Function]; set == nil {
 			total += quota
 		} else if quota > set.quota {
 			total += quota - set.quota
 			set.quota, set.sampleCount = quota, countSamples(function)
+			set.coldCPUShare = startsPerCore * estimateCPUTime(nil, set.version).Seconds()
 		}
 	}
 	if total > hostCount {

@@ -24,6 +24,10 @@ type replicaSet struct {
 	quota float64
 	// sampleCount is the number of invocations from which quota was measured.
 	sampleCount float64
+	// coldCPUShare is the part of the cell's CPU that its restores of the last second would take on hosts
+	// that lack the version.
+	coldCPUShare float64
+	createdAt    time.Time
 	// neededAt is when the set last had no surplus hosts.
 	neededAt time.Time
 	// prewarmedCount sandboxes count as demand until prewarmedUntil.
@@ -31,11 +35,12 @@ type replicaSet struct {
 	prewarmedUntil time.Time
 }
 
-// replica is one member of a set, and the last fill command that it was sent.
+// replica is one member of a set, and the last command that it was sent.
 type replica struct {
-	host        *Host
-	filledKey   VersionKey
-	commandedAt time.Time
+	host         *Host
+	commandedKey VersionKey
+	isFilling    bool
+	commandedAt  time.Time
 }
 
 func (s *replicaSet) isInDemand() bool { return s != nil && s.quota > 0 }
@@ -126,9 +131,9 @@ func (h *Host) canHold(descriptor *wire.Version) bool {
 }
 
 // getSet returns the set of descriptor's function, which it creates if necessary.
-func (c *Cell) getSet(descriptor *wire.Version) *replicaSet {
+func (c *Cell) getSet(descriptor *wire.Version, now time.Time) *replicaSet {
 	if c.sets[descriptor.Function] == nil {
-		c.sets[descriptor.Function] = &replicaSet{version: descriptor}
+		c.sets[descriptor.Function] = &replicaSet{version: descriptor, createdAt: now}
 	}
 	c.resolveVersion(descriptor)
 	return c.sets[descriptor.Function]

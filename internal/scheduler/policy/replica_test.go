@@ -59,6 +59,18 @@ func TestSetIsCappedAtTheSurgeAndSharedInProportion(t *testing.T) {
 	require.EqualValues(t, 64, f.cell.Counters.DeliveredAhead, "each host fills one version")
 }
 
+func TestSurgeFromSilenceLoadsWorkingSetsBeforeItFills(t *testing.T) {
+	a, f := newTestVersion("a"), newFixture(4, 200)
+	f.cell.ApplyDemand(&wire.FleetDemand{Functions: []*wire.FunctionDemand{{Function: "a", StartRate: 20, Version: a}}}, f.now)
+	for range surgeFillDelay / minPlanInterval {
+		require.Empty(t, f.listFilling(a))
+		require.True(t, f.cell.NeedsTick())
+		f.advance(minPlanInterval)
+		require.NotEmpty(t, f.hosts[3].prefetches)
+	}
+	require.Len(t, f.listFilling(a), 4)
+}
+
 func TestNoiseInDemandCausesNoFill(t *testing.T) {
 	a, b, f := newTestVersion("a"), newTestVersion("b"), newFixture(64, 200)
 	f.reportDemand(map[*wire.Version]uint32{a: 100, b: 100})
