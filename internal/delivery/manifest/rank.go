@@ -95,13 +95,43 @@ func (r *Root) GetRangeStart(page Page) Page {
 	return page
 }
 
-// FindRange returns the range that holds page, without its weight.
+// FindRange returns the range that holds page.
 func (m *Manifest) FindRange(page Page) Range {
 	chunkIndex, found := m.FindChunk(page)
 	if !found {
-		chunkIndex = NoChunk
+		return Range{Start: m.GetRangeStart(page), ChunkIndex: NoChunk}
 	}
-	return Range{Start: m.GetRangeStart(page), ChunkIndex: int32(chunkIndex)}
+	return Range{Start: m.GetRangeStart(page), ChunkIndex: int32(chunkIndex), Weight: m.getWeight(chunkIndex)}
+}
+
+func (m *Manifest) getWeight(chunkIndex int) uint8 {
+	if m.prior == nil {
+		return defaultWeight
+	}
+	return m.prior.Weights[chunkIndex]
+}
+
+// ListNeighbours returns the data ranges of each aligned 64 KiB that has one of pages, in their order: those of at
+// least StateWeight, and the others. Most pages that every invocation needs are beside one that a dry run needs.
+func (m *Manifest) ListNeighbours(pages []Page) (state, code []Range) {
+	const groupPages, maxRangeCount = 16, 2048
+	isListed := map[Page]bool{}
+	for _, page := range pages {
+		page.Index -= page.Index % groupPages
+		if isListed[page] {
+			continue
+		}
+		isListed[page] = true
+		for range groupPages / m.PagesPerChunk() {
+			if current := m.FindRange(page); current.Weight >= StateWeight {
+				state = append(state, current)
+			} else if current.ChunkIndex != NoChunk {
+				code = append(code, current)
+			}
+			page.Index += uint32(m.PagesPerChunk())
+		}
+	}
+	return state[:min(len(state), maxRangeCount)], code[:min(len(code), maxRangeCount)]
 }
 
 // Rank orders the version's ranges by its prior, after those that start at the distinct pages of sample.
@@ -146,10 +176,8 @@ func (m *Manifest) listDataRanges() iter.Seq[Range] {
 		for id := range m.nodes {
 			for _, run := range m.nodes[id].extents {
 				for index := range run.endRange - run.firstRange {
-					current := Range{Page{NodeID(id), (run.firstRange + index) << m.chunkHeight}, int32(run.firstChunk + index), defaultWeight}
-					if m.prior != nil {
-						current.Weight = m.prior.Weights[current.ChunkIndex]
-					}
+					chunkIndex := int(run.firstChunk + index)
+					current := Range{Page{NodeID(id), (run.firstRange + index) << m.chunkHeight}, int32(chunkIndex), m.getWeight(chunkIndex)}
 					if !yield(current) {
 						return
 					}

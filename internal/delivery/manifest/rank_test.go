@@ -51,6 +51,14 @@ func TestCodeIsInstalledOnlyBesideMoreState(t *testing.T) {
 	require.Equal(t, []uint32{2, 4}, listPageIndexes(small.Rank([]manifest.Page{{Node: 1, Index: 2}}).ListWorthInstalling()))
 }
 
+func TestNeighboursAreTheDataOfEachPagesGroup(t *testing.T) {
+	pages := slices.Repeat([][]byte{newWeightedPage(manifest.StateWeight, 0)}, 35)
+	pages[1], pages[2] = newWeightedPage(2, 0), make([]byte, manifest.PageSize)
+	state, code := buildWeighted(t, pages...).ListNeighbours([]manifest.Page{{Node: 1, Index: 33}, {Node: 1, Index: 5}, {Node: 1, Index: 34}})
+	require.Equal(t, []uint32{32, 33, 34, 0, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, listPageIndexes(state))
+	require.Equal(t, []uint32{1}, listPageIndexes(code))
+}
+
 func TestSmallStateIsTheLargestClassThatFits(t *testing.T) {
 	m := buildWeighted(t, newWeightedPage(1, 4000), newWeightedPage(manifest.StateWeight, 4000), newWeightedPage(0, 4000))
 	require.Equal(t, []uint32{0, 1}, listPageIndexes(m.ListSmallState(100_000)))

@@ -21,6 +21,13 @@ func (v *Volume) GetSample() []manifest.Page {
 	return slices.Clone(v.sample)
 }
 
+// HasSample reports whether the pages that most invocations need have faulted, or are named by another host.
+func (v *Volume) HasSample() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.hasForeignSample || len(v.sample) >= minSampleLength
+}
+
 // AddSample extends the volume's sample by that of another host, and installs the new ranges. It ignores
 // pages that the version does not have.
 func (v *Volume) AddSample(sample []manifest.Page) {

@@ -55,6 +55,8 @@ type Volume struct {
 
 	// indexed is closed when pendingPages covers the initial working sets.
 	indexed chan struct{}
+	// startPages is the first working set, once indexed is closed.
+	startPages []manifest.Page
 	// startable is closed when their first startPackCount packs are installed, and installed when all are.
 	startable, installed chan struct{}
 

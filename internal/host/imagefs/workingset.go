@@ -62,6 +62,11 @@ func (v *Volume) installInitialSets(roots []*manifest.WorkingSetRoot) {
 	time.AfterFunc(tableDelay, v.prefetchTable)
 }
 
+// ListNeighbours is manifest.Manifest.ListNeighbours for the first working set. It must follow WaitStartable.
+func (v *Volume) ListNeighbours() (state, code []manifest.Range) {
+	return v.manifest.ListNeighbours(v.startPages)
+}
+
 // HasEagerTable reports whether the volume fetches its whole chunk table unasked.
 func (v *Volume) HasEagerTable() bool { return len(v.manifest.TableChunks) <= maxEagerTableChunks }
 
@@ -91,6 +96,7 @@ func (v *Volume) indexWorkingSets(roots []*manifest.WorkingSetRoot) (packs []blo
 		}
 		v.mutex.Lock()
 		if v.pendingPages == nil {
+			v.startPages = set.Pages
 			v.pendingPages = make(map[manifest.Page]blockKey, len(set.Pages))
 		}
 		for index := range set.PackChunks {

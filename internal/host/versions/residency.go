@@ -16,6 +16,9 @@ const (
 	minRefillDelay = 5 * time.Second
 	maxRefillDelay = 10 * time.Minute
 	fillRetryDelay = time.Second
+	// A fill waits up to maxFillDelay for quietInterval without a fault.
+	quietInterval = 100 * time.Millisecond
+	maxFillDelay  = time.Second
 	// Residency is measured every fillMeasureInterval during a fill, and every measureInterval otherwise.
 	fillMeasureInterval = 100 * time.Millisecond
 	measureInterval     = 2 * time.Second
@@ -74,6 +77,9 @@ func (e *entry) requestFill() {
 func (e *entry) maintainResidency() {
 	if e.storeSmallState() {
 		_ = e.startMeasuring(e.rankRanges())
+	} else if !e.volume.HasSample() && e.volume.HasEagerTable() && !e.cache.config.DisableFill {
+		state, _ := e.volume.ListNeighbours()
+		_ = e.storeRanges(state, discardChunk)
 	}
 	var nextFillAt time.Time
 	refillDelay, ticker := minRefillDelay, time.NewTicker(measureInterval)
@@ -115,8 +121,23 @@ func (e *entry) startMeasuring(ranking manifest.Ranking) error {
 	return nil
 }
 
+// waitFirstInvocation returns when the volume is quiet or has a sample. Every invocation waits for the pages
+// of the first, one fault after another, and the fills of a cell make each fault many times slower.
+func (e *entry) waitFirstInvocation() {
+	deadline, previousStall := time.Now().Add(maxFillDelay), time.Duration(-1)
+	for !e.volume.HasSample() && e.volume.StallTime() != previousStall && time.Now().Before(deadline) {
+		previousStall = e.volume.StallTime()
+		select {
+		case <-time.After(quietInterval):
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
 // fill measures the version's residency while fillCaches runs.
 func (e *entry) fill() error {
+	e.waitFirstInvocation()
 	startedAt, ranking := time.Now(), e.rankRanges()
 	if err := e.startMeasuring(ranking); err != nil {
 		return err
@@ -138,7 +159,8 @@ func (e *entry) fill() error {
 func (e *entry) fillCaches(ranking manifest.Ranking, startedAt time.Time) error {
 	storedCount := e.limitToCacheShare(len(ranking.Weighted) + len(ranking.Unused))
 	endBoost := e.cache.config.Processors.Boost()
-	err := e.storeRanges(ranking.Weighted[:min(storedCount, len(ranking.Weighted))])
+	_, code := e.volume.ListNeighbours()
+	err := e.storeRanges(slices.Concat(code, ranking.Weighted[:min(storedCount, len(ranking.Weighted))]), nil)
 	if endBoost(); err != nil {
 		return err
 	}
@@ -150,7 +172,7 @@ func (e *entry) fillCaches(ranking manifest.Ranking, startedAt time.Time) error 
 	}
 	e.cache.observeStage("fill_memory", startedAt)
 	// That the installer has finished shows that the host has CPU time to spare.
-	return e.storeRanges(ranking.Unused[:max(0, storedCount-len(ranking.Weighted))])
+	return e.storeRanges(ranking.Unused[:max(0, storedCount-len(ranking.Weighted))], nil)
 }
 
 // limitToCacheShare returns how many of the version's chunkCount chunks fit its share of the disk cache.
@@ -164,17 +186,23 @@ func (e *entry) limitToCacheShare(chunkCount int) int {
 func (e *entry) storeSmallState() (isStored bool) {
 	config := &e.cache.config
 	ranges := e.volume.Manifest().ListSmallState(int(min(maxSmallStateBytes, config.CacheBytes/cacheShareDivisor)))
-	return len(ranges) > 0 && !config.DisableFill && e.storeRanges(ranges) == nil
+	return len(ranges) > 0 && !config.DisableFill && e.storeRanges(ranges, discardChunk) == nil
 }
 
-// storeRanges brings the chunks of ranges to the disk cache.
-func (e *entry) storeRanges(ranges []manifest.Range) error {
+func discardChunk(int, []byte) {}
+
+// storeRanges brings the chunks of ranges to the disk cache. If deliver is nil they are a fill, which every
+// other transfer precedes.
+func (e *entry) storeRanges(ranges []manifest.Range, deliver func(int, []byte)) error {
 	config := &e.cache.config
+	if len(ranges) == 0 {
+		return nil
+	}
 	hashes, _, err := e.volume.ListChunkHashes(e.ctx, ranges)
 	if err != nil {
 		return err
 	}
-	return config.Delivery.Subscribe(e.ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), nil)
+	return config.Delivery.Subscribe(e.ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), deliver)
 }
 
 func (e *entry) getResidency() Residency {
