@@ -19,6 +19,9 @@ import (
 const (
 	// targetUtilization leaves room for queueing, and lets a saturated process grow quickly.
 	targetUtilization = 0.5
+	// minBoostCount keeps a processor idle beside bulk transfers on a small machine. While none is idle, the
+	// runtime may not poll the network or the FUSE device for 10 ms.
+	minBoostCount = 4
 	// monitorSlackNs lets the kernel delay each of the 20 µs sleeps of the runtime's monitor thread.
 	monitorSlackNs = "200000"
 )
@@ -33,10 +36,10 @@ type Controller struct {
 	cpuTime    time.Duration
 }
 
-// New returns a controller that never exceeds the present GOMAXPROCS.
+// New returns a controller that never exceeds the present GOMAXPROCS, or minBoostCount if that is more.
 func New() *Controller {
 	slowMonitorThread()
-	return &Controller{maxProcessors: runtime.GOMAXPROCS(0), measuredAt: time.Now(), cpuTime: getCPUTime()}
+	return &Controller{maxProcessors: max(runtime.GOMAXPROCS(0), minBoostCount), measuredAt: time.Now(), cpuTime: getCPUTime()}
 }
 
 // Boost makes all processors available at once, until the first Adjust after end is called.
