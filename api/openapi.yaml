@@ -315,13 +315,24 @@ paths:
       parameters:
         - name: function
           in: query
-          description: The function whose current version the hosts' snapshot states refer to.
+          description: The function whose current version the hosts' shares refer to.
           schema: {type: string}
+        - {name: search, in: query, description: Text that the listed functions' names contain., schema: {type: string}}
       responses:
         "200":
           description: The Overview type of the Go package api. It serves the dashboard and may change with it.
           content:
             application/json: {schema: {type: object}}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}:
+    delete:
+      operationId: forgetNode
+      summary: Stop listing a host, scheduler or gateway that is down for good
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/ChangeID"
+      responses:
+        "204": {description: The change is committed.}
         "4XX": {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/draining:
     put:
@@ -470,9 +481,19 @@ components:
     Status:
       type: object
       properties:
+        state: {enum: [healthy, degraded, failing]}
+        findings:
+          type: array
+          items:
+            type: object
+            properties:
+              severity: {enum: [degraded, failing]}
+              text: {type: string}
         fully_replicated: {type: boolean}
+        absent_nodes: {$ref: "#/components/schemas/Status/properties/nodes"}
         problems: {type: array, items: {type: string}}
         shard_count: {type: integer}
+        unavailable_shard_count: {type: integer, description: Shards that the next two fields omit.}
         unfinished_count: {type: integer}
         oldest_unfinished_ms: {type: integer}
         nodes:
@@ -485,6 +506,8 @@ components:
               address: {type: string}
               url: {type: string}
               draining: {type: boolean}
+              down: {type: boolean}
+              down_since: {type: string, format: date-time}
               cell: {type: string}
               slots: {type: integer}
               busy_count: {type: integer}

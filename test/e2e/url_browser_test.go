@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/dashboard/browsertest"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -30,21 +31,14 @@ func TestFunctionURLInBrowser(t *testing.T) {
 	cluster.deploy(t, deployment)
 	gateway := cluster.ClientConfig().Endpoints[0]
 
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(waitTimeout),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"), chromedp.Flag("no-proxy-server", true))
-	ctx, stopBrowser := chromedp.NewExecAllocator(newContext(t), options...)
-	defer stopBrowser()
-	ctx, closeTab := chromedp.NewContext(ctx)
-	defer closeTab()
+	page := browsertest.OpenPage(t, "about:blank")
 	evaluate := func(url, expression string) string {
-		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
-		value, err := chromedp.Run(ctx, chromedp.Evaluate[string](expression, chromedp.EvalAwaitPromise))
-		require.NoError(t, err)
-		return value
+		page.Run(chromedp.Navigate(url))
+		return page.Evaluate(expression)
 	}
 
 	require.Equal(t, "stored", evaluate(gateway+"/dashboard/", `sessionStorage.probe = "stored"`))
-	const readStorage = `try { sessionStorage.probe } catch (error) { error.name + " " + window.scriptRan }`
+	const readStorage = `(async () => sessionStorage.probe)().catch((error) => error.name + " " + window.scriptRan)`
 	require.Equal(t, "stored", evaluate(gateway+"/healthz", readStorage))
 	// A refusal on a busy machine has no script.
 	require.Eventually(t, func() bool { return evaluate(gateway+"/fn/page/", readStorage) == "SecurityError true" }, waitTimeout, pollInterval)
