@@ -75,3 +75,31 @@ quiet 32-core EPYC, one process, three runs; the median fault takes 0.4 ms):
 | Silent | 58 / 48 / 43 | 123 / 98 / 57 | 1.06x |
 
 The goal is 50 ms, which one silent run misses. Over all faults the p99 was 8 to 16 ms in both cases.
+
+## With owners: no shares
+
+The percentage shares existed so that a crashed root's stripe, 6.25% of a version, was read again without a search, which
+took 200 ms to open its connections. An [owner](chunk-owners.md) has under 2% and is connected to its whole cell, so the
+shares and the per-version state are deleted (d2074f7). A dead or silent holder now always causes a search, which finds the
+hosts that run the version. An eviction causes none, and the count of two starts again 30 s after the last read, so
+`drop-caches` needs no reset. The price: a chunk that only a silent top owner has waits 200 ms, not 40.
+
+| Scenario, load average about 50 | Trees with shares | Owners without |
+| --- | --- | --- |
+| Herding on a 4 Mbit/s origin, three runs | 1.00x | 1.00x to 1.06x |
+| Top owner killed or silent, 21 hosts, six runs | 1.00x to 1.08x | 1.01x to 1.03x |
+| Simulated: half of all probes time out, eight crashes | 1.20x | 1.30x |
+| Simulated: 90% of probes time out | 2.03x | 2.00x |
+
+What went wrong on the way:
+
+- **A search ended at the first missed probe.** With one dead owner of four and one host that had everything, the origin sent
+  1.11x. A search now waits until each host has answered or has been silent for 200 ms: 1.00x in twelve runs.
+- **Starved stores granted first reads twice.** With the race detector on two threads, the busiest of 24 hosts killed, reads
+  were 1.15x, nearly all of the excess first reads. A timeout of 1 s instead of 300 ms gave 1.21x, 1.66x and 1.96x on a busier
+  machine. The timeout is now 60 steps that each pass through the run queue, so it stretches with the store's own delay:
+  1.00x, 1.00x and 1.01x. It does not help when only the other store is overloaded.
+- **I blamed the congestion discount for runs of 10 s** with a silent owner. The reads ended after 1.4 s, and the rest was the
+  test's shutdown.
+- **Herding under that starvation failed a fetch after 20 s**, as it did with the trees. Every fetch without a usable store
+  polled each 80 ms, which took about a sixth of the process's CPU. The delay now grows with the wait, and the scenario passes.

@@ -1,5 +1,7 @@
 # Striped trees
 
+[Chunk owners](chunk-owners.md) have replaced the trees inside a cell. Levels and the handling of a cut-off host remain.
+
 ## Problem
 
 Every host needs the same working set at once, on 1 Gbit/s links. The goal is 1.5x the lower bound of

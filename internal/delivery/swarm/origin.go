@@ -67,7 +67,7 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 	}
 	if phase.isSearching {
 		if slices.ContainsFunc(current.attempts, mayAnswerSearch) {
-			f.scheduleRetryLocked(current, minOriginDelay)
+			f.scheduleRetryLocked(current, maxOriginDelay)
 			return
 		}
 		phase.isSearching, phase.searchTime = false, now
@@ -84,8 +84,10 @@ func (f *fetcher) advanceOriginLocked(current *fetch, now time.Time) {
 	if !f.askStoreLocked(current, tree.RankStores(stores, current.hash), now) {
 		// A store that has missed the chunk may be repaired while another one is down.
 		phase.failedStores, phase.missedStores = nil, nil
-		phase.notBefore = now.Add(maxOriginDelay)
-		f.scheduleRetryLocked(current, maxOriginDelay)
+		// Thousands of fetches that retry at a fixed rate would prolong the overload that silenced the stores.
+		delay := min(max(maxOriginDelay, now.Sub(current.workingTime)/4), lastStoreSilence)
+		phase.notBefore = now.Add(delay)
+		f.scheduleRetryLocked(current, delay)
 		if f.isOriginUnreachableLocked() {
 			f.bypassOriginLocked(current, now)
 		}
