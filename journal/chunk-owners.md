@@ -79,4 +79,5 @@ A fill's compressed chunks take new pages, and are read once, to install them. I
 
 Neither gains, so neither is built. This machine was too busy to return free pages to its hypervisor, so a new page cost
 0.6 ms per MB and not 5. On an idle small machine the second variant could save up to 0.6 s per version; that is not measured.
+In one two-core host's profile of a cold fill, all of the node's new pages, heap included, took under 6% of the samples.
 The gain of batched writes and reads is not measured alone either.

@@ -102,4 +102,4 @@ What went wrong on the way:
 - **I blamed the congestion discount for runs of 10 s** with a silent owner. The reads ended after 1.4 s, and the rest was the
   test's shutdown.
 - **Herding under that starvation failed a fetch after 20 s**, as it did with the trees. Every fetch without a usable store
-  polled each 80 ms, which took about a sixth of the process's CPU. The delay now grows with the wait, and the scenario passes.
+  polled each 80 ms, which took about a sixth of the process's CPU. The delay now grows with the wait: three runs passed, at 1.10x to 1.34x.

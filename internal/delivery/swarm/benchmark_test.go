@@ -223,7 +223,7 @@ func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 					}
 					resultsMu.Lock()
 					all = append(all, time.Since(startTime).Seconds()*1e3)
-					if time.Now().After(failTime) && failedPlan.GetStripe(hash).Root == failedHost.endpoint.Address() {
+					if time.Now().After(failTime) && failedPlan.GetStripe(hash).Owner == failedHost.endpoint.Address() {
 						affected = append(affected, all[len(all)-1])
 					}
 					resultsMu.Unlock()

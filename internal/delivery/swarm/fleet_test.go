@@ -217,7 +217,7 @@ func (f *fleet) findTopRoot(hash chunk.Hash) *testHost {
 }
 
 func (h *testHost) isOwner(hash chunk.Hash) bool {
-	return h.fetcher.getTopology().plan.GetStripe(hash).Root == h.endpoint.Address()
+	return h.fetcher.getTopology().plan.GetStripe(hash).Owner == h.endpoint.Address()
 }
 
 func (f *fleet) listHostsExcept(excluded *testHost) []*testHost {

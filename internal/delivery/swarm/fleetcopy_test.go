@@ -39,7 +39,7 @@ func readWithSmallCaches(t testing.TB, versionCount int) float64 {
 	}
 	var readBytes, storedBytes int64
 	for _, deployed := range versions {
-		readBytes += int64(f.origin.GetReadBytes(deployed.id))
+		readBytes += f.origin.GetReadBytes(deployed.id)
 		storedBytes += deployed.StoredBytes
 	}
 	return float64(readBytes) / float64(storedBytes)

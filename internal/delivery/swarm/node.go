@@ -1,7 +1,7 @@
 // Package swarm delivers chunks to a host from its cache, from other hosts and from the origin.
 //
 // Every chunk is verified before it is returned, cached or forwarded. A host has one fetch in flight
-// per chunk, on which its own readers and its children in the trees of package tree all wait. A fetch
+// per chunk, on which its own readers and the hosts whose routes lead to it all wait. A fetch
 // follows its route until a source works: it moves on at once from a source that has failed or missed
 // a probe, and keeps the earlier request open in case that source was only slow. The last source is the
 // origin, which either sends the chunk or names the hosts that it has sent it to.

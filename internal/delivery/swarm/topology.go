@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// departureDelay is how long a host that has left keeps its positions in the trees. Readers go
-	// around it meanwhile, so a crash in a burst moves no other root and opens no connection, and a
+	// departureDelay is how long a host that has left keeps its stripes. Readers go
+	// around it meanwhile, so a crash in a burst moves no other stripe and opens no connection, and a
 	// restart changes nothing at all.
 	departureDelay = 2 * time.Minute
 	// replanDelay bounds the planner's cost while many hosts join.

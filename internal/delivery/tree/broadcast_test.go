@@ -39,14 +39,15 @@ func buildFleetTrees(hostCount, readerInterval int, shape Shape) fleetTrees {
 		trees.children[stripe] = make([][]int32, hostCount+1)
 		isConnected := make([]bool, hostCount)
 		for reader := 0; reader < hostCount; reader += readerInterval {
-			for index, parent := reader, 0; index < hostCount && !isConnected[index]; index = parent {
-				parent, isConnected[index] = hostCount, true
+			for index := reader; index < hostCount && !isConnected[index]; {
+				parent := hostCount
 				if route := plans[index].planStripe(stripe).TreeRoute; len(route) > 0 {
 					parent = indexes[route[0].Address]
 				}
 				trees.children[stripe][parent] = append(trees.children[stripe][parent], int32(index))
 				childCounts[parent]++
 				edgeCount++
+				isConnected[index], index = true, parent
 			}
 		}
 	}

@@ -74,8 +74,8 @@ type Stripe struct {
 	// Both routes begin with the owner in the host's cell. TreeRoute continues with the parent cell, and
 	// DirectRoute with the top cell.
 	TreeRoute, DirectRoute []Source
-	// Root is the owner of the stripe in the host's cell.
-	Root string
+	// Owner is the owner of the stripe in the host's cell.
+	Owner string
 	// Alternates are the owners in other cells that are most likely to hold a chunk whose origin
 	// reader has failed.
 	Alternates []string
@@ -151,7 +151,7 @@ func (p *Plan) planStripe(stripe int) *Stripe {
 	}
 	var cellRoute, parentRoute, topRoute []Source
 	if position >= 0 {
-		planned.Root, cellRoute = p.getLayout(p.ownCell).getOwner(stripe), p.listSources(stripe, position)
+		planned.Owner, cellRoute = p.getLayout(p.ownCell).getOwner(stripe), p.listSources(stripe, position)
 	}
 	if position > p.shape.Fanout {
 		parentRoute = p.listSources(stripe, getParent(position, p.shape.Fanout))

@@ -118,7 +118,7 @@ func TestNeighborsAreBoundedForAnyCellSize(t *testing.T) {
 		neighbors := plan.ListNeighbors()
 		require.LessOrEqual(t, len(neighbors), MaxNeighborCount)
 		for _, stripe := range listStripes(plan) {
-			require.True(t, stripe.Root == plan.self.Address || slices.Contains(neighbors, stripe.Root))
+			require.True(t, stripe.Owner == plan.self.Address || slices.Contains(neighbors, stripe.Owner))
 		}
 	}
 }
