@@ -87,8 +87,9 @@ func (c *Cell) commandFills(set *replicaSet, now time.Time) {
 }
 
 // Preseed prepares the cell for a new version. The function's replica set fills it, and other hosts with
-// sandboxes of the previous version load its working set. The home cell retains its chunks, and has the
-// working set on one host at least. Preseed returns the number of hosts, and calls done once for each.
+// sandboxes of the previous version load it. The home cell retains its chunks, and loads it on one host at
+// least. Outside the set, only a small version is filled. Preseed returns the number of hosts, and calls done
+// once for each: when a replica is filled, or another host has the working set.
 func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), now time.Time) int {
 	set, key := c.sets[request.Version.Function], KeyOf(request.Version.Manifest)
 	isReplica := func(h *Host) bool { return set.isInDemand() && slices.Contains(h.sets, set) }
@@ -97,14 +98,15 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), n
 		return !h.canHold(request.Version) || !isReplica(h) && (previous == nil || previous.busyCount+previous.idleCount == 0)
 	})
 	if isHome && len(targets) == 0 {
-		if h := c.findCheapestHost(&replicaSet{version: request.Version}, func(h *Host) bool { return !h.silent }); h != nil {
+		if h := c.findCheapestHost(&replicaSet{version: request.Version, quota: 1}, func(h *Host) bool { return !h.silent }); h != nil {
 			targets = append(targets, h)
 		}
 	}
 	for index, h := range targets {
-		prefetch := &wire.Prefetch{Version: request.Version, Fill: isReplica(h), Retain: isHome && index == 0}
+		isAwaited := isReplica(h)
+		prefetch := &wire.Prefetch{Version: request.Version, Fill: isAwaited || isSmall(request.Version), Retain: isHome && index == 0}
 		c.startPrefetch(h, prefetch, func(result *wire.PrefetchResult) {
-			if prefetch.Fill && result.GetSucceeded() {
+			if isAwaited && result.GetSucceeded() {
 				h.fillWaiters = append(h.fillWaiters, fillWaiter{key: key, deadline: now.Add(PreseedTimeout), done: done})
 			} else {
 				done()
@@ -113,6 +115,8 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), n
 	}
 	return len(targets)
 }
+
+func isSmall(descriptor *wire.Version) bool { return descriptor.StoredBytes < largeVersionBytes }
 
 // Prewarm grows the function's replica set to hold the requested idle sandboxes, and spreads them evenly
 // over it. It returns the number of hosts asked, and calls done once for each with its ready sandboxes.

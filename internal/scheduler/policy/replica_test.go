@@ -234,6 +234,15 @@ func TestFirstDeployOpensOneHostOfTheHomeCell(t *testing.T) {
 	require.False(t, f.hosts[0].prefetches[0].Fill)
 }
 
+func TestSmallVersionIsFilledOnOneHostAtDeploy(t *testing.T) {
+	f, small, doneCount := newFixture(8, 200), newTestVersion("small"), 0
+	small.StoredBytes = largeVersionBytes / 2
+	f.cell.Preseed(&wire.PreseedRequest{Version: small}, true, func() { doneCount++ }, f.now)
+	require.Equal(t, f.hosts[:1], f.listFilling(small))
+	f.hosts[0].answerPrefetches(0)
+	require.Equal(t, 1, doneCount, "the deploy waits for the working set only")
+}
+
 func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 	f, previous, next := newFixture(8, 200), newTestVersion("v1"), newTestVersion("v2")
 	next.Function, next.Generation = previous.Function, 2

@@ -16,10 +16,12 @@ type world struct {
 	// arrivals has its own generator, so that every strategy sees the same ones.
 	random, arrivals *rand.Rand
 	place            func(*invocation)
-	slotsPerHost     int
-	hosts            []*host
-	holders          map[*wire.Version][]*host
-	invocations      []*invocation // indexed by ID
+	// preseed is nil if the strategy has no schedulers.
+	preseed      func(*wire.Version)
+	slotsPerHost int
+	hosts        []*host
+	holders      map[*wire.Version][]*host
+	invocations  []*invocation // indexed by ID
 
 	rejectedCount, demandReportCount int
 	deliveredBytes                   uint64
@@ -142,12 +144,18 @@ func newBurstScenario(leadIn time.Duration) scenario {
 	}}
 }
 
-// mixedScenario is the benchmark's mixed profile: Zipf traffic over 5 large and 240 small versions, at a
-// rate that falls linearly to zero.
+// mixedScenario is the benchmark's mixed profile: Zipf traffic over 5 large and 240 small versions, all
+// preseeded, at a rate that falls linearly to zero.
 var mixedScenario = scenario{hostCount: 100, slotsPerHost: 253, run: func(w *world) (sale, tail []*invocation) {
-	const start = 11 * time.Second
-	draw := w.drawZipf(appendVersions(appendVersions(nil, 5, largeWorkingSetBytes, largeStoredBytes), 245, smallWorkingSetBytes, smallStoredBytes))
-	w.addArrivals(runningCount, time.Second, time.Second, time.Hour, draw)
+	const deployDuration, start = 5 * time.Second, 15 * time.Second
+	versions := appendVersions(appendVersions(nil, 5, largeWorkingSetBytes, largeStoredBytes), 245, smallWorkingSetBytes, smallStoredBytes)
+	for _, version := range versions {
+		if w.preseed != nil {
+			w.preseed(version)
+		}
+	}
+	draw := w.drawZipf(versions)
+	w.addArrivals(runningCount, deployDuration, time.Second, time.Hour, draw)
 	sale = w.addArrivals(burstCount, 0, burstDuration, time.Hour, draw)
 	for _, call := range sale {
 		call.arrivedAt = start + burstDuration - time.Duration(math.Sqrt(float64(burstDuration)*float64(call.arrivedAt)))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,6 +54,7 @@ func newProductionStrategy(options policy.Options) strategy {
 			p.schedule(policy.DemandRefreshInterval, refresh)
 		}
 		refresh()
+		w.preseed = p.preseedHomeCell
 		return func(call *invocation) { p.place(call, p.placers[w.random.IntN(placerCount)], nil) }
 	}
 }
@@ -90,6 +92,14 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 		p.schedule(tickInterval, tick)
 	}
 	tick()
+}
+
+func (p *production) preseedHomeCell(version *wire.Version) {
+	names := slices.Sorted(maps.Keys(p.cells))
+	home := policy.FindHomeCell(version.Function, len(names), func(index int) (string, int) {
+		return names[index], len(p.cells[names[index]].DescribeHosts(nil, p.getTime()))
+	})
+	p.cells[names[home]].Preseed(&wire.PreseedRequest{Version: version}, true, func() {}, p.getTime())
 }
 
 func (p *production) scheduleDemand(from *placer) {
