@@ -98,13 +98,14 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), n
 		return !h.canHold(request.Version) || !isReplica(h) && (previous == nil || previous.busyCount+previous.idleCount == 0)
 	})
 	if isHome && len(targets) == 0 {
-		if h := c.findCheapestHost(&replicaSet{version: request.Version, quota: 1}, func(h *Host) bool { return !h.silent }); h != nil {
+		if h := c.findCheapestHost(&replicaSet{version: request.Version}, func(h *Host) bool { return !h.silent }); h != nil {
 			targets = append(targets, h)
 		}
 	}
+	isSmall := request.Version.StoredBytes < largeVersionBytes
 	for index, h := range targets {
 		isAwaited := isReplica(h)
-		prefetch := &wire.Prefetch{Version: request.Version, Fill: isAwaited || isSmall(request.Version), Retain: isHome && index == 0}
+		prefetch := &wire.Prefetch{Version: request.Version, Fill: isAwaited || isSmall, Retain: isHome && index == 0}
 		c.startPrefetch(h, prefetch, func(result *wire.PrefetchResult) {
 			if isAwaited && result.GetSucceeded() {
 				h.fillWaiters = append(h.fillWaiters, fillWaiter{key: key, deadline: now.Add(PreseedTimeout), done: done})
@@ -115,8 +116,6 @@ func (c *Cell) Preseed(request *wire.PreseedRequest, isHome bool, done func(), n
 	}
 	return len(targets)
 }
-
-func isSmall(descriptor *wire.Version) bool { return descriptor.StoredBytes < largeVersionBytes }
 
 // Prewarm grows the function's replica set to hold the requested idle sandboxes, and spreads them evenly
 // over it. It returns the number of hosts asked, and calls done once for each with its ready sandboxes.

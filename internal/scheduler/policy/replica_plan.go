@@ -125,10 +125,12 @@ func (c *Cell) updateQuotas(now time.Time) {
 }
 
 // getMinHostCount returns the size below which a set takes hosts whatever else they serve. A quota below
-// one host is met in that share of the cells, and in those where the function runs.
+// one host is met in the cells where the function runs and, if the fleet needs several, in that share of the others.
 func (c *Cell) getMinHostCount(set *replicaSet, now time.Time) int {
 	function := set.version.Function
-	if set.quota == 0 || set.quota < 1 && !c.usages[function].hasLoad(now) && set.quota < hashToFraction(c.name, function) {
+	needsSeveralHosts := set.quota*float64(c.demand.GetSlots()) >= 2*float64(c.slots)
+	isSelected := set.quota >= 1 || c.usages[function].hasLoad(now) || needsSeveralHosts && set.quota >= hashToFraction(c.name, function)
+	if set.quota == 0 || !isSelected {
 		return 0
 	}
 	tolerance := max(minTolerance, toleratedDeviations/math.Sqrt(set.sampleCount))

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,24 @@ func TestSetIsCappedAtTheSurgeAndSharedInProportion(t *testing.T) {
 	require.Len(t, f.listFilling(a), 48)
 	require.Len(t, f.listFilling(b), 16)
 	require.EqualValues(t, 64, f.cell.Counters.DeliveredAhead, "each host fills one version")
+}
+
+func TestQuotaBelowOneHostIsMetInThatShareOfTheCells(t *testing.T) {
+	a := newTestVersion("a")
+	countFilledCells := func(busyCount uint32) (count int) {
+		const cellCount = 200
+		for index := range cellCount {
+			f := newFixture(4, 250)
+			f.cell.name = fmt.Sprint("cell-", index)
+			demand := &wire.FunctionDemand{Function: "a", BusyCount: busyCount, Version: a}
+			f.cell.ApplyDemand(&wire.FleetDemand{Slots: cellCount * 1000, Functions: []*wire.FunctionDemand{demand}}, f.now)
+			f.advance(minPlanInterval)
+			count += len(f.listFilling(a))
+		}
+		return count
+	}
+	require.InDelta(t, 80, countFilledCells(100), 15)
+	require.Zero(t, countFilledCells(2), "the cell where it runs is enough")
 }
 
 func TestSurgeFromSilenceLoadsWorkingSetsBeforeItFills(t *testing.T) {
