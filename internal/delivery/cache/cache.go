@@ -128,7 +128,10 @@ func (c *Cache) close() (err error) {
 }
 
 // Get returns a chunk's verified bytes. They stay valid when the chunk is evicted.
-func (c *Cache) Get(hash chunk.Hash) (stored []byte, found bool) {
+func (c *Cache) Get(hash chunk.Hash) (stored []byte, found bool) { return c.GetInto(nil, hash) }
+
+// GetInto is Get, and may use the capacity of buffer.
+func (c *Cache) GetInto(buffer []byte, hash chunk.Hash) (stored []byte, found bool) {
 	// A chunk in motion is added to its destination before it leaves its source. It moves from
 	// a log through the queue to another log, which a second pass covers.
 	for range 2 {
@@ -136,7 +139,7 @@ func (c *Cache) Get(hash chunk.Hash) (stored []byte, found bool) {
 			return stored, true
 		}
 		for _, log := range c.logs {
-			if stored, found := c.read(log, hash); found {
+			if stored, found := c.read(buffer, log, hash); found {
 				log.UpdateTag(hash, addCredit)
 				return stored, true
 			}
@@ -161,8 +164,8 @@ func (c *Cache) GetBatch(hashes []chunk.Hash) [][]byte {
 
 func addCredit(tag uint32) uint32 { return tag&ownedFlag | min(tag&^ownedFlag+1, maxCredit) }
 
-func (c *Cache) read(log *chunklog.Log, hash chunk.Hash) ([]byte, bool) {
-	stored, err := log.Read(hash)
+func (c *Cache) read(buffer []byte, log *chunklog.Log, hash chunk.Hash) ([]byte, bool) {
+	stored, err := log.ReadInto(buffer, hash)
 	if errors.Is(err, chunk.ErrCorrupt) {
 		c.config.HashFailures.Inc()
 	}

@@ -132,7 +132,7 @@ func (c *Cache) evictSegment() error {
 			destination = ClassOwned
 		}
 		if credit > 0 && (class != ClassFilled || destination == ClassOwned) {
-			if stored, found := c.read(log, record.Hash); found {
+			if stored, found := c.read(nil, log, record.Hash); found {
 				c.enqueue(queuedChunk{Entry: chunklog.Entry{Record: chunklog.Record{Hash: record.Hash, Tag: credit - 1}, Stored: stored}, class: destination})
 				evictedBytes -= int64(chunklog.RecordOverhead + len(stored))
 			}

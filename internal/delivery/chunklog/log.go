@@ -124,7 +124,7 @@ func (l *Log) loadSegment(id uint64) error {
 		position := location{segmentID: id, offset: offset, length: length}
 		if _, isDuplicate := l.index[hash]; isDuplicate {
 			// A copy that a power loss damaged must not supersede its durable original.
-			if _, err := loaded.read(hash, position); err != nil {
+			if _, err := loaded.read(nil, hash, position); err != nil {
 				return nil
 			}
 		}
@@ -152,7 +152,10 @@ func (l *Log) removeLocked(hash chunk.Hash) {
 
 // Read returns a chunk's verified bytes or chunk.ErrNotFound. A chunk that cannot be read or does not
 // match its hash is removed, and the error wraps chunk.ErrCorrupt.
-func (l *Log) Read(hash chunk.Hash) ([]byte, error) {
+func (l *Log) Read(hash chunk.Hash) ([]byte, error) { return l.ReadInto(nil, hash) }
+
+// ReadInto is Read, and uses the capacity of buffer if the chunk fits.
+func (l *Log) ReadInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 	for {
 		l.indexMu.Lock()
 		position, found := l.index[hash]
@@ -161,7 +164,7 @@ func (l *Log) Read(hash chunk.Hash) ([]byte, error) {
 		if !found {
 			return nil, chunk.ErrNotFound
 		}
-		stored, err := source.read(hash, position)
+		stored, err := source.read(buffer, hash, position)
 		if err == nil || l.removeAt(hash, position) {
 			return stored, err
 		}

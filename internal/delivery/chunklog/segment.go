@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
@@ -63,8 +64,8 @@ func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
 	return size, nil
 }
 
-func (s *segment) read(hash chunk.Hash, position location) ([]byte, error) {
-	stored := make([]byte, position.length)
+func (s *segment) read(buffer []byte, hash chunk.Hash, position location) ([]byte, error) {
+	stored := slices.Grow(buffer[:0], int(position.length))[:position.length]
 	if _, err := s.file.ReadAt(stored, position.offset); err != nil {
 		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
 	}

@@ -60,7 +60,7 @@ func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
 		var requests []Request
 		current := (&Server{Handle: func(handled []Request) { requests = handled }}).newSession(true)
 		counts := make(chan int, len(chunks.Hashes))
-		current.sendNext = func() { counts <- len(current.loadReplies(maxBatchBytes)) }
+		current.sendNext = func() { counts <- len(current.loadReplies(nil, maxBatchBytes)) }
 		require.NoError(t, current.handleMessage(&wire.ChunkRequests{
 			Requests: []*wire.ChunkRequest{{Version: make([]byte, chunk.HashSize), Hashes: chunk.JoinHashes(chunks.Hashes)}},
 		}))
@@ -76,7 +76,7 @@ func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
 func TestFillRepliesGoLastAndInTheirOwnMessage(t *testing.T) {
 	chunks, version := chunktest.GenerateSet(1, 3, 100), make([]byte, chunk.HashSize)
 	current, messages := (&Server{Handle: serveChunks(chunks)}).newSession(true), make(recorder, 2)
-	current.sendNext = func() { messages <- current.loadReplies(maxBatchBytes) }
+	current.sendNext = func() { messages <- current.loadReplies(nil, maxBatchBytes) }
 	require.NoError(t, current.handleMessage(&wire.ChunkRequests{Requests: []*wire.ChunkRequest{
 		{Version: version, Hashes: chunk.JoinHashes(chunks.Hashes[:2]), Fill: true}, {Version: version, Hashes: chunks.Hashes[2][:]},
 	}}))

@@ -48,7 +48,7 @@ func serveChunks(chunks chunktest.Set) func([]Request) {
 }
 
 func enqueueChunk(request Request, stored []byte) {
-	request.Enqueue(func(context.Context) *wire.ChunkReply {
+	request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
 	})
 }

@@ -70,7 +70,7 @@ func (s *Server) ServeGRPC(stream ServerStream) error {
 	reader := &grpcReader{endpoint: s.endpoint, stream: stream}
 	reader.creditGranted.L = &reader.creditMu
 	reader.fault, reader.bulk = s.newSession(false), s.newSession(true)
-	reader.fault.sendNext = func() { reader.send(transport.ClassFault, reader.fault.loadReplies(0)) }
+	reader.fault.sendNext = func() { reader.send(transport.ClassFault, reader.fault.loadReplies(nil, 0)) }
 	reader.bulk.sendNext = reader.sendNextBulk
 	defer reader.close()
 	for {
@@ -142,7 +142,7 @@ func (r *grpcReader) sendNextBulk() {
 		r.creditGranted.Wait()
 	}
 	r.creditMu.Unlock()
-	replies := r.bulk.loadReplies(0)
+	replies := r.bulk.loadReplies(nil, 0)
 	r.addCredit(-int64(sumStoredBytes(replies)))
 	r.send(transport.ClassBulk, replies)
 }

@@ -10,6 +10,7 @@ package exchange
 import (
 	"context"
 	"runtime"
+	"sync"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -64,8 +65,13 @@ type Request struct {
 }
 
 // Load produces a reply when its turn to be sent has come. It returns nil to postpone the reply until
-// the next call of Enqueue.
-type Load func(ctx context.Context) *wire.ChunkReply
+// the next call of Enqueue. It may put the chunk at the start of buffer, which is reused after the reply is sent.
+type Load func(ctx context.Context, buffer []byte) *wire.ChunkReply
+
+// loadBuffer holds the chunks of one message, so that serving them leaves no garbage.
+type loadBuffer [maxBatchBytes * 3 / 2]byte
+
+var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffer) }}
 
 // Register makes endpoint serve the framed connections of service. Its gRPC method must call ServeGRPC.
 func (s *Server) Register(endpoint *transport.Endpoint, service Service) {
@@ -81,7 +87,9 @@ func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 	defer current.close()
 	current.isInline = s.HasFastLoads && !isBulk
 	current.sendNext = func() {
-		if message := s.loadMessage(current); len(message.Replies) > 0 || message.NeedsAcknowledgement {
+		buffer := loadBufferPool.Get().(*loadBuffer)
+		defer loadBufferPool.Put(buffer)
+		if message := s.loadMessage(current, buffer[:]); len(message.Replies) > 0 || message.NeedsAcknowledgement {
 			_ = conn.Send(message)
 		}
 	}
@@ -104,17 +112,17 @@ func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 	}
 }
 
-func (s *Server) loadMessage(from *session) *wire.ChunkReplies {
+func (s *Server) loadMessage(from *session, buffer []byte) *wire.ChunkReplies {
 	message := &wire.ChunkReplies{}
 	if !from.isBulk || s.LoadConcurrency > 1 {
-		message.Replies = from.loadReplies(0)
+		message.Replies = from.loadReplies(buffer, 0)
 	}
 	if from.isBulk {
 		lease, batchBytes := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
 				message.Fill = !from.isUrgent.Load()
-				message.Replies = from.loadReplies(batchBytes)
+				message.Replies = from.loadReplies(buffer, batchBytes)
 			})
 		}
 		message.NeedsAcknowledgement = s.window.commit(lease, sumStoredBytes(message.Replies))

@@ -214,7 +214,7 @@ func (s *session) sendReady() {
 
 // loadReplies loads ready replies until they hold more than byteLimit bytes, or one if that is zero.
 // Fill replies do not join a message that has others, which they would delay.
-func (s *session) loadReplies(byteLimit int) (replies []*wire.ChunkReply) {
+func (s *session) loadReplies(buffer []byte, byteLimit int) (replies []*wire.ChunkReply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isUrgent := s.urgentCount > 0
@@ -228,7 +228,7 @@ func (s *session) loadReplies(byteLimit int) (replies []*wire.ChunkReply) {
 		}
 		pending.load, pending.isLoading = nil, true
 		s.mu.Unlock()
-		reply := load(s.ctx)
+		reply := load(s.ctx, buffer[min(byteCount, len(buffer)):])
 		s.mu.Lock()
 		if pending.isLoading = false; reply == nil {
 			continue

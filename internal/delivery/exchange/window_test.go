@@ -19,6 +19,8 @@ type simulatedPath struct {
 	base           time.Duration
 	// Each delivery is noticed up to maxProcessorDelay late.
 	maxProcessorDelay time.Duration
+	// meanJitter is a random delay that no window causes, like that of a tunnel on a busy machine.
+	meanJitter        time.Duration
 	random            *rand.Rand
 	now, linkFreeTime time.Time
 	messages          []simulatedMessage
@@ -38,7 +40,9 @@ func (p *simulatedPath) run(w *window, duration time.Duration) (utilization floa
 		for p.usedBytes < w.limitBytes {
 			byteCount, delay := w.getBatchBytes(), max(p.linkFreeTime.Sub(p.now), 0)
 			p.linkFreeTime = p.now.Add(delay + time.Duration(float64(byteCount)/p.bytesPerSecond*float64(time.Second)))
-			p.messages = append(p.messages, simulatedMessage{byteCount, p.linkFreeTime.Add(p.base), transport.RoundTrip{SendTime: p.now, Base: p.base, QueueDelay: delay}})
+			jitter := time.Duration(p.random.ExpFloat64() * float64(p.meanJitter))
+			sample := transport.RoundTrip{SendTime: p.now, Base: p.base, QueueDelay: delay + jitter}
+			p.messages = append(p.messages, simulatedMessage{byteCount, p.linkFreeTime.Add(p.base + jitter), sample})
 			p.usedBytes += byteCount
 		}
 		w.round.isLimiting = true
@@ -84,6 +88,16 @@ func TestBusyProcessorDoesNotCollapseTheWindow(t *testing.T) {
 		utilization, meanDelay := path.run(&w, 3*time.Second)
 		require.Greater(t, utilization, 0.6)
 		require.Less(t, meanDelay, 3*targetDelay)
+	})
+}
+
+func TestJitterDoesNotCollapseTheWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		path, w := drawPath(t), newWindow()
+		path.bytesPerSecond, path.meanJitter = 125e6, 5*time.Millisecond
+		path.run(&w, 4*peakRateHalfLife)
+		utilization, _ := path.run(&w, 3*time.Second)
+		require.Greater(t, utilization*path.bytesPerSecond, 15e6)
 	})
 }
 

@@ -70,7 +70,7 @@ func (b *bucket) run(ctx context.Context) error {
 	return nil
 }
 
-func (b *bucket) read(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+func (b *bucket) read(ctx context.Context, _ []byte, hash chunk.Hash) ([]byte, error) {
 	// The read outlives its caller, because the bytes of an abandoned response could not be counted.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bucketTimeout)
 	defer cancel()
@@ -96,7 +96,7 @@ func (b *bucket) read(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 
 // Get implements chunk.Source.
 func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	stored, err := b.read(ctx, hash)
+	stored, err := b.read(ctx, nil, hash)
 	if err != nil {
 		return nil, err
 	}

@@ -69,8 +69,8 @@ func isReplica(stores []*wire.Store, name string, hash chunk.Hash) bool {
 	return slices.ContainsFunc(getReplicaSet(stores, hash), func(store *wire.Store) bool { return store.Name == name })
 }
 
-func (d *disk) read(_ context.Context, hash chunk.Hash) ([]byte, error) {
-	return d.replica.read(hash)
+func (d *disk) read(_ context.Context, buffer []byte, hash chunk.Hash) ([]byte, error) {
+	return d.replica.readInto(buffer, hash)
 }
 
 // Get implements chunk.Source.

@@ -67,8 +67,10 @@ func (r *replica) getCurrentTag() uint32 {
 }
 
 // read discards a corrupt chunk and reports it as not found. Other stores then repair it.
-func (r *replica) read(hash chunk.Hash) ([]byte, error) {
-	stored, err := r.log.Read(hash)
+func (r *replica) read(hash chunk.Hash) ([]byte, error) { return r.readInto(nil, hash) }
+
+func (r *replica) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
+	stored, err := r.log.ReadInto(buffer, hash)
 	if errors.Is(err, chunk.ErrCorrupt) {
 		r.metrics.hashFailures.Inc()
 		r.generation.Add(1)

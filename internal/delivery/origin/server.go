@@ -131,7 +131,7 @@ func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	stored, err := s.service.backend.read(ctx, hash)
+	stored, err := s.service.backend.read(ctx, nil, hash)
 	if errors.Is(err, chunk.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}

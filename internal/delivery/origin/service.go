@@ -57,8 +57,8 @@ type Config struct {
 // backend is where the chunks of the whole origin are kept, as seen from one store.
 type backend interface {
 	// read returns this store's verified copy of a chunk, or an error that wraps chunk.ErrNotFound.
-	// Beside an error it returns any bytes that the origin sent in vain.
-	read(ctx context.Context, hash chunk.Hash) ([]byte, error)
+	// Beside an error it returns any bytes that the origin sent in vain. It may use the capacity of buffer.
+	read(ctx context.Context, buffer []byte, hash chunk.Hash) ([]byte, error)
 	// Get reads a chunk from any replica.
 	chunk.Source
 	// retain implements Origin.Retain, and upload implements Origin.Upload for verified chunks.
@@ -118,13 +118,13 @@ func (s *Service) Run(ctx context.Context) error {
 // middle of a subscription is charged only for what it was sent.
 func (s *Service) handleRequests(requests []exchange.Request) {
 	for _, request := range requests {
-		request.Enqueue(func(ctx context.Context) *wire.ChunkReply {
-			return s.answerClaim(ctx, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})
+		request.Enqueue(func(ctx context.Context, buffer []byte) *wire.ChunkReply {
+			return s.answerClaim(ctx, buffer, claim{hash: request.Hash, version: request.Version, reader: request.Reader, report: request.Report})
 		})
 	}
 }
 
-func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {
+func (s *Service) answerClaim(ctx context.Context, buffer []byte, c claim) *wire.ChunkReply {
 	decision, holders, revoke := s.arbiter.decide(ctx, c)
 	s.metrics.verdicts[decision].Inc()
 	switch decision {
@@ -134,7 +134,7 @@ func (s *Service) answerClaim(ctx context.Context, c claim) *wire.ChunkReply {
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_SEARCH}
 	}
 
-	stored, err := s.backend.read(ctx, c.hash)
+	stored, err := s.backend.read(ctx, buffer, c.hash)
 	s.metrics.readBytes.Add(float64(len(stored)))
 	s.counts.add(c.version, len(stored))
 	if err == nil {

@@ -119,7 +119,7 @@ func TestSlowOriginIsNotUnreachable(t *testing.T) {
 	endpoint := transporttest.NewEndpoint(t, "slow-store")
 	slow := &exchange.Server{Handle: func(requests []exchange.Request) {
 		time.AfterFunc(10*unreachableSilence, func() {
-			requests[0].Enqueue(func(context.Context) *wire.ChunkReply {
+			requests[0].Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: deployed.Stored[0]}
 			})
 		})

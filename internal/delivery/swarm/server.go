@@ -31,7 +31,7 @@ func (s *server) handleRequests(requests []exchange.Request) {
 
 func (s *server) handleRequestLocked(request exchange.Request) {
 	finish := func(stored []byte, err error) {
-		request.Enqueue(func(context.Context) *wire.ChunkReply {
+		request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 			if errors.Is(err, errOriginUnreachable) {
 				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
 			}
@@ -46,8 +46,8 @@ func (s *server) handleRequestLocked(request exchange.Request) {
 		return
 	}
 	// The chunk is read only when its turn comes, so a queued reply holds no memory.
-	request.Enqueue(func(context.Context) *wire.ChunkReply {
-		stored, found := s.fetcher.cache.Get(request.Hash)
+	request.Enqueue(func(_ context.Context, buffer []byte) *wire.ChunkReply {
+		stored, found := s.fetcher.cache.GetInto(buffer, request.Hash)
 		if !found {
 			s.handleRequests([]exchange.Request{request})
 			return nil
