@@ -90,6 +90,27 @@ The first invocation in the whole fleet has no sample, and with 240 small versio
 megabytes, so it is fetched in bulk when the version opens. With 1 MiB of state, on an empty host, that cut remote faults per start from 73
 to 35, for 2.8 instead of 1.5 MB. The rest are in the interpreter, whose chunks the host's next version finds on disk.
 
+## A cold burst is a convoy
+
+The first runs on 100 two-core hosts had a p99 start of 58 ms when the hosts were filled beforehand, and 3.7 and 4.4 s from empty caches. The fills saturated
+both cores of every host, so a remote fault took 49 to 63 ms against a TCP probe of 2.5 ms. Each host's first invocation made over 100 of them in series, on pages
+that every later invocation then waited for. Ranking for the long run had been the wrong goal: what counts is the first invocation.
+
+| Change | Gain by itself |
+| --- | --- |
+| A fault fetches its segment of the chunk table itself. It had waited for the table's subscription, behind the fills. | On one host, 15 of 19 s of fault time were not in a data fetch. The gain was not measured separately. |
+| Go's working set extends to the handler's entry. | First invocation of cards: 140 to 69 faults. A small test function has 6 before its handler. |
+| A copy is recorded with its timers overdue. V8 posts a delayed task in any copy that starts some seconds after the deploy, which the recording never did. | Node.js: 26 and 27 faults before the handler became 10 and 14. Python: 4 either way. |
+| The memory within 64 KiB of the working set comes to the disk when the version opens. | By the traces it holds 82% of loyalty's common heap chunks, 85% of inventory's and 25% of receipts', for 1.5 to 4.5 MB. On loopback, where the invocation outruns it, remote faults per first start fell from 125 to 92. |
+| A fill waits up to 1 s for the first invocation, and its installer for the disk stage. A host has at least four processors meanwhile. | Not measured separately. |
+
+Go's dry run had to end at the client context, before the event is decoded, because no event is certain to fail before the handler. Running the handler in a copy
+without egress would have recorded everything, but a deploy promises not to run it. The page server decides what a copy reads, so it now serves that copy an
+executable with `exit_group` at `runtime.reflectcall` and at the client's wrapper for `lambda.Handler`. Egress is denied as well, in case a later client calls handlers in a third way.
+
+Fault-around of 64 KiB in code was rejected: the common faults in executables are scattered, and it would save 16 to 32% of them for four times the bytes. Pacing a fill by
+idle CPU was rejected by arithmetic: without the fill, 20 starts a second with 50 remote faults each saturate two cores too.
+
 ## Installing the whole chunk on a fault
 
 By the traces it would save 12 to 15% of a first invocation's faults over installing on the second fault, and 38% for receipts. It costs three more fresh

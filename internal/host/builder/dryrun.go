@@ -34,13 +34,17 @@ const (
 	goClientRejection      = "failed to unmarshal client context json"
 )
 
-// chooseDryRun returns a function that takes an idle copy as far along the path from an event to the next
-// poll as it can go without running the handler. The function's result does not matter.
-func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
-	invocation := runtimeapi.Invocation{
+func (b *build) newDryRun(volume *imagefs.Volume) runtimeapi.Invocation {
+	return runtimeapi.Invocation{
 		ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function), IsDryRun: true,
 		Timeout: dryRunTimeout, StallTime: volume.StallTime,
 	}
+}
+
+// chooseDryRun returns a function that takes an idle copy as far along the path from an event to the next
+// poll as it can go without running the handler. The function's result does not matter.
+func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*sandbox.Sandbox) error {
+	invocation := b.newDryRun(volume)
 	switch {
 	case len(b.spec.WarmupEvents) > 0:
 		// A warm-up event takes that path more exactly.

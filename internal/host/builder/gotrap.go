@@ -16,8 +16,6 @@ import (
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
-	"github.com/burst-runtime/burst/internal/host/runtimeapi"
-	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
 
 // The Go client faults on about 100 pages between the point at which a dry run ends and the handler. To record
@@ -47,7 +45,7 @@ func (s patchedSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, error)
 }
 
 // traceGoClient returns the pages that a copy with the Go client needs until it enters its handler. They are
-// a hint, so it returns nil if the program has another structure, and ignores a copy's failure.
+// a hint, so it returns nil if the program has another structure.
 func (b *build) traceGoClient(ctx context.Context, tree *manifest.Manifest) []manifest.Page {
 	source, isPatched := b.patchBootstrap(ctx, tree, findGoTraps(b.directory))
 	if !isPatched {
@@ -60,21 +58,7 @@ func (b *build) traceGoClient(ctx context.Context, tree *manifest.Manifest) []ma
 		return nil
 	}
 	defer volume.Close()
-	image, err := b.Sandboxes.OpenImage(volume.Directory(), volume)
-	if err != nil {
-		return nil
-	}
-	defer image.Close()
-	image.DenyEgress()
-	volume.StartTrace()
-	_ = b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error {
-		_, _ = process.Invoke(ctx, runtimeapi.Invocation{
-			ID: "dry-run", Event: []byte(dryRunEvent), FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function),
-			Timeout: repeatBudget, StallTime: volume.StallTime,
-		})
-		return nil
-	})
-	return volume.StopTrace()
+	return b.traceIsolatedCopies(ctx, volume, false)
 }
 
 // patchBootstrap returns the version's chunks with exitCode at each of offsets in its bootstrap.

@@ -19,8 +19,12 @@ const (
 	// restoreTimeout bounds the wait for a throwaway copy's process.
 	restoreTimeout = time.Minute
 	// Copies are repeated up to maxCopyCount times, until repeatBudget has passed.
-	maxCopyCount = 24
-	repeatBudget = time.Second
+	maxCopyCount    = 24
+	repeatBudget    = time.Second
+	isolatedCopyAge = time.Hour
+	// isolatedTimeout ends a copy that waits for a server, and maxFurtherPages bounds what an overdue timer adds.
+	isolatedTimeout = 3 * time.Second
+	maxFurtherPages = 512
 	// errorTypeUnmarshal is how a bootstrap rejects an event that it cannot parse.
 	errorTypeUnmarshal = "Runtime.UnmarshalError"
 	// maxErrorObjectBytes bounds the report of a failed warm-up event.
@@ -71,9 +75,9 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	traces := [][]manifest.Page{volume.StopTrace()}
 	if len(b.spec.WarmupEvents) == 0 {
 		if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided {
-			traces[0] = appendNewPages(traces[0], b.traceGoClient(ctx, volume.Manifest()))
+			return [][]manifest.Page{appendNewPages(traces[0], b.traceGoClient(ctx, volume.Manifest()))}, nil
 		}
-		return traces, nil
+		return [][]manifest.Page{appendNewPages(traces[0], b.traceIsolatedCopies(ctx, volume, true))}, nil
 	}
 	volume.StartTrace()
 	for index := range b.spec.WarmupEvents {
@@ -84,12 +88,36 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	return append(traces, volume.StopTrace()), nil
 }
 
+// traceIsolatedCopies returns the pages on which copies without egress fault when they get an event long after
+// the deploy, as most do: their timers are then overdue. The pages are a hint, so it ignores errors.
+func (b *build) traceIsolatedCopies(ctx context.Context, volume *imagefs.Volume, isDryRun bool) []manifest.Page {
+	image, err := b.Sandboxes.OpenImage(volume.Directory(), volume)
+	if err != nil {
+		return nil
+	}
+	defer image.Close()
+	image.DenyEgress()
+	image.AddAge(isolatedCopyAge)
+	ctx, cancel := context.WithTimeout(ctx, isolatedTimeout)
+	defer cancel()
+	volume.StartTrace()
+	_ = b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error {
+		invocation := b.newDryRun(volume)
+		invocation.IsDryRun = isDryRun
+		_, _ = process.Invoke(ctx, invocation)
+		return nil
+	})
+	return volume.StopTrace()
+}
+
+// appendNewPages appends the first maxFurtherPages of further that pages lacks.
 func appendNewPages(pages, further []manifest.Page) []manifest.Page {
 	known := slices.SortedFunc(slices.Values(pages), manifest.ComparePages)
-	return append(pages, slices.DeleteFunc(further, func(page manifest.Page) bool {
+	further = slices.DeleteFunc(further, func(page manifest.Page) bool {
 		_, isKnown := slices.BinarySearchFunc(known, page, manifest.ComparePages)
 		return isKnown
-	})...)
+	})
+	return append(pages, further[:min(len(further), maxFurtherPages)]...)
 }
 
 // useCopies calls useCopy once for our own bootstraps, which touch the same pages every time. Another
