@@ -25,6 +25,9 @@ The host's threads now run 5 steps higher and the sandboxes' at the former value
 are as before. With two hosts and a hold of 3 s, one run each, the median overhead less the median start fell from 19.6 to 8.8 ms for `cards` and from
 22.7 to 13.8 ms for `loyalty`. For `inventory` it was 6.7 and 7.4 ms.
 
+On 100 two-core hosts, the median overhead then fell from 87 to 39 ms for `cards` and from 76 to 45 ms for `loyalty`. That is one run each, with other changes
+between them, which took `inventory` from 41 to 28 ms.
+
 ## Node.js
 
 Each row adds one change to the row above. Times are alternating runs of 50 starts, old against new.
