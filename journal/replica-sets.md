@@ -45,7 +45,7 @@ The last row saves three fills in a hundred, but by its formula leaves about a t
 "No partition" looks better than it is: the model finishes the first fill at full speed, and charges a host nothing for open versions.
 `docs/scheduling.md` has the comparison with no sets at all, which `--no-delivery-ahead` selects on a real cluster.
 
-**From silence, fills do not pay at p99.** In `cold` the model's p99 overhead is 334 ms without sets and 412 ms with them, because the
+**From silence, fills do not pay at p99.** In `cold` the model's p99 overhead is 334 ms without sets and 412 ms with them (commit 7dae4e1), because the
 worst percent starts in the first second either way and then shares its cores with a fill. The median falls from 64 to 11 ms, and starts with a remote fault
 from all to 23%. Sets stay on, and the host must make fills yield to starts.
 
@@ -69,3 +69,22 @@ One run of commit 354080b, two-core hosts, before the corrections above and befo
 starts had no major fault. The three functions ran on 37, 33 and 30 hosts. `cold` had a p99 start of 3.7 s. Fills took 3 to 8 s with both cores saturated, and the functions
 ran on 41, 33 and 54 hosts. The likely cause of that overlap is that hosts short of CPU limit their starts, and placement then opens another host rather than refuse.
 The model has no such limit, and does not reproduce it even with fills twice as expensive.
+
+A second run (commit f8376b7) had 47 and 116 ms in `burst` with a 4 s lead-in, and led to two changes.
+
+**Working sets first.** In `cold`, working sets took 230 to 390 ms behind the fills, and each host's first invocation made over 100 serial faults at 49 ms
+each, on pages that the later ones waited for too. A set whose first starts need a tenth of the cell's CPU now loads only working sets for 500 ms
+(commit 12f636d). The model has no such convoy, and gets worse: p99 overhead 420 to 480 ms against 380 to 410, and p99 start 58 to 73 ms against 42 to 52. The change
+rests on the measured diagnosis. `surgeFillDelay = 0` undoes it.
+
+**Small versions are filled at deploy.** In `mixed`, the 240 small versions faulted remotely in the burst's first seconds, on hosts that had been idle since the deploys. Simulated with
+small versions of 30 MB, seeds 1 to 4:
+
+| Option | Faulting starts | p99 overhead | Delivered |
+| --- | --- | --- | --- |
+| The deploy loads the working set on one host | 12-14% | 173-175 ms | 19-20 GB |
+| It fills a version under 64 MiB there | 0.7-1.1% | 20-24 ms | 21-23 GB |
+| Also no replica in a second cell while the fleet needs under two hosts | 0.3-0.7% | 17-19 ms | 21 GB |
+
+Packing six small versions on each host, to leave whole hosts for the large sets, was written and removed. Its comparison was invalid, because a
+simulated version's key was zero and so matched the missing previous version, which drew the deploys to its host. It was not repeated, since under 1% remained to gain.

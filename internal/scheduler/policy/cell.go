@@ -353,7 +353,8 @@ func (c *Cell) resolveVersion(descriptor *wire.Version) *version {
 		c.addBusy(v.function, v.busyCount)
 	}
 	if set := c.sets[descriptor.Function]; set != nil && descriptor.Generation > set.version.Generation {
-		set.version, c.isPlanStale = descriptor, true
+		set.replaceVersion(descriptor)
+		c.isPlanStale = true
 	}
 	return v
 }

@@ -69,6 +69,16 @@ func (s *replicaSet) removeHost(h *Host) {
 	h.sets = slices.DeleteFunc(h.sets, func(other *replicaSet) bool { return other == s })
 }
 
+// replaceVersion drops the hosts that lack a CPU feature of the new version.
+func (s *replicaSet) replaceVersion(descriptor *wire.Version) {
+	s.version = descriptor
+	for _, r := range slices.Clone(s.replicas) {
+		if !r.host.canHold(descriptor) {
+			s.removeHost(r.host)
+		}
+	}
+}
+
 func (h *Host) sumWeights() (share float64) {
 	for _, set := range h.sets {
 		share += set.getWeight(len(set.replicas))

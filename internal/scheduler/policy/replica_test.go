@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -313,4 +314,74 @@ func TestStatusShowsSharesAndRecentEvictions(t *testing.T) {
 	require.Equal(t, []uint32{800, 300}, []uint32{status.StoredPermille, status.InstalledPermille})
 	require.True(t, status.IsEvictingOwnedChunks)
 	require.False(t, f.cell.DescribeHosts(nil, f.now.Add(evictionNoticePeriod))[0].IsEvictingOwnedChunks)
+}
+
+// Whatever the order of demand, deploys and failures, hosts and sets agree on membership, only suitable hosts
+// are members, every deploy ends, and nothing is left once the demand is gone.
+func TestReplicaSetInvariants(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f, current := newFixture(0, 0), map[string]*wire.Version{"a": newTestVersion("a"), "b": newTestVersion("b"), "c": newTestVersion("c")}
+		functions, features := rapid.SampledFrom([]string{"a", "b", "c"}), rapid.Uint64Range(0, 1)
+		var live []*testHost
+		for range 5 {
+			live = append(live, f.addHost(&wire.Member{Slots: 20, CpuFeatures: features.Draw(t, "features")}))
+		}
+		hostIndexes, awaitedCount := rapid.IntRange(0, len(live)-1), 0
+		t.Repeat(map[string]func(*rapid.T){
+			"demand": func(t *rapid.T) {
+				f.reportDemand(map[*wire.Version]uint32{
+					current[functions.Draw(t, "first")]:  rapid.Uint32Range(3, 100).Draw(t, "firstCount"),
+					current[functions.Draw(t, "second")]: rapid.Uint32Range(3, 100).Draw(t, "secondCount"),
+				})
+			},
+			"deploy": func(t *rapid.T) {
+				previous := current[functions.Draw(t, "function")]
+				next := newTestVersion(fmt.Sprint(previous.Generation, previous.Function))
+				next.Function, next.Generation, next.RequiredCpuFeatures = previous.Function, previous.Generation+1, features.Draw(t, "features")
+				current[next.Function] = next
+				awaitedCount += f.cell.Preseed(&wire.PreseedRequest{Version: next, PreviousManifest: previous.Manifest}, true, func() { awaitedCount-- }, f.now)
+			},
+			"prewarm": func(t *rapid.T) {
+				request := &wire.PrewarmCellRequest{Version: current[functions.Draw(t, "function")], SandboxCount: rapid.Uint32Range(0, 200).Draw(t, "count")}
+				awaitedCount += f.cell.Prewarm(request, func(int) { awaitedCount-- }, f.now)
+			},
+			"answer": func(t *rapid.T) {
+				live[hostIndexes.Draw(t, "host")].answerPrefetches(rapid.Uint32Range(0, 1000).Draw(t, "stored"))
+			},
+			"drain": func(t *rapid.T) {
+				f.cell.SetDraining(live[hostIndexes.Draw(t, "host")].session, rapid.Bool().Draw(t, "draining"))
+			},
+			"replace": func(t *rapid.T) {
+				index := hostIndexes.Draw(t, "host")
+				f.cell.RemoveHost(live[index].session, f.now)
+				live[index] = f.addHost(&wire.Member{Slots: 20, CpuFeatures: features.Draw(t, "features")})
+			},
+			"": func(t *rapid.T) {
+				f.advance(time.Duration(rapid.IntRange(5, 20_000).Draw(t, "ms")) * time.Millisecond)
+				membershipCount := 0
+				for _, set := range f.cell.sets {
+					for _, r := range set.replicas {
+						require.True(t, r.host.canHold(set.version) && slices.Contains(r.host.sets, set))
+						membershipCount++
+					}
+				}
+				for _, h := range live {
+					membershipCount -= len(h.session.sets)
+				}
+				require.Zero(t, membershipCount)
+			},
+		})
+		for _, h := range live {
+			h.answerPrefetches(0)
+		}
+		for range 3 {
+			f.cell.RemoveInactive(f.now)
+			f.advance(2 * shrinkDelay)
+		}
+		require.Empty(t, f.cell.sets)
+		for _, h := range live {
+			f.cell.RemoveHost(h.session, f.now)
+		}
+		require.Zero(t, awaitedCount)
+	})
 }
