@@ -104,6 +104,7 @@ func TestSampleOfAnotherVolumeReplacesItsFaults(t *testing.T) {
 
 	second := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	second.AddSample(append(first.GetSample(), manifest.Page{Node: 1 << 30}, manifest.Page{}, f.ListPages(t, "memory", 1<<20)[0]))
+	require.False(t, second.HasSample(), "four ranges do not show what most invocations need")
 	f.readPages(second, indexes...)
 	require.Equal(t, len(indexes), f.getFaultCount())
 	require.Equal(t, first.GetSample(), second.GetSample())

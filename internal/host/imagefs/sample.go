@@ -25,7 +25,7 @@ func (v *Volume) GetSample() []manifest.Page {
 func (v *Volume) HasSample() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.hasForeignSample || len(v.sample) >= minSampleLength
+	return len(v.sample) >= minSampleLength
 }
 
 // AddSample extends the volume's sample by that of another host, and installs the new ranges. It ignores
@@ -33,7 +33,8 @@ func (v *Volume) HasSample() bool {
 func (v *Volume) AddSample(sample []manifest.Page) {
 	var added []manifest.Range
 	v.mutex.Lock()
-	v.hasForeignSample = true
+	// A shorter sample may be from a host that is still in its first invocation.
+	v.hasForeignSample = v.hasForeignSample || len(sample) >= minSampleLength
 	for _, page := range sample {
 		if v.manifest.HasPage(page) && v.addToSampleLocked(v.manifest.GetRangeStart(page)) {
 			added = append(added, v.manifest.FindRange(page))

@@ -77,7 +77,7 @@ func (e *entry) requestFill() {
 func (e *entry) maintainResidency() {
 	if e.storeSmallState() {
 		_ = e.startMeasuring(e.rankRanges())
-	} else if !e.volume.HasSample() && e.volume.HasEagerTable() && !e.cache.config.DisableFill {
+	} else if len(e.version.WorkingSets) == 1 && !e.volume.HasSample() && e.volume.HasEagerTable() && !e.cache.config.DisableFill {
 		state, _ := e.volume.ListNeighbours()
 		_ = e.storeRanges(state, discardChunk)
 	}
