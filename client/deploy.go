@@ -12,6 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 const (
@@ -52,10 +53,7 @@ func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoi
 		version, err = try(tries, nextEndpoint())
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		if isProblem && problem.Status == http.StatusTooManyRequests {
-			select {
-			case <-time.After(fullQueueDelay/2 + rand.N(fullQueueDelay)):
-			case <-ctx.Done():
-			}
+			clock.Sleep(ctx, fullQueueDelay/2+rand.N(fullQueueDelay))
 		} else if remainingCount--; remainingCount == 0 || !isTemporaryError(err) {
 			return version, err
 		}

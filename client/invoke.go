@@ -15,6 +15,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 const (
@@ -163,9 +164,7 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 		default:
 			delay = networkRetryDelay
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, delay) {
 			return nil, fmt.Errorf("invocation %s: %w; last error: %w", request.ID, ctx.Err(), err)
 		}
 	}

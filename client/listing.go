@@ -31,7 +31,7 @@ func (c *Client) ListInvocations(ctx context.Context, function string, options L
 		query.Set("limit", strconv.Itoa(options.Limit))
 	}
 	if err = api.ValidateFunctionName(function); err == nil {
-		err = c.callJSON(ctx, http.MethodGet, "/v1/functions/"+function+"/invocations?"+query.Encode(), nil, &page)
+		err = c.callJSON(ctx, http.MethodGet, formatFunctionPath(function)+"/invocations?"+query.Encode(), nil, &page)
 	}
 	return page, err
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,8 +15,6 @@ import (
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/store/clusterversion"
 )
-
-const drainPollInterval = 500 * time.Millisecond
 
 func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
@@ -91,76 +88,4 @@ func listProblems(status api.Status) []string {
 		return []string{"surviving the loss of a node needs three stores, and two each of gateways, schedulers and hosts"}
 	}
 	return status.Problems
-}
-
-func newDrainCommand() *cobra.Command {
-	var undo bool
-	var timeout time.Duration
-	command := &cobra.Command{
-		Use:   "drain NODE",
-		Short: "Move work away from a node, and return when it can be stopped",
-		Long: `Move work away from a node, and return when it can be stopped.
-
-A node with the store role is removed from the cluster for good. To upgrade one, just restart it.`,
-		Args: cobra.ExactArgs(1),
-		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			err := drainNode(ctx, c, arguments[0], undo)
-			if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return fmt.Errorf("draining %s has not finished after --timeout %v; repeat the command to wait longer", arguments[0], timeout)
-			}
-			return err
-		}),
-	}
-	command.Flags().BoolVar(&undo, "undo", false, "let a host, scheduler or gateway take work again")
-	command.Flags().DurationVar(&timeout, "timeout", 20*time.Minute, "fail if the node cannot be stopped after this time; a drain that has begun goes on")
-	return command
-}
-
-// drainNode first prints the cluster's problems, because they may make the request wait and fail.
-func drainNode(ctx context.Context, c *client.Client, name string, undo bool) error {
-	status, _ := c.GetStatus(ctx) // The next request reports an error too.
-	for _, description := range status.Problems {
-		printNotice("Problem: %s", description)
-	}
-	if err := c.SetDraining(ctx, name, !undo); err != nil || undo {
-		return err
-	}
-	isOnlyHost := slices.ContainsFunc(status.Nodes, func(node api.Node) bool {
-		return node.Name == name && slices.Equal(node.Roles, []string{api.RoleHost})
-	})
-	return waitDrained(ctx, c, name, isOnlyHost)
-}
-
-// waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and
-// its data is on three others. If isOnlyHost is set, the cluster's problems matter only while the node's counts are unknown.
-func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost bool) error {
-	hasWork := func(node api.Node) bool {
-		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
-	}
-	var reportedProblems []string
-	for {
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		status, err := c.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		hasCounts := isOnlyHost && slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Name == name && node.HasSession })
-		status.Problems = slices.DeleteFunc(status.Problems, func(problem string) bool {
-			return hasCounts || strings.HasPrefix(problem, api.SpaceProblemPrefix)
-		})
-		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
-			printNotice("%s can be stopped.", name)
-			return nil
-		}
-		if len(status.Problems) > 0 && !slices.Equal(status.Problems, reportedProblems) {
-			printNotice("Waiting until this is resolved: %s", strings.Join(status.Problems, "; "))
-		}
-		reportedProblems = status.Problems
-	}
 }

@@ -42,14 +42,15 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 		}
 		if id != 0 {
 			w.Header().Set(api.HeaderChangeID, strconv.FormatUint(id, 10))
+			r = r.WithContext(change.WithID(r.Context(), id))
 		}
-		return next(w, r.WithContext(change.WithID(r.Context(), id)))
+		return next(w, r)
 	}
 }
 
 // requireVersion2 refuses a feature in a handler of withChangeID, which finds no ID below cluster version 2.
-func requireVersion2(w http.ResponseWriter, feature string) error {
-	if w.Header().Get(api.HeaderChangeID) == "" {
+func requireVersion2(ctx context.Context, feature string) error {
+	if !change.HasOutgoingID(ctx) {
 		return problem.New(http.StatusConflict, "%s needs cluster version 2; upgrade every store first", feature)
 	}
 	return nil

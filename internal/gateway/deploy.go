@@ -31,7 +31,7 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	// 100 Continue has been sent, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
 	if spec.Config.Url != nil {
-		if err := requireVersion2(w, "a function URL"); err != nil {
+		if err := requireVersion2(r.Context(), "a function URL"); err != nil {
 			return err
 		}
 	}
@@ -103,17 +103,6 @@ func readDeployRequest(r *http.Request) (_ *wire.BuildSpec, bundle io.Reader, _ 
 	}
 	bundle, err = readNextPart(parts, api.PartBundle)
 	return encodeSpec(r.PathValue("function"), spec), bundle, err
-}
-
-func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
-	return &wire.BuildSpec{
-		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents,
-		Config: &wire.FunctionConfig{
-			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
-			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
-			Url: encodeURL(spec.FunctionConfig),
-		},
-	}
 }
 
 func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, error) {

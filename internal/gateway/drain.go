@@ -60,15 +60,12 @@ func (g *Gateway) forgetNode(w http.ResponseWriter, r *http.Request) error {
 	if g.isStore(name) {
 		return problem.New(http.StatusConflict, "%s is a store; remove it with `burst drain %[1]s` first", name)
 	}
-	if err := requireVersion2(w, "forgetting a node"); err != nil {
+	if err := requireVersion2(r.Context(), "forgetting a node"); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogTimeout)
 	defer cancel()
-	err := g.Router.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := wire.NewRosterClient(conn).ForgetNode(ctx, &wire.ForgetNodeRequest{Name: name})
-		return err
-	})
+	_, err := router.CallMethod(ctx, g.Router, router.CatalogGroup, wire.NewRosterClient, wire.RosterClient.ForgetNode, &wire.ForgetNodeRequest{Name: name})
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}

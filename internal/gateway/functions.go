@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"net/http"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -14,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -88,7 +87,7 @@ func (g *Gateway) rollBack(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if key.Manifest == nil && w.Header().Get(api.HeaderChangeID) == "" {
+	if key.Manifest == nil && !change.HasOutgoingID(r.Context()) {
 		// The router repeats a call after a change of leader. Without an ID or a version, a repeat undoes the first.
 		list, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.ListVersions, key)
 		if err != nil {
@@ -125,23 +124,4 @@ func parseVersionKey(function, versionID string) (*wire.VersionKey, error) {
 		key.Manifest = hash[:]
 	}
 	return key, nil
-}
-
-func describeVersion(version *wire.Version) api.Version {
-	config := version.GetConfig()
-	return api.Version{
-		Function:        version.Function,
-		Version:         hex.EncodeToString(version.Manifest),
-		SnapshotBytes:   version.SnapshotBytes,
-		StoredBytes:     version.StoredBytes,
-		WorkingSetBytes: version.WorkingSetBytes,
-		CreatedAt:       time.UnixMilli(version.CreatedUnixMs).UTC(),
-		Config: api.FunctionConfig{
-			Runtime: config.GetRuntime(), Handler: config.GetHandler(),
-			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
-			MaxConcurrency: config.GetMaxConcurrency(), AllowEgress: config.GetAllowEgress(),
-			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
-			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
-		},
-	}
 }

@@ -90,7 +90,7 @@ func (g *Gateway) parseListRequest(r *http.Request) (*wire.ListInvocationsReques
 		}
 		request.SinceUnixNs, request.After = cursor.SinceUnixNs, cursor.After
 	}
-	return request, api.ValidateFunctionName(request.Function)
+	return request, nil
 }
 
 func (g *Gateway) listOnEveryShard(ctx context.Context, request *wire.ListInvocationsRequest) ([]*wire.InvocationList, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/health"
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -31,7 +32,6 @@ const (
 	// The newestFunctionCount latest deploys are listed whatever their traffic.
 	newestFunctionCount = 5
 
-	metricDecisions    = "burst_gateway_decision_seconds"
 	metricStartLatency = "burst_ledger_start_latency_seconds"
 	metricReruns       = "burst_ledger_reruns_total"
 	metricOriginBytes  = "burst_origin_read_bytes_total"
@@ -94,7 +94,7 @@ func (s *sampler) startSamples(ctx context.Context) {
 }
 
 func (s *sampler) sampleNode(ctx context.Context, name, address string) {
-	request := &wire.MetricsRequest{Names: []string{metricDecisions, metricStartLatency, metricReruns, metricOriginBytes}}
+	request := &wire.MetricsRequest{Names: []string{invoker.MetricDecisions, metricStartLatency, metricReruns, metricOriginBytes}}
 	response, err := wire.NewNodeClient(s.Endpoint.Conn(address, transport.ClassControl)).GetMetrics(ctx, request)
 	if err != nil {
 		return
@@ -103,11 +103,8 @@ func (s *sampler) sampleNode(ctx context.Context, name, address string) {
 	defer s.mu.Unlock()
 	totals := &api.Totals{StartCounts: []uint64{}}
 	s.overview.Totals[name] = totals
-	decisions := map[string]uint64{}
 	for _, sample := range response.Samples {
 		switch total := uint64(sample.Total); sample.Name {
-		case metricDecisions:
-			decisions[sample.Labels["decision"]] = total
 		case metricReruns:
 			totals.Reruns += total
 		case metricOriginBytes:
@@ -120,7 +117,7 @@ func (s *sampler) sampleNode(ctx context.Context, name, address string) {
 			s.overview.StartLatencyBoundsMs = sample.BucketBounds
 		}
 	}
-	totals.Accepted, totals.Refused, totals.Unconfirmed = decisions["accepted"], decisions["refused"], decisions["unconfirmed"]
+	totals.Accepted, totals.Refused, totals.Unconfirmed = invoker.CountDecisions(response.Samples, invoker.MetricDecisions)
 }
 
 // sampleVersion returns the manifest of function's current version, or nil.

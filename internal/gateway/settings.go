@@ -19,7 +19,7 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) error {
 	if err := readLimitedJSON(w, r, api.MaxDeploySpecBytes, &request); err != nil {
 		return err
 	}
-	if err := requireVersion2(w, "an update"); err != nil {
+	if err := requireVersion2(r.Context(), "an update"); err != nil {
 		return err
 	}
 	function := r.PathValue("function")
@@ -87,22 +87,4 @@ func (g *Gateway) compareSettings(w http.ResponseWriter, r *http.Request) error 
 	}
 	diff.Changes = api.CompareSettings(specs[0], specs[1])
 	return writeJSON(w, http.StatusOK, diff)
-}
-
-func encodeURL(config api.FunctionConfig) *wire.FunctionURL {
-	if config.URL == "" {
-		return nil
-	}
-	return &wire.FunctionURL{IsPublic: config.URL == api.URLPublic, CorsOrigins: config.CORSOrigins, CorsCredentials: config.CORSCredentials}
-}
-
-func describeURLAccess(url *wire.FunctionURL) string {
-	switch {
-	case url == nil:
-		return ""
-	case url.IsPublic:
-		return api.URLPublic
-	default:
-		return api.URLToken
-	}
 }

@@ -12,17 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/health"
-	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/router"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -142,49 +135,6 @@ func describeMember(node *api.Node, member *wire.Member) {
 	node.Cell, node.Slots = cmp.Or(member.Cell, node.Cell), max(member.Slots, node.Slots)
 }
 
-// startNodeQuery marks the node as down if query fails.
-func (s *statusCollector) startNodeQuery(name string, query func() error) {
-	s.queries.Go(func() {
-		if err := query(); err != nil {
-			s.update(func() {
-				s.nodes[name].Down = true
-				s.status.Problems = append(s.status.Problems, name+": "+status.Convert(err).Message())
-			})
-		}
-	})
-}
-
-func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) error {
-	conn := s.Endpoint.Conn(store.Address, transport.ClassControl)
-	info, err := wire.NewNodeClient(conn).GetNodeInfo(ctx, &wire.Empty{})
-	if err != nil {
-		return err
-	}
-	s.update(func() { s.nodes[store.Name].URL = info.HttpUrl })
-	view, err := wire.NewStoreAdminClient(conn).GetStatus(ctx, &wire.Empty{})
-	if err != nil {
-		return err
-	}
-	s.update(func() { s.replicationViews = append(s.replicationViews, view) })
-
-	roster, err := wire.NewRosterClient(conn).GetRoster(ctx, &wire.RosterRequest{ListsFunctions: s.listsFunctions})
-	if status.Code(err) == codes.Unimplemented { // cluster version 1
-		return nil
-	} else if err != nil {
-		return err
-	}
-	report, err := wire.NewLedgerClient(conn).GetActivity(ctx, &wire.Empty{})
-	if err != nil {
-		return err
-	}
-	s.update(func() {
-		s.rosters = append(s.rosters, roster)
-		s.observation.Functions.Add(report)
-		s.activityReportCount++
-	})
-	return nil
-}
-
 func countLiveStores(view *wire.StoreClusterStatus) (count int) {
 	for _, store := range view.Stores {
 		if store.IsLive {
@@ -246,66 +196,4 @@ func (s *statusCollector) addAbsentNodes() {
 		}
 	}
 	slices.SortFunc(s.status.AbsentNodes, func(a, b api.Node) int { return compareNames(a.Name, b.Name) })
-}
-
-func (s *statusCollector) queryOrigin(ctx context.Context) {
-	isReplicated, _ := origin.IsFullyReplicated(ctx, s.Endpoint, s.Router) // A timeout also names the silent store.
-	s.update(func() {
-		if s.observation.AreChunksReplicated = isReplicated; !isReplicated && len(s.Router.Stores()) > 1 {
-			s.status.Problems = append(s.status.Problems, "origin: not every chunk has three replicas")
-		}
-	})
-}
-
-func (s *statusCollector) queryGateway(ctx context.Context, gateway *wire.Member) error {
-	request := &wire.MetricsRequest{Names: []string{invoker.MetricRecentDecisions}}
-	response, err := wire.NewNodeClient(s.Endpoint.Conn(gateway.Address, transport.ClassControl)).GetMetrics(ctx, request)
-	counts := map[string]uint64{}
-	for _, sample := range response.GetSamples() {
-		counts[sample.Labels["decision"]] = uint64(sample.Total)
-	}
-	s.update(func() {
-		s.observation.AcceptedCount += counts["accepted"]
-		s.observation.RefusedCount += counts["refused"]
-		s.observation.UnconfirmedCount += counts["unconfirmed"]
-	})
-	return err
-}
-
-func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {
-	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Manifest: s.getManifest()})
-	s.update(func() {
-		for _, host := range fleet.GetHosts() {
-			if node := s.nodes[host.Name]; node != nil {
-				node.BusyCount, node.IdleCount, node.HasSession = host.BusyCount, host.IdleCount, true
-				s.hosts[host.Name] = host
-			}
-		}
-	})
-	return err
-}
-
-func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
-	var backlog *wire.ShardStatus
-	err := s.Router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		backlog, err = wire.NewLedgerClient(conn).GetShardStatus(ctx, &wire.ShardStatusRequest{Shard: shard})
-		return err
-	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil {
-		s.status.UnavailableShardCount++
-		s.status.Problems = append(s.status.Problems, fmt.Sprintf("shard %d: %v", shard, err))
-		return
-	}
-	if s.status.UnfinishedCount += backlog.UnfinishedCount; backlog.UnfinishedCount > 0 {
-		age := s.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs))
-		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
-	}
-	for function, count := range backlog.UnfinishedCounts {
-		s.unfinishedCounts[function] += uint64(count)
-	}
-	if backlog.SpaceShortage != "" {
-		s.observation.SpaceProblems = append(s.observation.SpaceProblems, api.SpaceProblemPrefix+backlog.SpaceShortage)
-	}
 }

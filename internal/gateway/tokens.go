@@ -22,14 +22,10 @@ import (
 func callTokens[Request, Response any](
 	ctx context.Context, stores *router.Router,
 	method func(wire.TokensClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
-) (response Response, err error) {
+) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogProbeTimeout)
 	defer cancel()
-	err = stores.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = method(wire.NewTokensClient(conn), ctx, request)
-		return err
-	})
-	return response, err
+	return router.CallMethod(ctx, stores, router.CatalogGroup, wire.NewTokensClient, method, request)
 }
 
 // fetchTokens returns an empty list from a store of cluster version 1.
@@ -61,7 +57,7 @@ func (g *Gateway) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err := spec.Normalize(); err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
-	if err := requireVersion2(w, "a scoped token"); err != nil {
+	if err := requireVersion2(r.Context(), "a scoped token"); err != nil {
 		return err
 	}
 	digest := auth.ComputeDigest(spec.Secret)
@@ -85,7 +81,7 @@ func (g *Gateway) revokeToken(w http.ResponseWriter, r *http.Request) error {
 		// The text is not repeated, because it may be the token itself.
 		return problem.New(http.StatusBadRequest, "a token's ID is the number that `burst token list` shows")
 	}
-	if err := requireVersion2(w, "a scoped token"); err != nil {
+	if err := requireVersion2(r.Context(), "a scoped token"); err != nil {
 		return err
 	}
 	_, err = callTokens(r.Context(), g.Router, wire.TokensClient.RevokeToken, &wire.Token{Id: id})

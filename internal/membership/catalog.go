@@ -13,14 +13,10 @@ import (
 // CallCatalog calls a method of wire.CatalogClient on the catalog's leader, and repeats it after a failover
 // until timeout.
 func CallCatalog[Request, Response any](
-	ctx context.Context, groups GroupCaller, timeout time.Duration,
+	ctx context.Context, groups router.GroupCaller, timeout time.Duration,
 	method func(wire.CatalogClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
-) (response Response, err error) {
+) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = method(wire.NewCatalogClient(conn), ctx, request)
-		return err
-	})
-	return response, err
+	return router.CallMethod(ctx, groups, router.CatalogGroup, wire.NewCatalogClient, method, request)
 }

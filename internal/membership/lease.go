@@ -38,7 +38,7 @@ type State struct {
 // LeaseConfig configures a Lease.
 type LeaseConfig struct {
 	Endpoint *transport.Endpoint
-	Router   GroupCaller
+	Router   router.GroupCaller
 	// Members names the schedulers that relay a host's renewals. Without it, renewals go directly.
 	Members *Watcher
 	// Member describes the role. Its name and address default to the endpoint's.
@@ -208,14 +208,14 @@ func (l *Lease) update(next func() (State, time.Time)) {
 
 // ReportExit ends the epochs that were registered with instanceID, without a wait for their leases. The
 // caller must have seen that process exit.
-func ReportExit(ctx context.Context, groups GroupCaller, instanceID string) error {
+func ReportExit(ctx context.Context, groups router.GroupCaller, instanceID string) error {
 	return callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) error {
 		_, err := client.ReportExit(ctx, &wire.ExitReport{InstanceId: instanceID})
 		return err
 	})
 }
 
-func renewAtCatalog(ctx context.Context, groups GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
+func renewAtCatalog(ctx context.Context, groups router.GroupCaller, request *wire.RenewRequest) (response *wire.RenewResponse, err error) {
 	err = callMembership(ctx, groups, func(ctx context.Context, client wire.MembershipClient) (err error) {
 		response, err = client.Renew(ctx, request)
 		return err
@@ -223,7 +223,7 @@ func renewAtCatalog(ctx context.Context, groups GroupCaller, request *wire.Renew
 	return response, err
 }
 
-func callMembership(ctx context.Context, groups GroupCaller, call func(context.Context, wire.MembershipClient) error) error {
+func callMembership(ctx context.Context, groups router.GroupCaller, call func(context.Context, wire.MembershipClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return groups.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -17,7 +18,7 @@ const batchWindow = 100 * time.Millisecond
 // lease state and answers only with the catalog's own answer, so its loss affects no lease.
 type relay struct {
 	wire.UnimplementedLeaseRelayServer
-	router GroupCaller
+	router router.GroupCaller
 
 	mu   sync.Mutex
 	open *renewalBatch // the batch that still takes epochs, or nil

@@ -20,15 +20,10 @@ import (
 // retryDelay is the mean pause before a failed call to the catalog is repeated.
 const retryDelay = 100 * time.Millisecond
 
-// GroupCaller reaches the leader of a Raft group. *router.Router implements it.
-type GroupCaller interface {
-	Call(ctx context.Context, groupID uint32, call func(context.Context, grpc.ClientConnInterface) error) error
-}
-
 // Config configures a Watcher or a Relay.
 type Config struct {
 	Endpoint *transport.Endpoint
-	Router   GroupCaller
+	Router   router.GroupCaller
 	Logger   *slog.Logger
 }
 

@@ -7,13 +7,14 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const catalogTimeout = time.Minute
 
 // ListRoots returns the versions whose chunks must be kept.
-func ListRoots(ctx context.Context, groups membership.GroupCaller) (roots *wire.Roots, err error) {
+func ListRoots(ctx context.Context, groups router.GroupCaller) (roots *wire.Roots, err error) {
 	roots, err = membership.CallCatalog(ctx, groups, catalogTimeout, wire.CatalogClient.ListRoots, &wire.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("list roots: %w", err)

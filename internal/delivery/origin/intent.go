@@ -8,17 +8,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // Intent is a record in the catalog that holds back chunk collection for an hour at most.
 type Intent struct {
 	ID     uint64
-	groups membership.GroupCaller
+	groups router.GroupCaller
 }
 
 // OpenIntent commits an intent for other work than a deploy. name must be invalid as a function's name.
-func OpenIntent(ctx context.Context, groups membership.GroupCaller, name string) (Intent, error) {
+func OpenIntent(ctx context.Context, groups router.GroupCaller, name string) (Intent, error) {
 	opened, err := membership.CallCatalog(ctx, groups, catalogTimeout, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: name})
 	if err != nil {
 		return Intent{}, fmt.Errorf("open intent %s: %w", name, err)

@@ -22,7 +22,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -37,7 +37,7 @@ type StoreLister interface {
 // Router names the stores and reaches the catalog. *router.Router implements it.
 type Router interface {
 	StoreLister
-	membership.GroupCaller
+	router.GroupCaller
 }
 
 // Config configures a Service.

@@ -134,9 +134,6 @@ func (t Tokens) Require(required Permission, next problem.HandlerFunc) problem.H
 			return err
 		}
 		if err := grant.Check(required, r.PathValue("function")); err != nil {
-			if !grant.IsValid() {
-				w.Header().Set("WWW-Authenticate", "Bearer")
-			}
 			return err
 		}
 		return next(w, r)

@@ -84,7 +84,7 @@ func (x *exchange) serve() (err error) {
 		return nil
 	}
 	if err := x.checkAccess(); err != nil {
-		return x.addChallenge(err)
+		return err
 	}
 	id := x.chooseInvocationID()
 	return invoker.DescribeUnconfirmed(x.w, id, x.invoke(x.r.Context(), id))
@@ -113,13 +113,6 @@ func (x *exchange) checkAccess() error {
 	default:
 		return x.grant.Check(auth.Invoke, x.function)
 	}
-}
-
-func (x *exchange) addChallenge(err error) error {
-	if problem.From(err).Status == http.StatusUnauthorized {
-		x.w.Header().Set("WWW-Authenticate", "Bearer")
-	}
-	return err
 }
 
 func (x *exchange) getCallerKind() wire.CallerKind {
@@ -160,7 +153,7 @@ func (x *exchange) explainDenial() error {
 		return err
 	}
 	if err := x.checkAccess(); err != nil {
-		return x.addChallenge(err)
+		return err
 	}
 	return errURLChanged
 }

@@ -47,7 +47,7 @@ func (i *Invoker) LoadResult(ctx context.Context, w http.ResponseWriter, functio
 		}
 	}
 	result.Body = make([]byte, 0, reference.ByteCount)
-	request := &wire.ReadResultPartRequest{Shard: i.router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId}
+	request := i.newPartRequest(function, id, reference)
 	for ; len(result.Body) < int(reference.ByteCount); request.PartIndex++ {
 		part, err := i.readPart(ctx, request)
 		if err != nil {

@@ -17,8 +17,23 @@ const (
 	decisionInvalid     = "invalid"
 )
 
-// MetricRecentDecisions lets a status request see refusals without an earlier sample.
-const MetricRecentDecisions = "burst_gateway_recent_decisions"
+// Names of the metrics with the decision label.
+const (
+	MetricDecisions = "burst_gateway_decision_seconds"
+	// MetricRecentDecisions lets a status request see refusals without an earlier sample.
+	MetricRecentDecisions = "burst_gateway_recent_decisions"
+)
+
+// CountDecisions reads the counts from one gateway's samples of metricName.
+func CountDecisions(samples []*wire.MetricSample, metricName string) (acceptedCount, refusedCount, unconfirmedCount uint64) {
+	counts := map[string]uint64{}
+	for _, sample := range samples {
+		if sample.Name == metricName {
+			counts[sample.Labels["decision"]] = uint64(sample.Total)
+		}
+	}
+	return counts[decisionAccepted], counts[decisionRefused], counts[decisionUnconfirmed]
+}
 
 type metrics struct {
 	creationTime    time.Time
@@ -28,7 +43,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	histogram := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "burst_gateway_decision_seconds",
+		Name:    MetricDecisions,
 		Help:    "Time from an event's last byte to the decision on it.",
 		Buckets: []float64{.001, .002, .005, .01, .02, .035, .05, .1, .3, 1},
 	}, []string{"decision"})

@@ -28,9 +28,9 @@ const (
 func (i *Invoker) WriteResult(ctx context.Context, w http.ResponseWriter, header http.Header, function, id string, state *wire.InvocationState) (err error) {
 	part, reference := state.Result.Body, state.BodyReference
 	remainingBytes := max(len(part), int(reference.GetByteCount()))
-	request := &wire.ReadResultPartRequest{Function: function, InvocationId: id, BucketId: reference.GetBucketId()}
+	var request *wire.ReadResultPartRequest
 	if reference != nil {
-		request.Shard = i.router.ShardFor(function, id)
+		request = i.newPartRequest(function, id, reference)
 		if part, err = i.readPart(ctx, request); err != nil {
 			return newUnconfirmedError(err)
 		}
@@ -52,6 +52,11 @@ func (i *Invoker) WriteResult(ctx context.Context, w http.ResponseWriter, header
 			panic(http.ErrAbortHandler)
 		}
 	}
+}
+
+// newPartRequest returns the request for the first part of a body.
+func (i *Invoker) newPartRequest(function, id string, reference *wire.BodyReference) *wire.ReadResultPartRequest {
+	return &wire.ReadResultPartRequest{Shard: i.router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId}
 }
 
 func (i *Invoker) readPart(ctx context.Context, request *wire.ReadResultPartRequest) ([]byte, error) {

@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"github.com/google/uuid"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 const maxURLLookups = 64
 
 // GetURL asks a random shard for the URL settings of function. The error is always an *UnconfirmedError.
-func (i *Invoker) GetURL(ctx context.Context, function string) (current *wire.CurrentURL, err error) {
+func (i *Invoker) GetURL(ctx context.Context, function string) (*wire.CurrentURL, error) {
 	if i.router.ShardCount() == 0 {
 		return nil, newUnconfirmedError(errNoStore)
 	}
@@ -26,10 +26,7 @@ func (i *Invoker) GetURL(ctx context.Context, function string) (current *wire.Cu
 	}
 	defer i.urlLookups.Release(1)
 	request := &wire.GetFunctionURLRequest{Shard: i.router.ShardFor(function, uuid.NewString()), Function: function}
-	err = i.router.Call(ctx, request.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		current, err = wire.NewLedgerClient(conn).GetFunctionURL(ctx, request)
-		return err
-	})
+	current, err := router.CallMethod(ctx, i.router, request.Shard, wire.NewLedgerClient, wire.LedgerClient.GetFunctionURL, request)
 	// No function has a URL while a store lacks the method.
 	if err != nil && status.Code(err) != codes.Unimplemented {
 		return nil, newUnconfirmedError(err)

@@ -57,6 +57,9 @@ func Write(w http.ResponseWriter, err error) {
 	if document.Status == http.StatusServiceUnavailable && header.Get("Retry-After") == "" {
 		SetRetryAfter(header, time.Second)
 	}
+	if document.Status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
 	w.WriteHeader(document.Status)
 	_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
 }

@@ -78,12 +78,8 @@ func (c *Client) Complete(ctx context.Context, request *wire.CompleteRequest) er
 	return err
 }
 
-func completeAtLeader(ctx context.Context, routes *router.Router, request *wire.CompleteRequest) (response *wire.Empty, err error) {
-	err = routes.Call(ctx, request.Run.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = wire.NewLedgerClient(conn).Complete(ctx, request)
-		return err
-	})
-	return response, err
+func completeAtLeader(ctx context.Context, routes *router.Router, request *wire.CompleteRequest) (*wire.Empty, error) {
+	return router.CallMethod(ctx, routes, request.Run.Shard, wire.NewLedgerClient, wire.LedgerClient.Complete, request)
 }
 
 type runRequest interface{ GetHostEpoch() uint64 }

@@ -3,8 +3,6 @@ package relay
 import (
 	"context"
 
-	"google.golang.org/grpc"
-
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -24,10 +22,6 @@ func (s *Server) ListOutdated(ctx context.Context, request *wire.OutdatedRequest
 	})
 }
 
-func listOutdatedAtLeader(ctx context.Context, routes *router.Router, request *wire.OutdatedRequest) (response *wire.OutdatedResponse, err error) {
-	err = routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = wire.NewVersionAgeClient(conn).ListOutdated(ctx, request)
-		return err
-	})
-	return response, err
+func listOutdatedAtLeader(ctx context.Context, routes *router.Router, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
+	return router.CallMethod(ctx, routes, router.CatalogGroup, wire.NewVersionAgeClient, wire.VersionAgeClient.ListOutdated, request)
 }

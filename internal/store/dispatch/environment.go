@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (l *leader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome))
 			}
 		}
 		if complete := command.GetComplete(); complete != nil {
-			complete.UseParts = l.isAtVersion2()
+			complete.UseParts = l.isVersion2()
 		}
 		outcome, err := l.commitCommand(command)
 		if errors.Is(err, errTermEnded) {
@@ -178,13 +179,10 @@ func (l *leader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire
 func callShard[Request, Response any](
 	l *leader, groupID uint32, timeout time.Duration,
 	method func(wire.LedgerClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
-) (response *Response) {
+) *Response {
 	ctx, cancel := context.WithTimeout(l.ctx, timeout)
 	defer cancel()
-	err := l.service.config.Router.Call(ctx, groupID, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		response, err = method(wire.NewLedgerClient(conn), ctx, request)
-		return err
-	})
+	response, err := router.CallMethod(ctx, l.service.config.Router, groupID, wire.NewLedgerClient, method, request)
 	if err != nil {
 		l.service.config.Logger.Debug("call to another shard failed", "shard", l.groupID, "target", groupID, "error", err)
 		return nil

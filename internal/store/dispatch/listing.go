@@ -15,7 +15,7 @@ func (s *server) ListInvocations(ctx context.Context, request *wire.ListInvocati
 	if err != nil {
 		return nil, err
 	}
-	if !l.isAtVersion2() {
+	if !l.isVersion2() {
 		return nil, status.Error(codes.Unimplemented, "results are not indexed before cluster version 2")
 	}
 	if err := l.group.ConfirmLeader(ctx); err != nil {

@@ -16,8 +16,8 @@ import (
 
 var errResultExpired = status.Error(codes.NotFound, "the result expired while it was being read")
 
-// isAtVersion2 reports whether every store applies results in parts, the listing index and trace IDs.
-func (l *leader) isAtVersion2() bool { return l.group.ClusterVersion() >= clusterversion.V2 }
+// isVersion2 reports whether every store applies results in parts, the listing index and trace IDs.
+func (l *leader) isVersion2() bool { return l.group.ClusterVersion() >= clusterversion.V2 }
 
 // selectBodyForm returns state with either a body reference or a body.
 func (l *leader) selectBodyForm(key ledger.Key, state *wire.InvocationState, acceptsReference bool) (*wire.InvocationState, error) {
@@ -26,7 +26,7 @@ func (l *leader) selectBodyForm(key ledger.Key, state *wire.InvocationState, acc
 		return state, nil
 	}
 	state = proto.CloneOf(state)
-	if acceptsReference && l.isAtVersion2() {
+	if acceptsReference && l.isVersion2() {
 		state.Result.Body = nil
 		return state, nil
 	}
@@ -77,7 +77,7 @@ func (l *leader) readPart(request *wire.ReadResultPartRequest) (*wire.ResultPart
 }
 
 func (l *leader) splitResult(request *wire.ReadResultPartRequest) error {
-	if !l.isAtVersion2() {
+	if !l.isVersion2() {
 		return status.Error(codes.Unavailable, "this store has not reached the cluster version of the body reference yet")
 	}
 	split := &wire.LedgerCommand_SplitResult{Function: request.Function, InvocationId: request.InvocationId}

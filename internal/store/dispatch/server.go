@@ -94,7 +94,7 @@ func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitSe
 		replies.EventHash = eventHash[:]
 	}
 	defer replies.close()
-	if !l.isAtVersion2() {
+	if !l.isVersion2() {
 		request.TraceId = ""
 	}
 	l.startStep(func() { l.coordinator.Submit(request, &replies.Caller) })

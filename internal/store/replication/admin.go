@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,10 +17,8 @@ import (
 // RemoveStore starts moving all replicas off a store, live or dead. The store may be shut down once
 // the status shows it as removed and the cluster as fully replicated.
 func RemoveStore(ctx context.Context, routes *router.Router, name string) error {
-	return routes.Call(ctx, router.DirectoryGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := wire.NewStoreAdminClient(conn).RemoveStore(ctx, &wire.RemoveStoreRequest{Name: name})
-		return err
-	})
+	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.RemoveStore, &wire.RemoveStoreRequest{Name: name})
+	return err
 }
 
 // adminService implements wire.StoreAdminServer.

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// This file converts a version and its settings between the types of api and wire.
+
+func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
+	return &wire.BuildSpec{
+		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents,
+		Config: &wire.FunctionConfig{
+			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
+			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
+			Url: encodeURL(spec.FunctionConfig),
+		},
+	}
+}
+
+func encodeURL(config api.FunctionConfig) *wire.FunctionURL {
+	if config.URL == "" {
+		return nil
+	}
+	return &wire.FunctionURL{IsPublic: config.URL == api.URLPublic, CorsOrigins: config.CORSOrigins, CorsCredentials: config.CORSCredentials}
+}
+
+func describeVersion(version *wire.Version) api.Version {
+	config := version.GetConfig()
+	return api.Version{
+		Function:        version.Function,
+		Version:         hex.EncodeToString(version.Manifest),
+		SnapshotBytes:   version.SnapshotBytes,
+		StoredBytes:     version.StoredBytes,
+		WorkingSetBytes: version.WorkingSetBytes,
+		CreatedAt:       time.UnixMilli(version.CreatedUnixMs).UTC(),
+		Config: api.FunctionConfig{
+			Runtime: config.GetRuntime(), Handler: config.GetHandler(),
+			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
+			MaxConcurrency: config.GetMaxConcurrency(), AllowEgress: config.GetAllowEgress(),
+			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
+			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
+		},
+	}
+}
+
+func describeURLAccess(url *wire.FunctionURL) string {
+	switch {
+	case url == nil:
+		return ""
+	case url.IsPublic:
+		return api.URLPublic
+	default:
+		return api.URLToken
+	}
+}
+
+func describeBuildReport(built *wire.BuildReport) *api.DeployReport {
+	report := &api.DeployReport{
+		Output: string(built.GetOutput()), ClosedConnections: built.GetClosedConnections(), EntropyCallSites: built.GetEntropyCallSites(),
+	}
+	for _, failure := range built.GetWarmupFailures() {
+		report.WarmupFailures = append(report.WarmupFailures, api.WarmupFailure{
+			EventNumber: failure.EventNumber, ErrorType: failure.ErrorType, ErrorObject: string(failure.ErrorObject), Output: string(failure.Output),
+		})
+	}
+	return report
+}
