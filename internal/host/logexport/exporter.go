@@ -6,13 +6,10 @@
 package logexport
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -20,11 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.opentelemetry.io/otel/attribute"
-	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploggrpc"
-	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploghttp"
 	"go.opentelemetry.io/otel/log"
 	sdklog "go.opentelemetry.io/otel/sdk/log"
-	"go.opentelemetry.io/otel/sdk/resource"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -84,41 +78,14 @@ func (*batch) Shutdown(context.Context) error                         { return n
 
 // New returns nil unless the environment turns the export on. The caller must call Start.
 func New(config Config) (*Exporter, error) {
-	client, err := newClient()
+	client, err := newClient(config.Logger)
 	if client == nil || err != nil {
 		return nil, err
 	}
-	return newExporter(config, client)
+	return newExporter(config, client), nil
 }
 
-func getOTLPSetting(name string) string {
-	return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_LOGS_"+name), os.Getenv("OTEL_EXPORTER_OTLP_"+name))
-}
-
-func newClient() (sdklog.Exporter, error) {
-	switch kind := strings.ToLower(os.Getenv("OTEL_LOGS_EXPORTER")); {
-	case kind == "none", strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true"), kind == "" && getOTLPSetting("ENDPOINT") == "":
-		return nil, nil
-	case kind != "" && kind != "otlp":
-		return nil, fmt.Errorf("OTEL_LOGS_EXPORTER=%q must be otlp or none", kind)
-	}
-	switch protocol := strings.ToLower(getOTLPSetting("PROTOCOL")); protocol {
-	case "", "http/protobuf":
-		return otlploghttp.New(context.Background())
-	case "grpc":
-		return otlploggrpc.New(context.Background())
-	default:
-		return nil, fmt.Errorf("OTEL_EXPORTER_OTLP_PROTOCOL=%q must be http/protobuf or grpc", protocol)
-	}
-}
-
-func newExporter(config Config, client sdklog.Exporter) (*Exporter, error) {
-	identity, err := resource.New(context.Background(), resource.WithAttributes(
-		attribute.String("service.name", "burst"), attribute.String("service.instance.id", config.NodeName),
-	), resource.WithFromEnv())
-	if err != nil {
-		return nil, fmt.Errorf("read OTEL_RESOURCE_ATTRIBUTES: %w", err)
-	}
+func newExporter(config Config, client sdklog.Exporter) *Exporter {
 	factory := promauto.With(config.Metrics)
 	droppedLines := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "burst_log_dropped_lines_total", Help: "Lines of handlers' output that were not exported.",
@@ -133,8 +100,8 @@ func newExporter(config Config, client sdklog.Exporter) (*Exporter, error) {
 		exportedLines: factory.NewCounter(prometheus.CounterOpts{Name: "burst_log_exported_lines_total", Help: "Records that the collector accepted."}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "burst_log_queue_bytes", Help: "Output that waits for export."}, e.queue.getByteCount)
-	e.recordLogger = sdklog.NewLoggerProvider(sdklog.WithResource(identity), sdklog.WithProcessor(&e.batch)).Logger("burst")
-	return e, nil
+	e.recordLogger = sdklog.NewLoggerProvider(sdklog.WithResource(loadResource(config)), sdklog.WithProcessor(&e.batch)).Logger("burst")
+	return e
 }
 
 // Start exports in the background. stop exports what is queued for up to flushTimeout.

@@ -1,6 +1,7 @@
 package logexport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,8 +50,7 @@ func (c *fakeClient) setError(err error) {
 
 // startExporter's stop returns once the queue has been flushed.
 func startExporter(t require.TestingT, client *fakeClient) (e *Exporter, stop func()) {
-	e, err := newExporter(Config{Logger: slog.New(slog.DiscardHandler)}, client)
-	require.NoError(t, err)
+	e = newExporter(Config{Logger: slog.New(slog.DiscardHandler)}, client)
 	return e, e.Start()
 }
 
@@ -131,27 +131,34 @@ func TestRejectedAndUnflushedLinesAreCounted(t *testing.T) {
 
 func TestEnvironmentSelectsTheExport(t *testing.T) {
 	const endpoint = "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:1 "
-	for settings, expected := range map[string]string{
-		"":                                   "<nil> <nil>",
-		endpoint:                             "*otlploghttp.Exporter <nil>",
-		endpoint + "OTEL_LOGS_EXPORTER=none": "<nil> <nil>",
-		endpoint + "OTEL_SDK_DISABLED=TRUE":  "<nil> <nil>",
-		endpoint + "OTEL_EXPORTER_OTLP_PROTOCOL=http/json": `<nil> OTEL_EXPORTER_OTLP_PROTOCOL="http/json" must be http/protobuf or grpc`,
+	for _, testCase := range []struct{ settings, expectedClient, expectedWarning string }{
+		{"", "<nil>", ""},
+		{endpoint, "*otlploghttp.Exporter", ""},
+		{endpoint + "OTEL_LOGS_EXPORTER=none", "<nil>", ""},
+		{endpoint + "OTEL_SDK_DISABLED=TRUE", "<nil>", ""},
+		{endpoint + "OTEL_EXPORTER_OTLP_LOGS_PROTOCOL=GRPC", "*otlploggrpc.Exporter", ""},
+		{endpoint + "OTEL_EXPORTER_OTLP_PROTOCOL=http/json", "*otlploghttp.Exporter", "value=http/json"},
+		{endpoint + "OTEL_LOGS_EXPORTER=console,otlp", "*otlploghttp.Exporter", "value=console"},
+		{"OTEL_LOGS_EXPORTER=console", "<nil>", "value=console"},
+		{endpoint + "OTEL_RESOURCE_ATTRIBUTES=no-value", "*otlploghttp.Exporter", "OTEL_RESOURCE_ATTRIBUTES"},
 	} {
-		t.Run(settings, func(t *testing.T) {
-			for setting := range strings.FieldsSeq(settings) {
+		t.Run(testCase.settings, func(t *testing.T) {
+			for setting := range strings.FieldsSeq(testCase.settings) {
 				name, value, _ := strings.Cut(setting, "=")
 				t.Setenv(name, value)
 			}
-			client, err := newClient()
-			require.Equal(t, expected, fmt.Sprintf("%T %v", client, err))
+			var warnings strings.Builder
+			e, err := New(Config{Logger: slog.New(slog.NewTextHandler(&warnings, nil))})
+			require.NoError(t, err)
+			require.Equal(t, testCase.expectedClient, fmt.Sprintf("%T", cmp.Or(e, &Exporter{}).client))
+			require.Equal(t, testCase.expectedWarning != "", warnings.Len() > 0, "warnings: %s", &warnings)
+			require.Contains(t, warnings.String(), testCase.expectedWarning)
 		})
 	}
 }
 
 func BenchmarkAppendAndBuildRecord(b *testing.B) {
-	e, err := newExporter(Config{}, &fakeClient{})
-	require.NoError(b, err)
+	e := newExporter(Config{}, &fakeClient{})
 	stream, line := openStream(e, "f"), []byte(strings.Repeat("x", 99)+"\n")
 	for b.Loop() {
 		stream.Append(line)
