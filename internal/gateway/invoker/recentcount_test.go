@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/clock"
 )
 
 func TestRecentCountCoversTheLastMinute(t *testing.T) {
@@ -22,7 +24,7 @@ func TestRecentCountCoversTheLastMinute(t *testing.T) {
 			recent.addEvent(now)
 			times, now = append(times, now), now+time.Duration(pauseMs)*time.Millisecond
 			require.LessOrEqual(t, recent.countEvents(now), countSince(now-time.Minute))
-			require.GreaterOrEqual(t, recent.countEvents(now), countSince(now-time.Minute+recentSlotDuration))
+			require.GreaterOrEqual(t, recent.countEvents(now), countSince(now-time.Minute+clock.WindowSlotDuration))
 		}
 	})
 }

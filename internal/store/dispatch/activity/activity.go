@@ -7,18 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// Window is the time that ReportRecent covers, to within one slotDuration.
-	Window       = time.Minute
-	slotDuration = 5 * time.Second
-	slotCount    = int64(Window / slotDuration)
-	// idleTimeout is how long a function without a new result keeps its entry and its series.
-	idleTimeout = time.Hour
-)
+// idleTimeout is how long a function without a new result keeps its entry and its series.
+const idleTimeout = time.Hour
 
 // DurationBounds are the histograms' upper bounds in seconds. One more bucket holds longer durations.
 var DurationBounds = [...]float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30, 120, 900}
@@ -53,18 +48,13 @@ func (c *counts[T]) countFailures() T {
 	return c.outcomes[outcomeFunctionError] + c.outcomes[outcomeAttemptsExhausted]
 }
 
-type slot struct {
-	number int64
-	counts[uint32]
-}
-
 // entry has its own mutex, so a scrape of many functions delays a result by one entry's copy at most.
 type entry struct {
 	mu              sync.Mutex
 	isRemoved       bool
 	totals          counts[uint64]
 	durationSeconds float64
-	slots           [slotCount]slot
+	recent          clock.Window[counts[uint32]]
 	lastResultTime  time.Time
 	lastFailureTime time.Time
 	lastErrorType   string
@@ -80,21 +70,13 @@ type Table struct {
 // NewTable returns an empty table.
 func NewTable() *Table { return &Table{creationTime: time.Now()} }
 
-func (t *Table) getSlotNumber(now time.Time) int64 {
-	return int64(now.Sub(t.creationTime) / slotDuration)
-}
-
 // Record counts a result that was committed at clusterTime. A result has no duration if no handler
 // received the event.
 func (t *Table) Record(function string, result *wire.Result, clusterTime time.Time) {
 	e := t.lockEntry(function)
 	defer e.mu.Unlock()
 	e.lastResultTime = time.Now()
-	number := t.getSlotNumber(e.lastResultTime)
-	current := &e.slots[number%slotCount]
-	if current.number != number {
-		*current = slot{number: number}
-	}
+	current := e.recent.GetCurrent(e.lastResultTime.Sub(t.creationTime))
 	kind := classifyResult(result)
 	e.totals.outcomes[kind]++
 	current.outcomes[kind]++
@@ -142,24 +124,22 @@ func (t *Table) visitEntries(visit func(function string, e *entry)) {
 	}
 }
 
-// ReportRecent returns the functions that had a result in the last Window.
+// ReportRecent returns the functions that had a result in the last minute, as a clock.Window covers it.
 func (t *Table) ReportRecent() *wire.ActivityReport {
 	now := time.Now()
-	oldestNumber := max(0, t.getSlotNumber(now)-slotCount+1)
-	covered := now.Sub(t.creationTime) - time.Duration(oldestNumber)*slotDuration
+	age := now.Sub(t.creationTime)
+	covered := age - clock.GetWindowStart(age)
 	report := &wire.ActivityReport{WindowMs: uint32(covered.Milliseconds())}
 	t.visitEntries(func(function string, e *entry) {
-		if t.getSlotNumber(e.lastResultTime) < oldestNumber {
+		if now.Sub(e.lastResultTime) > covered {
 			return
 		}
 		recent := &wire.FunctionActivity{Function: function, DurationCounts: make([]uint64, len(DurationBounds)+1)}
-		for index := range e.slots {
-			if current := &e.slots[index]; current.number >= oldestNumber {
-				recent.SuccessCount += uint64(current.outcomes[outcomeSuccess])
-				recent.FailureCount += uint64(current.countFailures())
-				for bucket, count := range current.durations {
-					recent.DurationCounts[bucket] += uint64(count)
-				}
+		for current := range e.recent.ListRecent(age) {
+			recent.SuccessCount += uint64(current.outcomes[outcomeSuccess])
+			recent.FailureCount += uint64(current.countFailures())
+			for bucket, count := range current.durations {
+				recent.DurationCounts[bucket] += uint64(count)
 			}
 		}
 		if recent.FailureCount > 0 {

@@ -6,7 +6,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Summary is one function's activity on all stores in the last Window.
+// Summary is one function's activity on all stores in the last minute.
 type Summary struct {
 	SuccessCount, FailureCount uint64
 	// RatePerSecond counts successes and failures.
