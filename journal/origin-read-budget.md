@@ -81,7 +81,7 @@ The goal is 50 ms, which one silent run misses. Over all faults the p99 was 8 to
 The percentage shares existed so that a crashed root's stripe, 6.25% of a version, was read again without a search, which
 took 200 ms to open its connections. An [owner](chunk-owners.md) has under 2% and is connected to its whole cell, so the
 shares and the per-version state are deleted (d2074f7). A dead or silent holder now always causes a search, which finds the
-hosts that run the version. An eviction causes none, and the count of two starts again 30 s after the last read, so
+hosts that run the version. An eviction causes none before the third read, and the count of two starts again after a failed search 30 s after the last read, so
 `drop-caches` needs no reset. The price: a chunk that only a silent top owner has waits 200 ms, not 40.
 
 | Scenario, load average about 50 | Trees with shares | Owners without |
@@ -93,6 +93,9 @@ hosts that run the version. An eviction causes none, and the count of two starts
 
 What went wrong on the way:
 
+- **The count started again after 30 s without a search.** The origin records only the owner as a holder, so an owner that
+  lost its disk read its share again, although its readers had it. Wiping three hosts in turn, one every 12 s, took a version to
+  3.4x in 100 s, with no bound. A third read now always needs a search.
 - **A search ended at the first missed probe.** With one dead owner of four and one host that had everything, the origin sent
   1.11x. A search now waits until each host has answered or has been silent for 200 ms: 1.00x in twelve runs.
 - **Starved stores granted first reads twice.** With the race detector on two threads, the busiest of 24 hosts killed, reads

@@ -13,7 +13,7 @@ import (
 const (
 	// provenSilence is the silence, discounted for congestion, after which a holder justifies a second read.
 	provenSilence = 200 * time.Millisecond
-	// A chunk whose holders are all lost this long after its last read was evicted, and is not being lost
+	// A chunk that a search does not find this long after its last read was evicted, and is not being lost
 	// and read in a loop. Its budget starts again.
 	evictionAge = 30 * time.Second
 
@@ -39,8 +39,8 @@ const (
 //
 // The first reader of a chunk becomes its holder, and later readers are redirected to the holders. A
 // second read needs a report that every holder is lost, or that they are silent and a search found
-// nothing. A further read needs every holder lost, which no timeout establishes, and a search too if
-// the last read was recent.
+// nothing. A further read needs every holder lost, which no timeout establishes, and a search too,
+// because hosts that read the chunk from a holder are not recorded.
 type budget struct {
 	chunks *simplelru.LRU[chunk.Hash, *chunkState]
 }
@@ -85,7 +85,7 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	state.holders = slices.DeleteFunc(state.holders, func(holder string) bool {
 		return holder == c.reader || slices.Contains(c.report.GetLostHolders(), holder)
 	})
-	isEvicted := len(state.holders) == 0 && now.Sub(state.lastReadTime) > evictionAge
+	isEvicted := len(state.holders) == 0 && c.report.GetSearched() && now.Sub(state.lastReadTime) > evictionAge
 	decision := judgeClaim(state, c.report, isEvicted)
 	// An overtaken request may also carry a report, but not one that lists its own reader. Neither does
 	// the report of a host of cluster version 1, which a redirect would keep in a loop.

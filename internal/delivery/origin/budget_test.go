@@ -162,11 +162,21 @@ func TestSimulatedReadersStayWithinTheBound(t *testing.T) {
 func TestOnlyARepeatedLossNeedsASearch(t *testing.T) {
 	b, now := newBudget(), time.Now()
 	for index, step := range []struct {
-		delay    time.Duration
-		expected verdict
-	}{{0, grantFirstRead}, {time.Second, grantSecondRead}, {time.Hour, grantExcessRead}, {time.Hour, grantExcessRead}, {time.Second, grantSecondRead}, {time.Second, searchHolders}} {
+		delay       time.Duration
+		hasSearched bool
+		expected    verdict
+	}{
+		{0, false, grantFirstRead},
+		{time.Hour, false, grantSecondRead},
+		// Only the owner may have lost the chunk, while the hosts that read it from there still have it.
+		{time.Hour, false, searchHolders},
+		{time.Hour, false, searchHolders},
+		{time.Second, true, grantExcessRead},
+		{time.Second, false, grantSecondRead},
+		{time.Second, false, searchHolders},
+	} {
 		now = now.Add(step.delay)
-		report := &wire.ReaderReport{LostHolders: []string{fmt.Sprint(index - 1)}}
+		report := &wire.ReaderReport{LostHolders: []string{fmt.Sprint(index - 1)}, Searched: step.hasSearched}
 		actual, _ := b.decide(now, claim{reader: fmt.Sprint(index), report: report})
 		require.Equal(t, step.expected, actual, "step %d", index)
 	}
