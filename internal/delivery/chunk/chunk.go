@@ -28,6 +28,8 @@ var (
 	ErrCorrupt = errors.New("chunk does not match its hash")
 	// ErrNotFound reports a chunk that a source does not have.
 	ErrNotFound = errors.New("chunk not found")
+	// ErrSourceClosed reports a source that will deliver no further chunk, so a retry is useless.
+	ErrSourceClosed = errors.New("chunk delivery has stopped")
 )
 
 // Hash is the SHA-256 of a chunk's stored bytes.

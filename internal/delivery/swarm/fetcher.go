@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ const (
 	// fetchTimeout fails a fetch that has had no working source for this long.
 	fetchTimeout = 20 * time.Second
 )
-
-var errClosed = errors.New("chunk delivery has stopped")
 
 // fetcher keeps one fetch in flight for each chunk that is missing from the cache.
 //
@@ -62,7 +59,7 @@ func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
 	current := f.fetches[hash]
 	switch {
 	case f.isClosed:
-		joining.finish(nil, errClosed)
+		joining.finish(nil, chunk.ErrSourceClosed)
 		return true
 	case current == nil && f.cache.Has(hash):
 		return false
@@ -265,7 +262,7 @@ func (f *fetcher) close() {
 	defer f.mu.Unlock()
 	f.isClosed = true
 	for _, current := range f.fetches {
-		f.finishLocked(current, nil, errClosed)
+		f.finishLocked(current, nil, chunk.ErrSourceClosed)
 	}
 	f.hosts.Close()
 	f.stores.Close()

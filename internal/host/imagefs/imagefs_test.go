@@ -265,6 +265,26 @@ func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
 	require.GreaterOrEqual(t, volume.StallTime(), 100*time.Millisecond)
 }
 
+// A host that stops waits for its sandboxes, which cannot exit during a fault.
+func TestClosedSourceIsNotRetried(t *testing.T) {
+	f := newFixture(t, 0)
+	var isClosed atomic.Bool
+	var requested sync.Map
+	volume := f.openVolume(imagefs.VolumeConfig{
+		Source: sourceFunc(func(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+			if !isClosed.Load() {
+				return f.Store.Get(ctx, hash)
+			}
+			if _, isRetry := requested.LoadOrStore(ctx, nil); isRetry {
+				t.Errorf("chunk %s was requested again from a closed source", hash)
+			}
+			return nil, chunk.ErrSourceClosed
+		}),
+	})
+	isClosed.Store(true)
+	require.Error(t, newShell(volume.Directory(), "cat memory").Run())
+}
+
 func TestFaultThatWaitsUnexpectedlyDoesNotBlockOthers(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	dataChunks, err := f.ListDataChunks(t.Context(), f.Store)

@@ -143,7 +143,7 @@ func (s *prefetchSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, erro
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		stored, err := s.faultSource.Get(ctx, hash)
-		if err == nil || errors.Is(err, chunk.ErrNotFound) {
+		if err == nil || errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrSourceClosed) {
 			return stored, err
 		}
 		select {
