@@ -52,7 +52,7 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.SortFlags = false
 	flags.Uint64Var(&o.Seed, "seed", 0, "selects the faults and the clients' choices (default: random)")
 	flags.IntVar(&o.FaultCount, "faults", 0, "faults to inject into a local cluster (default: each kind once)")
-	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", []string{"*"}, "faults to draw from, as ROLE:ACTION with * as a wildcard; see docs/guarantees.md")
+	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", []string{"*"}, "faults to draw from, as ROLE:ACTION with * as a wildcard; see docs/verification.md")
 	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time")
 	flags.IntVar(&o.MinInvocationCount, "invocations", 0, "go on until this many invocations were made")
 	flags.DurationVar(&o.MinDuration, "duration", 30*time.Second, "go on for at least this long")
