@@ -17,6 +17,8 @@ const (
 	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered. It requests
 	// half as many at once, which is a full message for each host of a cell.
 	maxSubscribedCount = 2048
+	// joinBatchCount bounds the fetches that are joined in one hold of the fetcher's mutex, for which faults wait.
+	joinBatchCount = 64
 	// cachedBatchCount is the number of cached chunks that a subscription reads from the disk at once.
 	cachedBatchCount = 64
 )
@@ -138,21 +140,48 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 		}
 	}
 	var cachedIndexes []int
-	s.node.fetcher.mu.Lock()
-	for end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount); s.nextIndex < end; s.nextIndex++ {
-		if s.node.fetcher.joinLocked(s.version, s.hashes[s.nextIndex], newLocalWaiter(ctx, s.mode, s.nextIndex, s.arrivals)) {
-			s.pendingCount++
-		} else if s.deliver != nil {
-			cachedIndexes = append(cachedIndexes, s.nextIndex)
+	end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount)
+	for _, share := range s.groupByOwner(s.nextIndex, end) {
+		for indexes := range slices.Chunk(share, joinBatchCount) {
+			cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, indexes)...)
 		}
 	}
-	s.node.fetcher.unlock()
+	s.nextIndex = end
+	if s.deliver == nil {
+		return nil
+	}
+	slices.Sort(cachedIndexes)
 	for indexes := range slices.Chunk(cachedIndexes, cachedBatchCount) {
 		if err := s.deliverCached(ctx, indexes); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// groupByOwner divides the indexes from start until end, in the order of each owner's first chunk.
+func (s *subscription) groupByOwner(start, end int) (shares [][]int) {
+	plan, positions := s.node.fetcher.getTopology().plan, map[string]int{}
+	for index := start; index < end; index++ {
+		owner := plan.GetStripe(s.hashes[index]).Owner
+		position, found := positions[owner]
+		if !found {
+			position, positions[owner], shares = len(shares), len(shares), append(shares, nil)
+		}
+		shares[position] = append(shares[position], index)
+	}
+	return shares
+}
+
+// joinFetches returns the indexes whose chunks are cached.
+func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
+	s.node.fetcher.mu.Lock()
+	defer s.node.fetcher.unlock()
+	cachedIndexes := slices.DeleteFunc(indexes, func(index int) bool {
+		return s.node.fetcher.joinLocked(s.version, s.hashes[index], newLocalWaiter(ctx, s.mode, index, s.arrivals))
+	})
+	s.pendingCount += len(indexes) - len(cachedIndexes)
+	return cachedIndexes
 }
 
 func (s *subscription) deliverCached(ctx context.Context, indexes []int) (err error) {

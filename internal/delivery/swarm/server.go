@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -21,15 +22,26 @@ func (s *server) Exchange(stream exchange.ServerStream) error {
 	return s.exchange.ServeGRPC(stream)
 }
 
+// handleRequests takes the fetcher's mutex only for chunks that are not cached.
 func (s *server) handleRequests(requests []exchange.Request) {
+	missing := slices.DeleteFunc(requests, func(request exchange.Request) bool {
+		isCached := s.fetcher.cache.Has(request.Hash)
+		if isCached {
+			s.enqueueCached(request)
+		}
+		return isCached
+	})
+	if len(missing) == 0 {
+		return
+	}
 	s.fetcher.mu.Lock()
 	defer s.fetcher.unlock()
-	for _, request := range requests {
-		s.handleRequestLocked(request)
+	for _, request := range missing {
+		s.joinFetchLocked(request)
 	}
 }
 
-func (s *server) handleRequestLocked(request exchange.Request) {
+func (s *server) joinFetchLocked(request exchange.Request) {
 	finish := func(stored []byte, err error) {
 		request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 			if errors.Is(err, errOriginUnreachable) {
@@ -39,13 +51,15 @@ func (s *server) handleRequestLocked(request exchange.Request) {
 		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
-	if s.fetcher.joinLocked(request.Version, request.Hash, joining) {
-		if !request.IsBulk && request.Level != tree.OriginLevel {
-			s.fetcher.metrics.forwardedFaults.Inc()
-		}
-		return
+	if !s.fetcher.joinLocked(request.Version, request.Hash, joining) {
+		s.enqueueCached(request)
+	} else if !request.IsBulk && request.Level != tree.OriginLevel {
+		s.fetcher.metrics.forwardedFaults.Inc()
 	}
-	// The chunk is read only when its turn comes, so a queued reply holds no memory.
+}
+
+// enqueueCached reads the chunk only when its turn comes, so a queued reply holds no memory.
+func (s *server) enqueueCached(request exchange.Request) {
 	request.Enqueue(func(_ context.Context, buffer []byte) *wire.ChunkReply {
 		stored, found := s.fetcher.cache.GetInto(buffer, request.Hash)
 		if !found {
