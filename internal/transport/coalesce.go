@@ -3,13 +3,18 @@ package transport
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/credentials"
 )
 
-// maxRecordSize is the most plaintext that fits one TLS record.
-const maxRecordSize = 16 << 10
+const (
+	// maxRecordSize is the most plaintext that fits one TLS record.
+	maxRecordSize = 16 << 10
+	// recordOverhead is the header, content type and authentication tag of a TLS 1.3 record.
+	recordOverhead = 5 + 1 + 16
+)
 
 var recordBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -51,7 +56,7 @@ func (c *plaintextConn) Write(data []byte) (int, error) {
 	if len(data) <= maxRecordSize {
 		return c.Conn.Write(data)
 	}
-	c.records.startBuffering()
+	c.records.startBuffering(len(data))
 	written, err := c.Conn.Write(data)
 	if flushErr := c.records.flush(); flushErr != nil {
 		return 0, flushErr
@@ -76,10 +81,11 @@ func (c *recordConn) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-func (c *recordConn) startBuffering() {
+func (c *recordConn) startBuffering(plaintextSize int) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
 	c.buffer = recordBufferPool.Get().(*[]byte)
+	*c.buffer = slices.Grow(*c.buffer, plaintextSize+(plaintextSize/maxRecordSize+1)*recordOverhead)
 }
 
 func (c *recordConn) flush() error {

@@ -122,7 +122,7 @@ func (l *lane) getOutboxLocked() *wire.ChunkRequests {
 
 // canWriteInlineLocked reports whether the next message can be written without blocking.
 func (l *lane) canWriteInlineLocked() bool {
-	return l.peer.health == Healthy && l.releasedCount <= maxInlineCount && l.stream != nil && l.stream.isWritable()
+	return l.peer.loadHealth() == Healthy && l.releasedCount <= maxInlineCount && l.stream != nil && l.stream.isWritable()
 }
 
 func (l *lane) writeMessages() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,7 +59,7 @@ type Peer struct {
 	wasUsed bool // guarded by Client.peersMu
 
 	// Client.mu guards the rest.
-	health        Health
+	health        atomic.Int32 // a Health, which may be read without the lock
 	fault, bulk   lane
 	cancelStreams context.CancelFunc // nil before the first attempt to connect
 	// progressTime is the later of the last chunk and the start of the wait.
@@ -80,15 +81,17 @@ func (p *Peer) Address() string { return p.address }
 // GetHealth returns the server's health and, if it is Silent, for how long. That time is divided by the
 // factor by which congestion has raised the probe timeout, so it is equally strong evidence at any load.
 func (p *Peer) GetHealth() (Health, time.Duration) {
+	if health := p.loadHealth(); health != Silent {
+		return health, 0
+	}
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
-	if p.health != Silent {
-		return p.health, 0
-	}
 	now, minimum := time.Now(), p.client.config.MinProbeTimeout
 	slowdown := min(float64(p.client.config.Congestion.getTimeout(now, minimum))/float64(minimum), maxSlowdown)
 	return Silent, time.Duration(float64(now.Sub(p.watchdog.quietSince)) / slowdown)
 }
+
+func (p *Peer) loadHealth() Health { return Health(p.health.Load()) }
 
 // GetStallDuration returns how long the reader has waited for the server without receiving any chunk.
 // Requests that the window holds back do not count.
@@ -117,7 +120,7 @@ func (p *Peer) listHashesLocked() []chunk.Hash {
 func (p *Peer) Send(query Query) bool {
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
-	if p.health == Disconnected {
+	if p.loadHealth() == Disconnected {
 		return false
 	}
 	target, other := &p.fault, &p.bulk
@@ -241,7 +244,7 @@ func (p *Peer) verifyReplies(replies []*wire.ChunkReply) error {
 func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip transport.RoundTrip) {
 	now, listener, other := time.Now(), p.client.config.Listener, &p.bulk
 	p.client.mu.Lock()
-	if p.health == Silent {
+	if p.loadHealth() == Silent {
 		defer listener.HandleRecovery(p, p.listHashesLocked())
 	}
 	p.observeReplyLocked(now, !from.isBulk && len(message.Replies) == 0)
@@ -282,7 +285,8 @@ func (p *Peer) disconnect() (hadAnswered bool) {
 	for _, failed := range []*lane{&p.fault, &p.bulk} {
 		failed.stream, failed.unsent, failed.outbox = nil, nil, nil
 	}
-	p.health, hadAnswered = Disconnected, p.watchdog.hasAnswered
+	p.health.Store(int32(Disconnected))
+	hadAnswered = p.watchdog.hasAnswered
 	p.stopWatchdogLocked()
 	p.watchdog.probeTime, p.watchdog.hasAnswered = time.Time{}, false
 	p.client.flushAndUnlock()

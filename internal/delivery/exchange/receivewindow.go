@@ -114,7 +114,7 @@ func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 			peer.bulk.releaseLocked(query)
 		}
 	}
-	if lease.openCount > 0 && peer.health == Healthy {
+	if lease.openCount > 0 && peer.loadHealth() == Healthy {
 		w.leases = append(w.leases, lease)
 	}
 	if from.peers = from.peers[1:]; count < len(queue) {

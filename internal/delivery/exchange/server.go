@@ -68,7 +68,7 @@ type Request struct {
 // the next call of Enqueue. It may put the chunk at the start of buffer, which is reused after the reply is sent.
 type Load func(ctx context.Context, buffer []byte) *wire.ChunkReply
 
-// loadBuffer holds the chunks of one message, so that serving them leaves no garbage.
+// loadBuffer holds the chunks of one bulk message, so that serving them leaves no garbage.
 type loadBuffer [maxBatchBytes * 3 / 2]byte
 
 var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffer) }}
@@ -87,9 +87,13 @@ func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 	defer current.close()
 	current.isInline = s.HasFastLoads && !isBulk
 	current.sendNext = func() {
-		buffer := loadBufferPool.Get().(*loadBuffer)
-		defer loadBufferPool.Put(buffer)
-		if message := s.loadMessage(current, buffer[:]); len(message.Replies) > 0 || message.NeedsAcknowledgement {
+		var buffer []byte
+		if isBulk {
+			pooled := loadBufferPool.Get().(*loadBuffer)
+			defer loadBufferPool.Put(pooled)
+			buffer = pooled[:]
+		}
+		if message := s.loadMessage(current, buffer); len(message.Replies) > 0 || message.NeedsAcknowledgement {
 			_ = conn.Send(message)
 		}
 	}

@@ -66,7 +66,7 @@ func (p *Peer) startWaitLocked(on *lane) {
 }
 
 func (p *Peer) startWatchdogLocked() {
-	if p.health == Healthy {
+	if p.loadHealth() == Healthy {
 		now := time.Now()
 		p.watchdog.quietSince = now
 		p.setDeadlineLocked(now, now.Add(p.getTimeoutLocked(now)/2))
@@ -94,8 +94,8 @@ func (p *Peer) observeReplyLocked(now time.Time, isProbeReply bool) {
 		w.probeTime = time.Time{}
 	}
 	w.quietSince, w.hasAnswered, w.isChecking, w.graceCount = now, true, false, 0
-	if p.health != Healthy {
-		p.health = Healthy
+	if p.loadHealth() != Healthy {
+		p.health.Store(int32(Healthy))
 		p.startWatchdogLocked()
 	}
 }
@@ -122,9 +122,9 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 	probeDue := w.quietSince.Add(timeout / 2)
 	silenceDue := slices.MaxFunc([]time.Time{w.quietSince, w.probeTime}, time.Time.Compare).Add(timeout)
 	switch {
-	case p.health == Silent && p.cancelStreams == nil:
+	case p.loadHealth() == Silent && p.cancelStreams == nil:
 		p.setDeadlineLocked(now, now.Add(maxSilence)) // The peer's goroutine has not run yet.
-	case p.health == Silent:
+	case p.loadHealth() == Silent:
 		p.cancelStreams()
 	case !p.isWaitingLocked() && !w.isChecking:
 		p.stopWatchdogLocked()
@@ -141,7 +141,7 @@ func (p *Peer) advanceWatchdogLocked(now time.Time) bool {
 		w.graceCount++
 		p.setDeadlineLocked(now, now.Add(timeout/2))
 	default:
-		p.health = Silent
+		p.health.Store(int32(Silent))
 		p.client.config.Congestion.observeSilence(now)
 		p.setDeadlineLocked(now, now.Add(maxSilence))
 		return true

@@ -9,7 +9,8 @@ import (
 
 func TestWatchdogWaitsForAPeerThatHasNotStarted(t *testing.T) {
 	now := time.Now()
-	peer := &Peer{client: NewClient(ClientConfig{Congestion: new(Congestion)}), health: Silent}
+	peer := &Peer{client: NewClient(ClientConfig{Congestion: new(Congestion)})}
+	peer.health.Store(int32(Silent))
 	peer.client.mu.Lock()
 	defer peer.client.mu.Unlock()
 	defer peer.stopWatchdogLocked()

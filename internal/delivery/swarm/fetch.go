@@ -32,12 +32,12 @@ var faultMode = mode{isDirect: true}
 type waiter struct {
 	level uint32
 	mode
-	// isPending and finish are called with the fetcher's mutex held, and must not block.
+	// isPending and finish are called with the mutex of the fetch's shard held, and must not block.
 	isPending func() bool
 	finish    func(stored []byte, err error)
 }
 
-// fetch is the state of one chunk in flight. fetcher.mu guards it.
+// fetch is the state of one chunk in flight. The mutex of its shard guards it.
 type fetch struct {
 	hash, version chunk.Hash
 	// level is the lowest level of any waiter. Only a source below it counts as working.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/cache"
@@ -18,12 +19,14 @@ const (
 	reviewInterval = 500 * time.Millisecond
 	// fetchTimeout fails a fetch that has had no working source for this long.
 	fetchTimeout = 20 * time.Second
+	// With shardCount mutexes, a fault seldom waits for a bulk goroutine that the kernel has preempted.
+	shardCount = 64
 )
 
 // fetcher keeps one fetch in flight for each chunk that is missing from the cache.
 //
-// Its mutex guards every fetch, and is taken before the locks of the cache and the exchange. Nothing
-// blocks while it is held. The requests made under it are sent by unlock.
+// Methods named Locked need the mutex of the fetch's shard, which is taken before the locks of the cache and
+// the exchange. Nothing blocks while it is held. The requests made under it are sent by flush.
 type fetcher struct {
 	self          string
 	cache         *cache.Cache
@@ -32,17 +35,44 @@ type fetcher struct {
 	congestion    exchange.Congestion
 	metrics       *metrics
 
-	mu       sync.Mutex
-	topology *topology
-	fetches  map[chunk.Hash]*fetch
-	// reviewTimer is nil while there is no fetch to review.
-	reviewTimer *time.Timer
-	isClosed    bool
+	topology                    atomic.Pointer[topology]
+	shards                      [shardCount]fetchShard
+	isReviewScheduled, isClosed atomic.Bool
 }
 
-// unlock releases the mutex, and sends the requests that were made under it in as few messages as possible.
-func (f *fetcher) unlock() {
-	f.mu.Unlock()
+type fetchShard struct {
+	mu      sync.Mutex
+	fetches map[chunk.Hash]*fetch
+}
+
+func (f *fetcher) getShard(hash chunk.Hash) *fetchShard {
+	return &f.shards[hash[chunk.HashSize-1]%shardCount]
+}
+
+// updateFetch calls update with the mutex of the shard held, if hash has a fetch.
+func (f *fetcher) updateFetch(hash chunk.Hash, update func(current *fetch)) {
+	shard := f.getShard(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if current := shard.fetches[hash]; current != nil {
+		update(current)
+	}
+}
+
+// updateAllFetches calls update for every fetch, with the mutex of its shard held.
+func (f *fetcher) updateAllFetches(update func(current *fetch)) {
+	for index := range f.shards {
+		shard := &f.shards[index]
+		shard.mu.Lock()
+		for _, current := range shard.fetches {
+			update(current)
+		}
+		shard.mu.Unlock()
+	}
+}
+
+// flush sends the queued requests in as few messages as possible.
+func (f *fetcher) flush() {
 	f.hosts.Flush()
 	f.stores.Flush()
 }
@@ -50,15 +80,17 @@ func (f *fetcher) unlock() {
 // join adds a waiter to the fetch of a chunk, starting it if necessary. It returns false instead if the
 // chunk is in the cache. Checking that under the mutex keeps a finished fetch from being repeated.
 func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
-	f.mu.Lock()
-	defer f.unlock()
-	return f.joinLocked(version, hash, joining)
+	defer f.flush()
+	return f.joinUnflushed(version, hash, joining)
 }
 
-func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
-	current := f.fetches[hash]
+func (f *fetcher) joinUnflushed(version, hash chunk.Hash, joining waiter) bool {
+	shard := f.getShard(hash)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	current := shard.fetches[hash]
 	switch {
-	case f.isClosed:
+	case f.isClosed.Load():
 		joining.finish(nil, chunk.ErrSourceClosed)
 		return true
 	case current == nil && f.cache.Has(hash):
@@ -90,15 +122,17 @@ func (f *fetcher) joinLocked(version, hash chunk.Hash, joining waiter) bool {
 }
 
 func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetch {
-	stripe := f.topology.plan.GetStripe(hash)
+	stripe := f.getTopology().plan.GetStripe(hash)
 	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, route: stripe.TreeRoute, workingTime: time.Now()}
 	if first.isDirect {
 		started.route = stripe.DirectRoute
 	}
-	if f.reviewTimer == nil {
-		f.reviewTimer = time.AfterFunc(reviewInterval, f.reviewFetches)
+	shard := f.getShard(hash)
+	if shard.fetches == nil {
+		shard.fetches = map[chunk.Hash]*fetch{}
 	}
-	f.fetches[hash] = started
+	shard.fetches[hash] = started
+	f.scheduleReview()
 	return started
 }
 
@@ -116,7 +150,7 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 	for len(current.route) > 0 {
 		source := current.route[0]
 		current.route = current.route[1:]
-		if source.Level >= current.level || !f.topology.isMember(source.Address) {
+		if source.Level >= current.level || !f.getTopology().isMember(source.Address) {
 			continue
 		}
 		peer := f.hosts.GetPeer(source.Address)
@@ -130,18 +164,14 @@ func (f *fetcher) askParentLocked(current *fetch, now time.Time) bool {
 // HandleReplies implements exchange.Listener.
 func (f *fetcher) HandleReplies(peer *exchange.Peer, replies []*wire.ChunkReply) {
 	f.metrics.replyMessages.Inc()
-	f.mu.Lock()
-	defer f.unlock()
 	for _, reply := range replies {
-		f.handleReplyLocked(peer, chunk.Hash(reply.Hash), reply)
+		f.updateFetch(chunk.Hash(reply.Hash), func(current *fetch) { f.handleReplyLocked(current, peer, reply) })
 	}
+	f.flush()
 }
 
-func (f *fetcher) handleReplyLocked(peer *exchange.Peer, hash chunk.Hash, reply *wire.ChunkReply) {
-	current := f.fetches[hash]
-	if current == nil {
-		return
-	}
+func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *wire.ChunkReply) {
+	hash := current.hash
 	ended, found := current.removeAttempt(peer)
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
 		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
@@ -166,41 +196,36 @@ func (f *fetcher) handleReplyLocked(peer *exchange.Peer, hash chunk.Hash, reply 
 // HandleSilence implements exchange.Listener.
 func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 	f.metrics.silentPeers.Inc()
-	f.mu.Lock()
-	defer f.unlock()
 	for _, hash := range hashes {
-		if current := f.fetches[hash]; current != nil {
-			f.advanceLocked(current)
-		}
+		f.updateFetch(hash, f.advanceLocked)
 	}
+	f.flush()
 }
 
 // HandleRecovery implements exchange.Listener. It withdraws the hedges against a source that was only
 // slow. Otherwise the rest of its stripe would also be sent by a root, whose link is already in use.
 func (f *fetcher) HandleRecovery(peer *exchange.Peer, hashes []chunk.Hash) {
-	f.mu.Lock()
-	defer f.unlock()
 	now := time.Now()
 	for _, hash := range hashes {
-		if current := f.fetches[hash]; current != nil {
-			current.withdrawHedges(peer, now)
-		}
+		f.updateFetch(hash, func(current *fetch) { current.withdrawHedges(peer, now) })
 	}
+	f.flush()
 }
 
-// reviewFetches handles the fetcher's timer.
-func (f *fetcher) reviewFetches() {
-	f.mu.Lock()
-	defer f.unlock()
-	now := time.Now()
-	for _, current := range f.fetches {
-		f.reviewFetchLocked(current, now)
+// scheduleReview ensures that all fetches are reviewed within reviewInterval.
+func (f *fetcher) scheduleReview() {
+	if f.isReviewScheduled.Swap(true) {
+		return
 	}
-	if len(f.fetches) == 0 {
-		f.reviewTimer = nil
-	} else {
-		f.reviewTimer.Reset(reviewInterval)
-	}
+	time.AfterFunc(reviewInterval, func() {
+		f.isReviewScheduled.Store(false)
+		now := time.Now()
+		f.updateAllFetches(func(current *fetch) {
+			f.reviewFetchLocked(current, now)
+			f.scheduleReview()
+		})
+		f.flush()
+	})
 }
 
 // scheduleRetryLocked reviews a fetch after delay, instead of at any time scheduled before.
@@ -210,11 +235,8 @@ func (f *fetcher) scheduleRetryLocked(current *fetch, delay time.Duration) {
 		return
 	}
 	current.retryTimer = time.AfterFunc(delay, func() {
-		f.mu.Lock()
-		defer f.unlock()
-		if f.fetches[current.hash] == current {
-			f.reviewFetchLocked(current, time.Now())
-		}
+		f.updateFetch(current.hash, func(latest *fetch) { f.reviewFetchLocked(latest, time.Now()) })
+		f.flush()
 	})
 }
 
@@ -233,7 +255,7 @@ func (f *fetcher) reviewFetchLocked(current *fetch, now time.Time) {
 }
 
 func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
-	delete(f.fetches, current.hash)
+	delete(f.getShard(current.hash).fetches, current.hash)
 	if current.retryTimer != nil {
 		current.retryTimer.Stop()
 	}
@@ -245,25 +267,13 @@ func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
 	}
 }
 
-func (f *fetcher) getTopology() *topology {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.topology
-}
+func (f *fetcher) getTopology() *topology { return f.topology.Load() }
 
-func (f *fetcher) setTopology(updated *topology) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.topology = updated
-}
+func (f *fetcher) setTopology(updated *topology) { f.topology.Store(updated) }
 
 func (f *fetcher) close() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.isClosed = true
-	for _, current := range f.fetches {
-		f.finishLocked(current, nil, chunk.ErrSourceClosed)
-	}
+	f.isClosed.Store(true)
+	f.updateAllFetches(func(current *fetch) { f.finishLocked(current, nil, chunk.ErrSourceClosed) })
 	f.hosts.Close()
 	f.stores.Close()
 }

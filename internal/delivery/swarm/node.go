@@ -75,8 +75,8 @@ func New(config Config) (*Node, error) {
 	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics)}
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
-		topology: &topology{}, fetches: map[chunk.Hash]*fetch{},
 	}
+	n.fetcher.setTopology(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)

@@ -176,7 +176,7 @@ func (f *fetcher) inspectHolderLocked(current *fetch, address string, now time.T
 	if index := current.findAttempt(peer); isUnavailable || index >= 0 && current.attempts[index].isStalled(now) {
 		silence = originStallTimeout
 	}
-	return silence, silence > 0 && !f.topology.isMember(address)
+	return silence, silence > 0 && !f.getTopology().isMember(address)
 }
 
 // handleStoreReplyLocked handles a store's reply that does not carry the chunk.
@@ -185,9 +185,9 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 	switch reply.Status {
 	case wire.ChunkStatus_CHUNK_STATUS_REDIRECT:
 		if phase.holders == nil {
-			phase.hostGroups = [][]string{f.topology.plan.GetStripe(current.hash).Alternates}
+			phase.hostGroups = [][]string{f.getTopology().plan.GetStripe(current.hash).Alternates}
 			// A holder that has left did not evict the chunk, and the hosts that it served probably have it.
-			if !slices.ContainsFunc(reply.Holders, f.topology.isMember) {
+			if !slices.ContainsFunc(reply.Holders, f.getTopology().isMember) {
 				f.startSearchLocked(current)
 			}
 		}
@@ -214,7 +214,7 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 }
 
 func (f *fetcher) startSearchLocked(current *fetch) {
-	phase, addresses := &current.origin, f.topology.plan.ListPossibleHolders(current.hash)
+	phase, addresses := &current.origin, f.getTopology().plan.ListPossibleHolders(current.hash)
 	phase.isSearching = true
 	for width := firstSearchWidth; len(addresses) > 0; width *= 4 {
 		count := min(width, len(addresses))

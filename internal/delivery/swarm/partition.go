@@ -62,7 +62,7 @@ func (f *fetcher) bypassOriginLocked(current *fetch, now time.Time) {
 		return false
 	})
 	if len(current.waiters) > 0 && now.Sub(current.origin.proxyTime) >= proxyInterval {
-		current.origin.proxyTime, current.route = now, f.topology.plan.ListProxies(current.hash)
+		current.origin.proxyTime, current.route = now, f.getTopology().plan.ListProxies(current.hash)
 		f.askParentLocked(current, now)
 	}
 }

@@ -17,8 +17,6 @@ const (
 	// maxSubscribedCount bounds the chunks that one subscription has requested but not delivered. It requests
 	// half as many at once, which is a full message for each host of a cell.
 	maxSubscribedCount = 2048
-	// joinBatchCount bounds the fetches that are joined in one hold of the fetcher's mutex, for which faults wait.
-	joinBatchCount = 64
 	// cachedBatchCount is the number of cached chunks that a subscription reads from the disk at once.
 	cachedBatchCount = 64
 )
@@ -142,9 +140,7 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	var cachedIndexes []int
 	end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount)
 	for _, share := range s.groupByOwner(s.nextIndex, end) {
-		for indexes := range slices.Chunk(share, joinBatchCount) {
-			cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, indexes)...)
-		}
+		cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, share)...)
 	}
 	s.nextIndex = end
 	if s.deliver == nil {
@@ -160,6 +156,7 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 }
 
 // groupByOwner divides the indexes from start until end, in the order of each owner's first chunk.
+// An owner's requests are then queued together, and so share a message whenever the window releases them.
 func (s *subscription) groupByOwner(start, end int) (shares [][]int) {
 	plan, positions := s.node.fetcher.getTopology().plan, map[string]int{}
 	for index := start; index < end; index++ {
@@ -175,10 +172,9 @@ func (s *subscription) groupByOwner(start, end int) (shares [][]int) {
 
 // joinFetches returns the indexes whose chunks are cached.
 func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
-	s.node.fetcher.mu.Lock()
-	defer s.node.fetcher.unlock()
+	defer s.node.fetcher.flush()
 	cachedIndexes := slices.DeleteFunc(indexes, func(index int) bool {
-		return s.node.fetcher.joinLocked(s.version, s.hashes[index], newLocalWaiter(ctx, s.mode, index, s.arrivals))
+		return s.node.fetcher.joinUnflushed(s.version, s.hashes[index], newLocalWaiter(ctx, s.mode, index, s.arrivals))
 	})
 	s.pendingCount += len(indexes) - len(cachedIndexes)
 	return cachedIndexes

@@ -97,7 +97,7 @@ func (n *Node) holdChunks(ctx context.Context, version chunk.Hash, hashes []chun
 // it stood in for the owner, or if the origin now names it as a holder.
 func (f *fetcher) getCacheClassLocked(current *fetch, isFromStore bool) cache.Class {
 	switch {
-	case isFromStore, current.level != tree.LocalLevel, f.topology.plan.GetStripe(current.hash).Owner == f.self:
+	case isFromStore, current.level != tree.LocalLevel, f.getTopology().plan.GetStripe(current.hash).Owner == f.self:
 		return cache.ClassOwned
 	case current.isFill:
 		return cache.ClassFilled

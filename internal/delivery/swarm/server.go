@@ -3,7 +3,6 @@ package swarm
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -22,26 +21,22 @@ func (s *server) Exchange(stream exchange.ServerStream) error {
 	return s.exchange.ServeGRPC(stream)
 }
 
-// handleRequests takes the fetcher's mutex only for chunks that are not cached.
 func (s *server) handleRequests(requests []exchange.Request) {
-	missing := slices.DeleteFunc(requests, func(request exchange.Request) bool {
-		isCached := s.fetcher.cache.Has(request.Hash)
-		if isCached {
+	isFetching := false
+	for _, request := range requests {
+		if s.fetcher.cache.Has(request.Hash) {
 			s.enqueueCached(request)
+		} else {
+			s.joinFetch(request)
+			isFetching = true
 		}
-		return isCached
-	})
-	if len(missing) == 0 {
-		return
 	}
-	s.fetcher.mu.Lock()
-	defer s.fetcher.unlock()
-	for _, request := range missing {
-		s.joinFetchLocked(request)
+	if isFetching {
+		s.fetcher.flush()
 	}
 }
 
-func (s *server) joinFetchLocked(request exchange.Request) {
+func (s *server) joinFetch(request exchange.Request) {
 	finish := func(stored []byte, err error) {
 		request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 			if errors.Is(err, errOriginUnreachable) {
@@ -51,7 +46,7 @@ func (s *server) joinFetchLocked(request exchange.Request) {
 		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
-	if !s.fetcher.joinLocked(request.Version, request.Hash, joining) {
+	if !s.fetcher.joinUnflushed(request.Version, request.Hash, joining) {
 		s.enqueueCached(request)
 	} else if !request.IsBulk && request.Level != tree.OriginLevel {
 		s.fetcher.metrics.forwardedFaults.Inc()
