@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -71,6 +72,7 @@ func (l *lane) addLocked(query Query) {
 	if l.isBulk {
 		l.peer.client.window.enqueue(l.peer, opened)
 	} else {
+		l.peer.client.window.faultTime = time.Now()
 		l.releaseLocked(opened)
 	}
 }

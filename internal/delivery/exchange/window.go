@@ -19,6 +19,10 @@ const (
 	maxBatchBytes    = 256 << 10
 
 	minRoundDuration = 10 * time.Millisecond
+	// A round that sees delay goes on until it has shrinkSampleCount samples, or for shrinkDuration, so that
+	// jitter in a few samples does not shrink the window.
+	shrinkSampleCount = 8
+	shrinkDuration    = 50 * time.Millisecond
 	// peakRateHalfLife counts only the time in which bulk chunks flow.
 	peakRateHalfLife = 5 * time.Second
 	// Bytes that a dead or slow node leaves unanswered occupy a window for leaseRoundCount round trips,
@@ -55,7 +59,9 @@ type round struct {
 
 func newWindow() window { return window{limitBytes: initialWindowBytes} }
 
-func (w *window) getBatchBytes() int { return min(w.limitBytes/batchesPerWindow, maxBatchBytes) }
+func computeBatchBytes(limitBytes int) int { return min(limitBytes/batchesPerWindow, maxBatchBytes) }
+
+func (w *window) getBatchBytes() int { return computeBatchBytes(w.limitBytes) }
 
 func (w *window) getLeaseDuration() time.Duration {
 	return max(leaseRoundCount*w.roundTrip, minLeaseDuration)
@@ -74,7 +80,8 @@ func (w *window) observeDelivery(now time.Time, byteCount int, sample transport.
 	}
 	elapsed := now.Sub(current.startTime)
 	roundTrip := current.base + max(current.leastDelay, current.totalDelay/time.Duration(max(2*current.sampleCount, 1)))
-	if elapsed < max(minRoundDuration, roundTrip) {
+	lacksEvidence := roundTrip > current.base+targetDelay && current.sampleCount < shrinkSampleCount && elapsed < shrinkDuration
+	if elapsed < max(minRoundDuration, roundTrip) || lacksEvidence {
 		return
 	}
 	decay := math.Exp2(-min(elapsed, w.getLeaseDuration()).Seconds() / peakRateHalfLife.Seconds())

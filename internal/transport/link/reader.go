@@ -73,7 +73,7 @@ func (c *TimedConn) readSegment() error {
 	err := c.socket.Read(func(descriptor uintptr) bool {
 		c.segment = segmentPool.Get().(*[SegmentSize]byte)
 		byteCount, controlLength, _, _, readErr = unix.Recvmsg(int(descriptor), c.segment[:], c.control[:], 0)
-		if readErr == unix.EAGAIN { //nolint:errorlint // A system call's error is not wrapped.
+		if readErr == unix.EAGAIN {
 			segmentPool.Put(c.segment)
 			c.segment = nil
 			return false
