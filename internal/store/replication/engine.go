@@ -80,7 +80,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	readMessage(db, shutdownKey, e.lastShutdown)
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
-	e.isJoining = wasEmpty && !isMember(findEntry(directory, e.storeID))
+	// A store that has been removed may still be draining in the directory that a peer gave it.
+	e.isJoining = wasEmpty && !isActive(findEntry(directory, e.storeID))
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
 	e.writer.complete = func(writes []*logWrite) { e.postEvent(func() { e.finishWrites(writes) }) }

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -35,4 +37,24 @@ func TestDelayedRemovalSparesAStoreThatJoinedAgain(t *testing.T) {
 	c.WaitForStatus("the store is still active", func(status *wire.StoreClusterStatus) bool {
 		return status.FullyReplicated && status.Stores[0].Entry.State == wire.StoreState_STORE_STATE_ACTIVE
 	})
+}
+
+// A store that is wiped just after its removal can get this directory too, from a peer that lags.
+func TestStoreThatStartsEmptyWhileDrainingJoinsAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 4}, nil)
+	c.writeAll(1, savedValue)
+	c.Kill(0)
+	c.Wipe(0)
+	require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-0"))
+	for _, address := range c.Addresses()[1:] {
+		peer := wire.NewStorePeerClient(c.Store(1).Endpoint.Conn(address, transport.ClassControl))
+		require.Eventually(t, func() bool {
+			directory, err := peer.GetDirectory(t.Context(), &wire.Empty{})
+			return err == nil && directory.Entries[0].State != wire.StoreState_STORE_STATE_ACTIVE
+		}, time.Minute, time.Millisecond)
+	}
+	c.Restart(0)
+	c.waitForState(0, wire.StoreState_STORE_STATE_ACTIVE)
+	c.requireAll(1, savedValue)
 }
