@@ -88,3 +88,33 @@ small versions of 30 MB, seeds 1 to 4:
 
 Packing six small versions on each host, to leave whole hosts for the large sets, was written and removed. Its comparison was invalid, because a
 simulated version's key was zero and so matched the missing previous version, which drew the deploys to its host. It was not repeated, since under 1% remained to gain.
+
+## The chosen policy against the alternatives
+
+These figures are **simulated**: the production policy against modelled two-core hosts, whose restores, page faults and fills
+share the cores. `burst`, `cold` and `mixed` follow the [benchmark profiles](../docs/benchmarks.md) on 100 hosts. In `onsale`, two
+functions go from 0.1 to 20 sandboxes a host in 15 s, over Zipf traffic to the rest of 6,000 versions. Only `mixed` is preseeded. The model leaves out
+senders, fault samples, reserving ahead and the commit, so it compares strategies and does not predict latency.
+
+```sh
+go test ./internal/scheduler/simulation -run '^$' -bench . -benchtime 1x -timeout 1h
+```
+
+| Scenario | Strategy | Start p99 | Overhead p50 / p99 | Starts with a remote fault | Refused | Delivered ahead or as working sets |
+| --- | --- | --- | --- | --- | --- | --- |
+| `burst`, 10 s or 4 s lead-in | Load only | 26 ms | 114 / 356 ms | 100% | 0 | 1.3 GB |
+| | Cache-greedy on a 100 ms old view | 581 ms | 766 / 3,226 ms | 100% | 0.005% | 0.7 GB |
+| | No replica sets | 91 ms | 94 / 495 ms | 100% | 0 | 0.5 GB |
+| | Default | 6 ms | 11 / 11 ms | 0 | 0 | 13 GB |
+| `cold` | Load only | 48 ms | 115 / 401 ms | 100% | 0 | 1.3 GB |
+| | No replica sets | 40 ms | 64 / 334 ms | 100% | 0 | 0.4 GB |
+| | Default | 73 ms | 11 / 477 ms | 26% | 0 | 12 GB |
+| `mixed` | Load only | 273 ms | 211 / 881 ms | 99% | 0 | 19 GB |
+| | No replica sets | 47 ms | 21 / 308 ms | 51% | 0 | 3.2 GB |
+| | Default | 7 ms | 11 / 15 ms | 0.08% | 0 | 11 GB |
+| `onsale`, 2,000 hosts | Load only | 258 ms | 246 / 573 ms | 100% | 0 | 202 GB |
+| | Cache-greedy on a 100 ms old view | 259 ms | 274 / 739 ms | 99% | 0.91% | 113 GB |
+| | No replica sets | 258 ms | 206 / 586 ms | 100% | 0 | 62 GB |
+| | Default | 6 ms | 11 / 11 ms | 0 | 0 | 335 GB |
+| `onsale`, 20,000 hosts | Load only | 258 ms | 246 / 573 ms | 100% | 0 | 2,021 GB |
+| | Default | 6 ms | 11 / 11 ms | 0 | 0 | 3,019 GB |

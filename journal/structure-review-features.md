@@ -33,6 +33,19 @@ below was found by reading, because each copy had other names.
 | Function URL events and responses | The payload format 2.0 types of `aws-lambda-go`, and the reviewer's knowledge of AWS's page, of which only the opening could be read | No mismatch in fields, joining of repeated values, cookies or the inferred response. The gateway adds no `x-forwarded-port` and makes no trace ID. |
 | S3 credentials | The AWS SDK's default chain, which the code calls | No mismatch. A profile's `region` and `endpoint_url` are not used for the bucket, as the manual's table says. Using them would redirect stores that work today. |
 
+## A fault that the tests showed meanwhile
+
+`TestDelayedRemovalSparesAStoreThatJoinedAgain` timed out once, and then in 4 of 13 runs. A store that is wiped takes the first
+directory that a peer offers. The leader had applied the store's removal 20 ms before the others, so the store saw itself as
+draining, did not ask to join, and stayed removed. The release has the same rule.
+
+| Option | Result |
+| --- | --- |
+| Wait for every peer and take the newest directory | Not built: in the logs the leader was not among the listed stores, and both of those lagged. |
+| An empty store asks to join unless it is listed as active | Chosen, and what the field's definition and the gateway's error message already said. 80 of 80 runs pass with the old test unchanged. `TestStoreThatStartsEmptyWhileDrainingJoinsAgain` fails without it. |
+
+A store that is wiped or rebuilt in the middle of a drain now returns as an active one, and has to be drained again.
+
 ## Left as they are
 
 | Finding | Why |

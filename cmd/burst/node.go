@@ -57,7 +57,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.StringVar(&config.CertificateDirectory, "cert-dir", "/etc/burst", "directory written by \"burst cert issue\"")
 	flags.StringVar(&config.HTTPCertificatePath, "http-cert", "", "PEM certificate; turns on TLS for --http-listen")
 	flags.StringVar(&config.HTTPKeyPath, "http-key", "", "PEM key of --http-cert")
-	flags.IntVar(&config.LinkMbit, "link-mbit", 0, "link rate in Mbit/s each way; chunks are paced below it")
+	flags.IntVar(&config.LinkMbit, "link-mbit", 0, "link rate in Mbit/s each way; deploys and large results are paced below it")
 	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
 	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
 	flags.IntVar(&config.Nice, "nice", node.DefaultNice, "CPU priority of a node without the host role, from -20 (highest) to 19")
