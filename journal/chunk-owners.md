@@ -42,6 +42,8 @@ about 55; three alternating runs of `-bench BroadcastReaders -benchtime 1x -host
 24 MB. I had expected a tie, since the stripes are even. But an owner sends each of its chunks 63 times, and the hash
 gives it 73 of 4,700 chunks give or take 9, so the unluckiest owner sets the time. The fewer and larger the chunks, the
 worse. Owners are the default because the scheduler keeps a version to part of a cell, and CPU is the limit there.
+The trees kept `TestSimulatedBroadcastIsNearTheBound` under 1.5x with 64 KiB chunks on 2,000 hosts. Owners pass it only with 5 KiB
+on up to 400, so `TestSimulatedBroadcastOfLargeChunksGetsNoSlower` keeps the old workload at the ratios above.
 Assigning by a chunk's index in its version would remove the variance, but a chunk that versions share would have several owners.
 
 - The load limit is an even share plus a sixteenth. For 2 to 96 hosts the busiest has under 1.16x an even share, and a join

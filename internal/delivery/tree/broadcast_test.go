@@ -77,6 +77,17 @@ func TestSimulatedBroadcastIsNearTheBound(t *testing.T) {
 	}
 }
 
+// Owners miss that bound with few, large chunks and in a large fleet; see journal/chunk-owners.md. The limits are
+// the measured ratios, rounded up.
+func TestSimulatedBroadcastOfLargeChunksGetsNoSlower(t *testing.T) {
+	for hostCount, maxRatio := range map[int]float64{100: 2.4, 2000: 3.5} {
+		trees := buildFleetTrees(hostCount, 1, DefaultShape)
+		require.Less(t, trees.getBoundRatio(24, 64<<10), maxRatio, "%d hosts", hostCount)
+		require.LessOrEqual(t, trees.maxUpload, 1.25)
+		require.LessOrEqual(t, trees.maxNeighborCount, MaxNeighborCount)
+	}
+}
+
 // BenchmarkSimulatedBroadcast compares shapes. Run it with -benchtime 1x.
 func BenchmarkSimulatedBroadcast(b *testing.B) {
 	for _, hostCount := range []int{100, 2000} {
