@@ -190,6 +190,12 @@ func TestGoDeployRecordsWorkingSetWithoutRunningHandler(t *testing.T) {
 	require.Greater(t, cluster.deploy(t, deployment).WorkingSetBytes, uint64(200_000))
 	require.Zero(t, runCount.Load())
 	require.Empty(t, cluster.invoke(t, "witness", "", "{}").FunctionError)
+	require.Positive(t, runCount.Swap(0))
+
+	deployment.Env["OWN_LOOP"] = "1"
+	cluster.deploy(t, deployment)
+	require.Zero(t, runCount.Load())
+	require.Empty(t, cluster.invoke(t, "witness", "", "{}").FunctionError)
 	require.Positive(t, runCount.Load())
 }
 

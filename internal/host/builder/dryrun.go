@@ -56,11 +56,20 @@ func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*
 		return func(process *sandbox.Sandbox) error { return waitSettled(ctx, process, volume) }
 	}
 	return func(process *sandbox.Sandbox) error {
+		if !b.hasKnownClient(process) {
+			return waitSettled(ctx, process, volume)
+		}
 		if _, err := process.Invoke(ctx, invocation); err != nil {
 			return fmt.Errorf("send a dry run to a restored copy: %w", err)
 		}
 		return nil
 	}
+}
+
+// hasKnownClient reports whether a dry run would reach one of our bootstraps or the Go client. A program
+// can link the Go client and still poll with other code.
+func (b *build) hasKnownClient(process *sandbox.Sandbox) bool {
+	return b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided || process.IsGoClientPolling()
 }
 
 // waitSettled waits until a copy stops faulting. A program that was checkpointed in its poll for an

@@ -104,7 +104,9 @@ func (b *build) traceIsolatedCopies(ctx context.Context, volume *imagefs.Volume,
 	_ = b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error {
 		invocation := b.newDryRun(volume)
 		invocation.IsDryRun = isDryRun
-		_, _ = process.Invoke(ctx, invocation)
+		if b.hasKnownClient(process) {
+			_, _ = process.Invoke(ctx, invocation)
+		}
 		return nil
 	})
 	return volume.StopTrace()

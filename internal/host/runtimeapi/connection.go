@@ -115,6 +115,10 @@ func writeReply(conn net.Conn, isLast bool, head, body []byte) error {
 	return err
 }
 
+func newPoll(endpoint Endpoint, conn net.Conn, request *http.Request) Poll {
+	return Poll{endpoint, conn, request.Close, strings.HasPrefix(request.UserAgent(), "aws-lambda-go/")}
+}
+
 // answer ignores a failed write: the connection's reader sees it, and the process exits or times out.
 func (p Poll) answer(head, body []byte) { _ = writeReply(p.Conn, p.ClosesConnection, head, body) }
 
@@ -143,9 +147,9 @@ func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isToo
 	}
 	switch request.Method + " " + path {
 	case "GET " + string(InvocationNext):
-		return s.acceptPoll(Poll{InvocationNext, conn, request.Close})
+		return s.acceptPoll(newPoll(InvocationNext, conn, request))
 	case "GET " + string(RestoreNext):
-		return s.acceptPoll(Poll{RestoreNext, conn, request.Close})
+		return s.acceptPoll(newPoll(RestoreNext, conn, request))
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
 	case "POST /restore/hooks":

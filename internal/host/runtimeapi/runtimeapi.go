@@ -98,6 +98,8 @@ type Poll struct {
 	Conn     net.Conn
 	// ClosesConnection reports that the request asked for the connection to be closed after the reply.
 	ClosesConnection bool
+	// IsFromGoClient reports that the request has the User-Agent of aws-lambda-go.
+	IsFromGoClient bool
 }
 
 // FormatFunctionARN returns the value of Invocation.FunctionARN for a function.

@@ -68,6 +68,13 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 // WaitEventPoll waits until the process asks for an event. Unlike WaitIdle, it starts no timeout.
 func (s *Session) WaitEventPoll(ctx context.Context) error { return s.waitUntil(ctx, s.isIdleLocked) }
 
+// IsGoClientPolling reports whether aws-lambda-go sent the unanswered poll.
+func (s *Session) IsGoClientPolling() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.poll.IsFromGoClient
+}
+
 // ReportExit ends the session because the process has exited, with cause nil
 // for status 0. An invocation gets a function error if the process had received
 // it or was in its hooks. It has no effect on a session that has ended.

@@ -103,6 +103,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 		process, err = s.capture(ctx, mask, target, directory, metadata{
 			Endpoint: poll.Endpoint, MemoryMB: spec.MemoryMB, AllowEgress: spec.AllowEgress, CPUFeatures: info.RequiredCPUFeatures,
 			ClosesConnection: poll.ClosesConnection,
+			IsFromGoClient:   poll.IsFromGoClient,
 			ResumesInHooks:   spec.Runtime == bundle.RuntimeProvided && poll.Endpoint == runtimeapi.RestoreNext,
 		})
 		return err

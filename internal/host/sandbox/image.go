@@ -20,6 +20,7 @@ import (
 type metadata struct {
 	Endpoint         runtimeapi.Endpoint
 	ClosesConnection bool // see runtimeapi.Poll
+	IsFromGoClient   bool `json:",omitempty"` // see runtimeapi.Poll
 	MemoryMB         int
 	AllowEgress      []string
 	CPUFeatures      cpufeature.Set
@@ -112,7 +113,10 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 
 func (i *Image) resume(s *Sandbox, mounts *launcher.Mounts) {
 	s.start(i.entry, mounts)
-	s.session.Resume(runtimeapi.Poll{Endpoint: i.metadata.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: i.metadata.ClosesConnection})
+	s.session.Resume(runtimeapi.Poll{
+		Endpoint: i.metadata.Endpoint, Conn: s.process.RuntimeAPI,
+		ClosesConnection: i.metadata.ClosesConnection, IsFromGoClient: i.metadata.IsFromGoClient,
+	})
 }
 
 // Fail kills every copy, and refuses new ones, because the snapshot cannot be
