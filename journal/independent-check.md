@@ -1,10 +1,74 @@
 # Independent check
 
-Models that wrote none of the product listed its promises and checked them from outside, in three checks. Each used only
+Models that wrote none of the product listed its promises and checked them from outside, in four checks. Each used only
 the binary, `cluster.json` and HTTP. Their clients, handlers and history checkers share no code with `burst verify`, and
-are not in the repository. The first two checks had separate tools, and the third extended those of the second.
+are not in the repository. The third check extended the tools of the second, and the others had their own.
 
-## What was promised, and the result
+## Fourth check: 12f636d to 02b5b8e
+
+It followed the rewrites of delivery, residency, placement and sandbox supervision. An open-loop client sent 12 to 35 new IDs a
+second over HTTP/1.1 to local clusters with 400 Mbit/s links, on a shared 32-core EPYC virtual machine. Python, Node.js and Go
+functions walked a graph of 150,000 objects (snapshots of 67 to 184 MB), and reported each run to a witness. The client recomputed every
+answer; 2.5% had 20 kB to 5.5 MB. About half of the IDs used a scoped token or a function URL. Nearly every fault came during or just after a
+deploy, and some waited until a page installer ran on their host.
+
+Faults were `kill`, `pause` and `isolate` of every role; `stop`, `wipe` and `corrupt` of hosts and stores; a kill of every node; a kill or
+stop of an installer; a drain, `drop-caches`, and a deletion or redeploy in mid-fill.
+
+| Cluster | Commit | Load average | Faults | Deploys | IDs | Completed | Reruns | Decisions | Late at the client | Origin reads, at most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 hosts | 12f636d | 20 to 60 | 38 | 41 | 8,900 | 8,474 | 42 | 13,820 | 2, up to 60 ms | 1.09x |
+| 6 hosts, 96 MB caches | 12f636d | 20 to 60 | 33 | 37 | 4,529 | 4,322 | 16 | 7,110 | 0 | 1.00x |
+| 3 hosts, wiped in turn every 12 s | 12f636d | 20 to 60 | 13 | 3 | 2,371 | 2,289 | 26 | 3,761 | 0 | **4.95x** |
+| 6 hosts whose 16 MB caches cannot hold the versions | 678edb8 | about 20 | 0 | 4 | 1,136 | 1,090 | 0 | 1,868 | 0 | **3.43x** |
+| 4 hosts, host faults only | 678edb8 | about 20 | 25 | 29 | 3,252 | 3,133 | 47 | 5,148 | 0 | 1.00x |
+| 5 hosts, combined roles, 48 MB caches | 678edb8 | not recorded | 30 | 32 | 8,396 | 7,983 | 42 | 12,895 | 1, 50 ms | 2.41x |
+| 4 hosts, a running one's data directory deleted | 678edb8 | not recorded | 4 | 8 | 1,029 | 994 | 1 | 1,605 | 0 | 1.18x |
+| 6 hosts | 02b5b8e | 65 to 145 | 26 | 30 | 6,614 | 6,304 | 29 | 10,759 | 7, up to 82 ms | 1.00x |
+| 5 hosts, combined roles, 64 MB caches | 02b5b8e | about 150 | 16 | 20 | 4,696 | 4,477 | 25 | 7,791 | 16, up to 109 ms | 1.34x |
+| 3 hosts, wiped in turn every 12 s | 02b5b8e | about 150 | 12 | 4 | 2,393 | 2,304 | 24 | 3,853 | 2, up to 86 ms | **3.93x** |
+| Total | | | 197 | 208 | 43,316 | 41,370 | 252 | 68,610 | 28 | |
+
+The runs labelled 678edb8 had its two fixes on a slightly earlier base. One more wipe run there is left out: the check deleted the
+cluster's directory by mistake, after 2.4x in 12 wipes. The same mistake hit the run with host faults after its last read. The other IDs were never accepted.
+
+| Promise | Result |
+| --- | --- |
+| Nothing accepted is lost; a 429 never runs; one result and one completed run; 422 for another event | Held |
+| Right answers, no function error, no replaced or deleted version after an acknowledgement, `--no-reuse`, distinct random draws | Held |
+| Only a host's fault causes a rerun | Held. Reruns entered their handler 0.07 to 0.46 s after the kill command began (0.9 s at a load of 150), and 2.3 to 2.9 s after a silent fault. |
+| A decision in 50 ms | Held by the gateway's figure. **Late** at the client 28 times, 25 of them on the overloaded machine. |
+| Origin reads under 3x | **Broken** in findings 23 and 26 |
+| A revoked token, or another function's, runs nothing | Held |
+| `burst invocations` has every accepted ID once, in order, and no refused one | Held in 411 listings |
+| A thread and a daemon are frozen between invocations | Held in 67 sandboxes, to within 1 s |
+| No process outlives its host; no healthy store is rebuilt | Held |
+| No handler runs at deploy | **Broken** in 2 of 12 programs (finding 25) |
+| p99 start under 300 ms | **Not checked** |
+
+A default `burst verify` at 02b5b8e had not finished when this was written.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 23 | Hosts that are wiped in turn raise origin reads without bound. The budget started again after 30 s without a search. | **Partly fixed**: a third read now needs a failed search. The rest is probably real loss, because a wiped owner fetches its share only on demand, which leaves a filled host with the only copy. That was not established. |
+| 24 | A host that got SIGTERM during a remote fault took 15 s to exit. | Fixed; not seen in 13 further stops |
+| 25 | A Go program that links `lambda.Start` but polls with its own loop ran its handler 24 times at deploy, with egress. | Fixed by 02b5b8e |
+| 26 | Caches smaller than the live versions pass 3x. `burst status` named the cause within 10 s. | A documented limit |
+| 27 | A host whose data directory is deleted while it runs fails its starts, which move to other hosts, and the state stays healthy. | Open |
+| 28 | After a kill of every node, at a load of 150 and with 64 MB caches, some handlers stalled for about 10 s. | Open; cause unknown |
+
+| Changed test | Verdict |
+| --- | --- |
+| `TestSimulatedBroadcastIsNearTheBound` | **Weaker**: 400 hosts for 2,000, 5 KiB chunks for 64, 128 neighbours for 48. The old workload gives 3.47x against its limit of 1.5x, and is back as a second test at that ratio; see chunk-owners.md. |
+| `TestEvictedChunkIsReadAgainOnceWithoutASearch` | **Weaker**: its successor allowed a third read without a search (finding 23). That is required again. |
+| `TestRemovingAHostMovesFewRoots` | Stricter at 64 hosts (12.5% of the stripes for 19%). Its bound says nothing for 8 hosts or fewer. |
+| `TestManyRetriesGetALargeResultOnACappedLink`, `TestOldChunkOfASilentHolderIsReadAgainOnce` | Stricter |
+| Herding, dying peers, partitions, cache, exchange, image file system, sandbox, catalog, dashboard | As strict. One overview assertion accepts any measured share above zero, or an unmeasured one, where it required a cached version. |
+| The learner, the fill's pause, affinity's load cap, hints and preseeding | Deleted with their mechanisms, whose successors have new tests. Placement now fills a resident host where a test required spreading. |
+
+Not checked: overload, HTTP/2, the Lambda API, path faults, damaged store files beyond `burst verify`, and more than one cell.
+
+## What was promised, and the result of the third check
 
 This is the result of the third check, at 2e3fcbb. One more fix followed, 3712904, and node and path faults were repeated
 with it at 29be71b. The row on a host's failure is from the second check.
