@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -58,4 +59,21 @@ func editRecords(db *database, groupID uint32, isChecksumRemoved bool, edit func
 	edit(records)
 	records.close()
 	return batch.Commit(pebble.Sync)
+}
+
+// IsPreferredDirectoryLeader reports whether the store leads the directory group and is first in its placement,
+// so that no leadership transfer is due.
+func (n *Node) IsPreferredDirectoryLeader() bool {
+	return n.checkDirectoryReplica(func(r *replica) bool { return r.leadership != nil && r.getPlacement()[0] == r.engine.storeID })
+}
+
+// HasUnappliedDirectoryEntry reports whether the synced log of the directory group extends past its applied index.
+func (n *Node) HasUnappliedDirectoryEntry() bool {
+	return n.checkDirectoryReplica(func(r *replica) bool { return r.getLast().index > r.appliedIndex })
+}
+
+func (n *Node) checkDirectoryReplica(predicate func(*replica) bool) bool {
+	var result bool
+	err := n.callEngine(func(e *engine) error { result = predicate(e.replicas[router.DirectoryGroup]); return nil })
+	return err == nil && result
 }

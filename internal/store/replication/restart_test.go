@@ -221,10 +221,26 @@ func TestStoreThatBootstrappedASecondClusterStops(t *testing.T) {
 // change, and a later run of the restarted store may have started under it without the witness.
 func TestOrderlyShutdownIsNotTrustedDuringADirectoryChange(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{}, useShortTimeout)
+	// An election during the setup would leave no leader to propose the change, so only restarted stores use the
+	// short FailureTimeout, after which they may skip the silent store.
+	isRestart := false
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
+		if store.Config.FailureTimeout = testTimeout; isRestart {
+			useShortTimeout(store)
+		}
+	})
+	isRestart = true
 	c.writeAll(1, savedValue)
-	leader := c.Leader(router.DirectoryGroup)
+	var leader int
+	require.Eventually(t, func() bool {
+		leader = slices.IndexFunc([]int{0, 1, 2}, func(index int) bool { return c.Store(index).Node.IsPreferredDirectoryLeader() })
+		return leader >= 0
+	}, testTimeout, 10*time.Millisecond, "expected the preferred store to lead the directory group")
+	c.WaitFullyReplicated()
 	witness, restarted := (leader+1)%3, (leader+2)%3
+	require.Eventually(t, func() bool {
+		return !c.Store(witness).Node.HasUnappliedDirectoryEntry() && !c.Store(restarted).Node.HasUnappliedDirectoryEntry()
+	}, testTimeout, 10*time.Millisecond, "expected the followers to apply the directory's log")
 	c.network.setLoss(leader, restarted, 1)
 	c.network.setLoss(restarted, leader, 1)
 	time.Sleep(100 * time.Millisecond) // the witness is the peer that was heard last
@@ -234,6 +250,7 @@ func TestOrderlyShutdownIsNotTrustedDuringADirectoryChange(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), unavailableTime)
 	defer cancel()
 	require.Error(t, replication.RemoveStore(ctx, c.routes, getStoreName(leader)))
+	require.Eventually(t, c.Store(witness).Node.HasUnappliedDirectoryEntry, testTimeout, 10*time.Millisecond, "expected the change in the witness's log")
 	c.Kill(leader)
 	c.network.heal()
 	c.Restart(restarted)

@@ -52,6 +52,8 @@ type Store struct {
 	// Config may be changed by NewStore. Its FailureTimeout is long, so that a busy machine causes no
 	// elections.
 	Config replication.Config
+	// Node is set after NewStore returns.
+	Node *replication.Node
 
 	functions []func(context.Context) error
 	stop      func()
@@ -121,7 +123,7 @@ func (c *Cluster) start(store *Store) {
 	store.Config.NewStateMachine = newStateMachine
 	node, err := replication.New(store.Config)
 	require.NoError(c.t, err)
-	store.exitErrors = make(chan error, 1)
+	store.Node, store.exitErrors = node, make(chan error, 1)
 	runNode := func(ctx context.Context) error {
 		if err := node.Run(ctx); err != nil && ctx.Err() == nil {
 			store.exitErrors <- err
