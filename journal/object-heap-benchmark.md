@@ -60,3 +60,31 @@ The hypervisor takes free pages back, so every new page of the page cache or of 
 Making one version resident (110 MB stored, 400 MB of pages) therefore takes at least 4 s of CPU: 0.6 to receive, 0.5 to send,
 0.5 for the disk cache, 0.5 to verify and decompress, and 2 for the page cache. A two-core host can afford one large
 version ahead of a burst, and cannot afford to relay the others. The link, at 0.9 s, is not the limit.
+
+## The redesign on 100 machines, step by step
+
+One run each, on different sets of machines, so differences under about 30% mean nothing. Cells are p99 start / p99 overhead in ms.
+
+| Commit | What it added | `burst` | `burst`, 4 s lead-in | `cold` | `mixed` |
+| --- | --- | --- | --- | --- | --- |
+| 5f5ce0b | | 579 / 2,525 | | 3,358 / 11,998 | |
+| 354080b | Replica sets, fills, owners, a quiet Go collector | 58 / 143 | | 3,678 / 8,749; 21% 503s | 1,822 / 3,081; 65% 503s with 3 stores |
+| f8376b7 | Batches and a fault connection; sandboxes at nice 0; a packed Node.js heap | | 47 / 116 | 4,425 / 8,589; 0.2% 503s | 736 / 2,149 with 6 stores |
+| cca5165 | Faults and working sets ahead of fills; Go's pages up to the handler; small versions filled at deploy | 34 / 63 | 45 / 97 | 294 / 2,789 | 49 and 63 / 81 and 99 |
+| cca5165 with `--no-delivery-ahead` | Everything but the fills and the partition | 426 / 3,050 | | 445 / 2,408 | |
+
+The last two rows isolate residency: it is worth 12x at the start and 48x in overhead in `burst`, and everything else together
+about 1.5x. In `cold` it shortens the median overhead from 346 to 81 ms and does nothing for the p99. The other changes were not
+separated on these machines; their own journal entries have local figures.
+
+- **Fills first made `cold` worse than no fills.** Each host's first invocation made over 100 serial faults at 49 ms, and all later
+  ones waited on the same pages. The sign was a latency that fell by one second for each second of the run.
+- **55 ms of overhead was the benchmark's own sleep.** At a positive nice value, `epoll_wait` may end 0.5% late. The sign was that
+  Python, which sleeps otherwise, had less than half the overhead of a Go function that did less work.
+- **The release varies most.** Its `cold` p99 start was 3,358 ms on one set of machines and 681 to 728 ms on two others, and its
+  `burst` 597 and 2,059 ms with one seed. The slow runs moved twice the bytes and made twice the faults.
+- **The share without a major fault fell** from 99.8% at 354080b to between 87 and 99% at cca5165. The cause is not established. Candidates are the
+  interpreter's pages, which a fill now leaves out of the page cache, and the machines' own reclaim of cold pages.
+
+Not tried, for `cold`: pacing fills by spare CPU, owners that fetch their whole share as soon as a fill begins, and a larger CPU
+weight for sandboxes. With autogroups, all of a host's sandboxes together have a third of the node's weight.
