@@ -212,7 +212,12 @@ func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
 		deploy(function, "1")
 		require.Empty(t, c.invoke(t, function, "", "0").FunctionError)
 		_, openCount := getFilledHosts(function)
-		require.Equal(t, 1, openCount, "sparse traffic runs on the host that the deploy prepared")
+		// A reservation that a busy machine answers late is repeated on another host, which then opens the version too.
+		hedgeCount := c.sumSeries(t, api.RoleStore, `burst_placer_events_total{event="hedged"}`) +
+			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="hedged"}`) +
+			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="unacknowledged"}`)
+		require.Positive(t, openCount)
+		require.LessOrEqual(t, openCount, 1+int(hedgeCount), "sparse traffic runs on the host that the deploy prepared")
 	}
 
 	// A few samples do not fix the shares, so either function may get one host or three.
