@@ -46,7 +46,9 @@ cluster's directory by mistake, after 2.4x in 12 wipes. The same mistake hit the
 | No handler runs at deploy | **Broken** in 2 of 12 programs (finding 25) |
 | p99 start under 300 ms | **Not checked** |
 
-A default `burst verify` at 02b5b8e had not finished when this was written.
+A default `burst verify` at 02b5b8e (seed 116528922; 64 faults, 451,375 invocations, 231 reruns, origin at most 0.99x) **failed** one of
+its 17 rules: 55 decisions took over 50 ms, the longest 127 ms. In the three that it printed, the gateway counted under 36 ms. The load average was 65 to 160,
+which is the likely cause. The run was not repeated.
 
 | | Finding | Outcome |
 | --- | --- | --- |
