@@ -207,17 +207,20 @@ func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
 		_, body := c.sendRequest(t, http.MethodGet, "/v1/overview?function="+function, nil, "")
 		return listFilledHosts(decodeJSON[api.Overview](t, body))
 	}
+	// A reservation that a busy machine answers late is repeated on another host, which then opens the version too.
+	countHedges := func() int {
+		return int(c.sumSeries(t, api.RoleStore, `burst_placer_events_total{event="hedged"}`) +
+			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="hedged"}`) +
+			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="unacknowledged"}`))
+	}
 	functions := []string{"left", "right"}
 	for _, function := range functions {
+		previousHedgeCount := countHedges()
 		deploy(function, "1")
 		require.Empty(t, c.invoke(t, function, "", "0").FunctionError)
 		_, openCount := getFilledHosts(function)
-		// A reservation that a busy machine answers late is repeated on another host, which then opens the version too.
-		hedgeCount := c.sumSeries(t, api.RoleStore, `burst_placer_events_total{event="hedged"}`) +
-			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="hedged"}`) +
-			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="unacknowledged"}`)
 		require.Positive(t, openCount)
-		require.LessOrEqual(t, openCount, 1+int(hedgeCount), "sparse traffic runs on the host that the deploy prepared")
+		require.LessOrEqual(t, openCount, 1+countHedges()-previousHedgeCount, "sparse traffic runs on the host that the deploy prepared")
 	}
 
 	// A few samples do not fix the shares, so either function may get one host or three.
