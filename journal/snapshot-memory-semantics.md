@@ -43,3 +43,12 @@ The prototype moved the running kernel's vDSO to the old address, which works on
 Now the old vDSO is stored as ordinary memory with a 7-byte indirect jump at each function. The jumps go through a table
 at a fixed address, which the launcher fills once. `getrandom` always goes to the system call, because its per-thread
 state has a layout that belongs to the kernel.
+
+The stored code cannot run, since its data pages are gone, so the checkpoint runs each thread until it has left the vDSO.
+Testing only the instruction pointer was not enough. One rolling upgrade in about ten had a Go version whose copies exited
+with status 2: the collector's preemption signal had interrupted a clock read, and the handler returned into the old code.
+That hit 1 of 317 deploys of the payment example on the first release. A function that reads the clock and collects in loops
+failed in 31 of 77 deploys there, and in 7 of 49 with the wait for a quiet collector. The checkpoint now also searches the
+64 KiB above the stack pointer for a signal frame that returns into the vDSO. A frame on an alternate stack counts only while
+the thread is on that stack, because Go's signal stacks lie next to its other stacks and keep their last frame. No deploy of that
+function failed in 152 afterwards.

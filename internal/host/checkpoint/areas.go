@@ -86,9 +86,12 @@ func (c *capture) readAreas() error {
 		return err
 	}
 	for _, thread := range c.threads {
-		if err := leaveVDSO(thread, vdso); err != nil {
+		if err := c.leaveVDSO(thread, vdso); err != nil {
 			return err
 		}
+	}
+	if err := c.stopThreads(); err != nil { // A thread that ran in leaveVDSO may have created another.
+		return err
 	}
 	text, err := os.ReadFile(c.procPath("smaps"))
 	for line := range strings.Lines(string(text)) {

@@ -20,7 +20,6 @@ import (
 const (
 	quiescenceTimeout      = 500 * time.Millisecond
 	quiescencePollInterval = 2 * time.Millisecond
-	maxVDSOExitAttempts    = 10000
 )
 
 var syscallInstruction = []byte{0x0f, 0x05}
@@ -61,14 +60,20 @@ func (c *capture) rejectExitedMainThread() error {
 	return nil
 }
 
-// stopThreads stops every thread, including those that start meanwhile.
+// stopThreads stops every thread that is not in c.threads, including those that start meanwhile.
 func (c *capture) stopThreads() error {
 	if err := c.rejectExitedMainThread(); err != nil {
 		return err
 	}
 	seen := map[int]bool{}
+	for _, thread := range c.threads {
+		seen[thread.ID] = true
+	}
 	for tids := []int{c.target.PID}; len(tids) > 0; {
 		for _, tid := range tids {
+			if seen[tid] {
+				continue
+			}
 			seen[tid] = true
 			thread, err := stopThread(c.mask.tracer, tid)
 			if err == nil {
@@ -111,24 +116,6 @@ func (c *capture) hasThreadExited(tid int) bool {
 func (c *capture) isQuiescent() bool {
 	tids, _ := listNumbers(c.procPath("task"))
 	return !slices.ContainsFunc(tids, func(tid int) bool { return slices.Contains([]string{"R", "t"}, c.getThreadState(tid)) })
-}
-
-// leaveVDSO runs thread until it is outside the vDSO, whose code a copy lacks.
-func leaveVDSO(thread *tracee.Thread, vdso Range) error {
-	for range maxVDSOExitAttempts {
-		registers, err := thread.GetRegisters()
-		if err != nil || registers.Rip < vdso.Start || registers.Rip >= vdso.End {
-			return err
-		}
-		if err := thread.Continue(0); err != nil {
-			return err
-		}
-		time.Sleep(10 * time.Microsecond)
-		if err := errors.Join(thread.Interrupt(), thread.WaitInterrupted()); err != nil {
-			return err
-		}
-	}
-	return newUnsupportedError("thread %d, which does not leave the vDSO", thread.ID)
 }
 
 func (c *capture) captureThreads() (err error) {
