@@ -110,3 +110,9 @@ Shards are copied before the catalog, so that no shard names an epoch or a gener
 catalog would assign again. The price is that the catalog can know a deploy that a shard's copy lacks, so a
 restore marks every function as not yet propagated. Copying the catalog first would have fixed the deploys
 and broken the epochs.
+
+## How long a lone store waits for a caller
+
+A wiped store that lists only itself waited 500 ms for a call before it bootstrapped. A peer whose connection has failed
+backs off for up to 1.2 s, and in one test run the first call came after 1.26 s, so the store bootstrapped a second cluster and stopped
+with the remedy. It now waits 3 s, which only the first start of a one-store cluster pays.

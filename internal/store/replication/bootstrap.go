@@ -22,7 +22,8 @@ const (
 	discoveryInterval    = 20 * time.Millisecond
 	discoveryLogInterval = 5 * time.Second
 	// callerTimeout is how long a store that lists only itself waits for a call before it bootstraps.
-	callerTimeout = 500 * time.Millisecond
+	// It exceeds the 1.2 s for which a peer's failed connection can back off.
+	callerTimeout = 3 * time.Second
 )
 
 // discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of any
