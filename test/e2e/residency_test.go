@@ -1,15 +1,12 @@
 package e2e
 
 import (
-	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -20,20 +17,7 @@ import (
 
 // countStages returns how often the cluster's only host has finished a stage of burst_start_stage_seconds.
 func (c *testCluster) countStages(t require.TestingT, stage string) int {
-	node, err := c.GetNode(c.NodeNames(api.RoleHost)[0])
-	require.NoError(t, err)
-	response, err := http.Get(node.MetricsURL)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	require.NoError(t, err)
-	for _, metric := range families["burst_start_stage_seconds"].GetMetric() {
-		if metric.GetLabel()[0].GetValue() == stage {
-			return int(metric.GetHistogram().GetSampleCount())
-		}
-	}
-	return 0
+	return int(c.sumSeries(t, api.RoleHost, `burst_start_stage_seconds_count{stage="`+stage+`"}`))
 }
 
 func TestScanFillsTheVersionAndLaterCopiesDoNotFault(t *testing.T) {
