@@ -40,6 +40,7 @@ func (n *node) addRoles() error {
 }
 
 func (n *node) addStore() error {
+	n.router.ServeDetours()
 	catalogService, err := catalog.New(catalog.Config{
 		Endpoint: n.endpoint, Router: n.router, CellSize: n.config.CellSize, Logger: n.logger, Metrics: n.metrics,
 	})

@@ -7,11 +7,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -78,6 +80,8 @@ type Endpoint struct {
 	server      *grpc.Server
 	dialOptions []grpc.DialOption
 	isolation   link.Gate
+	// peerGates holds a *link.Gate for each address that was dialed.
+	peerGates sync.Map
 
 	frameTLSConfig *tls.Config
 	frameServices  map[string]func(*FrameConn)
@@ -231,7 +235,11 @@ func (e *Endpoint) DisconnectClass(address string, class Class) {
 }
 
 func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
-	if err := e.isolation.Wait(ctx); err != nil {
+	if relayAddress, targetAddress, isDetour := strings.Cut(address, detourSeparator); isDetour {
+		return e.dialDetour(ctx, relayAddress, targetAddress)
+	}
+	peerGate := e.getPeerGate(address)
+	if err := cmp.Or(e.isolation.Wait(ctx), peerGate.Wait(ctx)); err != nil {
 		return nil, err
 	}
 	dialer := net.Dialer{Control: setSocketOptions}
@@ -239,7 +247,7 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return e.config.Link.WrapConn(conn, &e.isolation), nil
+	return e.config.Link.WrapConn(conn, &e.isolation, peerGate), nil
 }
 
 // IsConnectionRefused reports whether a connection to address is refused. That suggests that its process has
@@ -254,3 +262,13 @@ func (e *Endpoint) IsConnectionRefused(ctx context.Context, address string) bool
 
 // SetIsolated starts or stops silently dropping all traffic with other nodes.
 func (e *Endpoint) SetIsolated(isolated bool) { e.isolation.SetClosed(isolated) }
+
+// SetIsolatedFrom is SetIsolated for the connections that this endpoint opens to address.
+func (e *Endpoint) SetIsolatedFrom(address string, isolated bool) {
+	e.getPeerGate(address).SetClosed(isolated)
+}
+
+func (e *Endpoint) getPeerGate(address string) *link.Gate {
+	gate, _ := e.peerGates.LoadOrStore(address, new(link.Gate))
+	return gate.(*link.Gate)
+}

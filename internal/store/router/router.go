@@ -4,7 +4,8 @@
 // groups that it leads, with their terms; the claim with the highest term wins. A store that dies
 // silently is therefore superseded as soon as its successor announces itself, and the router needs
 // no failure detector of its own. A route is only a hint: the store that receives a call checks its
-// own leadership.
+// own leadership. A store whose stream has ended is also tried through the other stores, so one failed
+// link interrupts calls only until it is noticed.
 package router
 
 import (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// other end has lost power.
 	streamTimeout  = AnnouncementInterval + 2*time.Second
 	reconnectDelay = 50 * time.Millisecond
+	// detourDelay gives a direct connection the time to be established, or to be established again.
+	detourDelay = 500 * time.Millisecond
 )
 
 // Run watches every store until ctx ends, or until a store announces that this binary is too old.
@@ -39,16 +42,20 @@ func (r *Router) Run(ctx context.Context) error {
 		}
 		addresses := r.listWatchAddresses()
 		for address, stop := range stopFunctions {
-			if !addresses[address] {
+			if _, isWatched := addresses[address]; !isWatched {
 				stop()
 				delete(stopFunctions, address)
 			}
 		}
-		for address := range addresses {
+		for address, isDetour := range addresses {
 			if stopFunctions[address] == nil {
 				watchContext, stop := context.WithCancel(ctx)
 				stopFunctions[address] = stop
-				watchers.Go(func() { r.watchStore(watchContext, address) })
+				watch := r.watchStore
+				if isDetour {
+					watch = r.watchDetour
+				}
+				watchers.Go(func() { watch(watchContext, address) })
 			}
 		}
 		select {
@@ -59,22 +66,50 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 }
 
-// listWatchAddresses returns the members' addresses, and the seeds while no member answers.
+// listWatchAddresses returns the members' addresses, the seeds while no member answers, and a detour to
+// each silent member through each that answers. The value tells whether an address is a detour.
 func (r *Router) listWatchAddresses() map[string]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	addresses := map[string]bool{}
 	isConnected := false
 	for _, store := range r.Stores() {
-		addresses[store.Address] = true
-		isConnected = isConnected || r.announcements[store.Address] != nil
+		addresses[store.Address] = false
+		if r.announcements[store.Address] == nil {
+			continue
+		}
+		isConnected = true
+		for _, target := range r.Stores() {
+			// Hosts are too many to probe a dead store through the live ones. Their calls have the schedulers' relay.
+			if r.announcements[target.Address] == nil && !r.config.IsDeferrable {
+				addresses[transport.FormatDetour(store.Address, target.Address)] = true
+			}
+		}
 	}
 	if !isConnected {
 		for _, seed := range r.config.Seeds {
-			addresses[seed] = true
+			addresses[seed] = false
 		}
 	}
 	return addresses
+}
+
+// ServeDetours lets other nodes reach the stores through this one. It must precede the endpoint's Serve.
+func (r *Router) ServeDetours() {
+	r.config.Endpoint.ServeDetours(func(targetAddress string) bool {
+		return slices.ContainsFunc(r.Stores(), func(store *wire.Store) bool { return store.Address == targetAddress })
+	})
+}
+
+// watchDetour makes a store's announcements, and so its routes, arrive under a detour's address. ctx ends
+// when the store answers directly again, which withdraws them.
+func (r *Router) watchDetour(ctx context.Context, address string) {
+	select {
+	case <-time.After(detourDelay):
+		r.watchStore(ctx, address)
+		r.config.Endpoint.Disconnect(address)
+	case <-ctx.Done():
+	}
 }
 
 func (r *Router) watchStore(ctx context.Context, address string) {

@@ -94,6 +94,8 @@ func (g *Gate) SetClosed(closed bool) {
 	}
 }
 
+func (g *Gate) isClosed() bool { return g != nil && g.opened.Load() != nil }
+
 // Wait returns when the gate is open or ctx ends.
 func (g *Gate) Wait(ctx context.Context) error {
 	if g == nil {
@@ -111,10 +113,10 @@ func (g *Gate) Wait(ctx context.Context) error {
 	}
 }
 
-// WrapConn puts inner on the link, behind gate.
-func (l *Link) WrapConn(inner net.Conn, gate *Gate) net.Conn {
+// WrapConn puts inner on the link, behind every gate.
+func (l *Link) WrapConn(inner net.Conn, gates ...*Gate) net.Conn {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &conn{Conn: inner, link: l, gate: gate, ctx: ctx, cancel: cancel}
+	return &conn{Conn: inner, link: l, gates: gates, ctx: ctx, cancel: cancel}
 }
 
 // WrapListener puts every accepted connection on the link, behind gate.
@@ -139,7 +141,7 @@ func (l *listener) Accept() (net.Conn, error) {
 type conn struct {
 	net.Conn
 	link   *Link
-	gate   *Gate
+	gates  []*Gate
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 }
@@ -152,14 +154,18 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// pass waits for the gate and the cap, and returns the delay that the cap imposed.
+// pass waits for the gates and the cap, and returns the delay that the cap imposed.
 func (c *conn) pass(through *direction, byteCount int) (time.Duration, error) {
-	if c.gate.Wait(c.ctx) == nil {
-		if delay, err := through.transfer(c.ctx, byteCount); err == nil {
-			return delay, nil
+	for _, gate := range c.gates {
+		if gate.Wait(c.ctx) != nil {
+			return 0, net.ErrClosed
 		}
 	}
-	return 0, net.ErrClosed
+	delay, err := through.transfer(c.ctx, byteCount)
+	if err != nil {
+		return 0, net.ErrClosed
+	}
+	return delay, nil
 }
 
 func (c *conn) Write(data []byte) (int, error) {

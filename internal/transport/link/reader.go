@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -50,7 +51,7 @@ func (c *TimedConn) GetArrivalTime() time.Time { return c.arrivalTime }
 // IsWritable reports whether the link would pass a small write without a wait.
 func (c *TimedConn) IsWritable() bool {
 	limiter := c.link.send.limiter
-	return (c.gate == nil || c.gate.opened.Load() == nil) && (limiter == nil || limiter.Tokens() > 0)
+	return !slices.ContainsFunc(c.gates, (*Gate).isClosed) && (limiter == nil || limiter.Tokens() > 0)
 }
 
 func (c *TimedConn) Read(buffer []byte) (int, error) {

@@ -110,6 +110,7 @@ func (c *Cluster) listen(name string, index int, address string) *Store {
 
 func (c *Cluster) start(store *Store) {
 	store.Router = c.newRouter(store.Endpoint)
+	store.Router.ServeDetours()
 	store.Config = replication.Config{
 		Endpoint:       store.Endpoint,
 		DataDirectory:  DataDirectory,
@@ -222,6 +223,12 @@ func (c *Cluster) Wipe(index int) { c.SetDisk(index, vfs.NewCrashableMem()) }
 // SetIsolated starts or stops silently dropping a store's traffic.
 func (c *Cluster) SetIsolated(index int, isIsolated bool) {
 	c.stores[index].Endpoint.SetIsolated(isIsolated)
+}
+
+// SetLinkFailed starts or stops silently dropping the traffic between two stores.
+func (c *Cluster) SetLinkFailed(first, second int, isFailed bool) {
+	c.stores[first].Endpoint.SetIsolatedFrom(c.stores[second].Endpoint.Address(), isFailed)
+	c.stores[second].Endpoint.SetIsolatedFrom(c.stores[first].Endpoint.Address(), isFailed)
 }
 
 // Leader waits until a group has a leader, and returns that store's index.
