@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/backup"
@@ -49,13 +52,17 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	var config node.Config
+	var keptAccess []string
 	command := &cobra.Command{
 		Use:   "restore FILE --stores NAME=HOST:PORT,...",
 		Short: "Fill the empty data directory of a store from a backup",
 		Long: `Fill the empty data directory of a store from a backup.
 
 Stop every node of the old cluster first. Run this for each store in --stores, with the same
-file and the flags that the store will run with, and then start all nodes.`,
+file and the flags that the store will run with, and then start all nodes.
+
+A backup cannot show which tokens were revoked and which function URLs were closed after it was
+taken. The restore therefore revokes and closes all that --keep-access does not name, and lists them.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			stores, err := config.ParseStores()
@@ -68,18 +75,36 @@ file and the flags that the store will run with, and then start all nodes.`,
 			}
 			defer file.Close()
 			progress := newByteProgressBar("Restoring")
-			target := backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin}
-			err = backup.Restore(command.Context(), target, io.TeeReader(file, progress))
-			if _ = progress.Finish(); err == nil {
-				printNotice("Restored %s into %s", config.Name, config.DataDirectory)
+			target := backup.Target{Name: config.Name, DataDirectory: config.DataDirectory, Stores: stores, OriginURL: config.Origin, KeptAccess: keptAccess}
+			accesses, err := backup.Restore(command.Context(), target, io.TeeReader(file, progress))
+			if _ = progress.Finish(); err != nil {
+				return err
 			}
-			return err
+			printNotice("Restored %s into %s", config.Name, config.DataDirectory)
+			return printOutput(map[string]any{"access": accesses}, func(w io.Writer) { writeRestoredAccess(w, accesses) })
 		},
 	}
-	// The flags mean the same as for the node, defaults included.
-	nodeFlags := newNodeFlags(&config)
-	for _, name := range []string{"stores", "name", "data-dir", "origin"} {
-		command.Flags().AddFlag(nodeFlags.Lookup(name))
-	}
+	flags := command.Flags()
+	flags.StringSliceVar(&keptAccess, "keep-access", nil, "token/ID and url/FUNCTION that stay valid, or all; the same on every store")
+	// Every flag of a node is accepted, with its default. The help lists those that have an effect here.
+	newNodeFlags(&config, new(slog.Level)).VisitAll(func(flag *pflag.Flag) {
+		flag.Hidden = !slices.Contains([]string{"stores", "name", "data-dir", "origin"}, flag.Name)
+		flags.AddFlag(flag)
+	})
 	return command
+}
+
+func writeRestoredAccess(w io.Writer, accesses []backup.Access) {
+	hasRemoved := false
+	for _, access := range accesses {
+		outcome := "kept"
+		if !access.IsKept {
+			outcome, hasRemoved = "removed", true
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", outcome, access.Name, access.Description)
+	}
+	if hasRemoved {
+		fmt.Fprintln(w, "The removed tokens are revoked and the removed URLs are closed, because that may have happened after the backup.\n"+
+			"Use `burst token create` and `burst update NAME --url`, or empty the data directory and restore with --keep-access.")
+	}
 }

@@ -38,12 +38,11 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.AddFlagSet(newNodeFlags(&config))
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.AddFlagSet(newNodeFlags(&config, &logLevel))
 	return command
 }
 
-func newNodeFlags(config *node.Config) *pflag.FlagSet {
+func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 	hostname, _ := os.Hostname() // without one, --name is required
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	flags.SortFlags = false
@@ -61,6 +60,7 @@ func newNodeFlags(config *node.Config) *pflag.FlagSet {
 	flags.BoolVar(&config.ShapeLink, "shape-link", true, "cap all traffic at --link-mbit; turn off when that is the physical rate")
 	flags.BoolVar(&config.AllowFaultInjection, "allow-fault-injection", false, "serve /faults/ to the administrator's token")
 	flags.IntVar(&config.Nice, "nice", node.DefaultNice, "CPU priority of a node without the host role, from -20 (highest) to 19")
+	flags.TextVar(logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 
 	flags.BoolVar(&config.Placement.IgnoreCache, "place-by-load", false, "store, scheduler: ignore what hosts have cached (for comparisons)")
 	flags.BoolVar(&config.Placement.DisableDeliveryAhead, "no-delivery-ahead", false, "scheduler: fill no version ahead of demand (for comparisons)")

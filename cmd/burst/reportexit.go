@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -29,6 +30,6 @@ after the host's exit, with the host's flags. Never run it while the host runs.`
 			return node.ReportExit(context.WithoutCancel(command.Context()), config, os.Stdin)
 		},
 	}
-	command.Flags().AddFlagSet(newNodeFlags(&config))
+	command.Flags().AddFlagSet(newNodeFlags(&config, new(slog.Level)))
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -25,17 +26,21 @@ type Target struct {
 	DataDirectory string
 	Stores        []*wire.Store
 	OriginURL     string
+	// KeptAccess holds KeepAll, or the names of the tokens and URLs that stay valid. Stores that were
+	// restored with different names belong to different clusters.
+	KeptAccess []string
 }
 
 // Restore fills the data directory of a store that has never run. After a failure, it may be repeated.
-func Restore(ctx context.Context, target Target, input io.Reader) (err error) {
+// It returns the backup's tokens and function URLs.
+func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, err error) {
 	frames := &reader{ctx: ctx, input: bufio.NewReader(input), target: target}
 	if actual, _ := frames.input.Peek(len(signature)); string(actual) != signature {
-		return fmt.Errorf("not a backup: the file starts with %q, expected %q", actual, signature)
+		return nil, fmt.Errorf("not a backup: the file starts with %q, expected %q", actual, signature)
 	}
 	_, _ = frames.input.Discard(len(signature)) // The bytes are buffered.
 	if err := os.MkdirAll(target.DataDirectory, 0o700); err != nil {
-		return err
+		return nil, err
 	}
 	defer func() {
 		if frames.importer != nil {
@@ -43,13 +48,18 @@ func Restore(ctx context.Context, target Target, input io.Reader) (err error) {
 		}
 	}()
 	config := replication.Config{DataDirectory: target.DataDirectory, Stores: target.Stores}
-	return replication.Restore(ctx, config, target.Name, frames, func(groupID uint32, state kv.ReadWriter) error {
+	filter := &accessFilter{keptNames: target.KeptAccess}
+	err = replication.Restore(ctx, config, target.Name, frames, filter.computeHash(), func(groupID uint32, state kv.ReadWriter) error {
 		if groupID != router.CatalogGroup {
-			return nil
+			return ledger.AmendRestored(state, func(function string) bool { return filter.isKept(formatURLName(function)) })
 		}
 		// The shards were copied before the catalog, so they may lack its latest deploys.
-		return catalog.AmendRestored(state)
+		if err := catalog.AmendRestored(state, filter); err != nil {
+			return err
+		}
+		return filter.checkNames()
 	})
+	return filter.decisions, err
 }
 
 // reader yields the replicated state of a backup, and imports the chunks that it passes. The state ends

@@ -1796,7 +1796,9 @@ type LedgerRecord struct {
 	// When the handler of an earlier attempt first received the event; zero if none is known to have.
 	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
 	// Since cluster version 2.
-	TraceId       string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	// Set from a restore until the next slot: the invocation holds no token of its function's cap.
+	NeedsToken    bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1915,13 @@ func (x *LedgerRecord) GetTraceId() string {
 		return x.TraceId
 	}
 	return ""
+}
+
+func (x *LedgerRecord) GetNeedsToken() bool {
+	if x != nil {
+		return x.NeedsToken
+	}
+	return false
 }
 
 // LedgerResult is a completed invocation.
@@ -2806,7 +2815,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xbd\x03\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xde\x03\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -2824,7 +2833,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04slot\x18\n" +
 	" \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x121\n" +
 	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\x12\x19\n" +
-	"\btrace_id\x18\f \x01(\tR\atraceId\"^\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1f\n" +
+	"\vneeds_token\x18\r \x01(\bR\n" +
+	"needsToken\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +

@@ -82,7 +82,8 @@ func TestFunctionThatExistsOnlyDuringABackupStaysDeleted(t *testing.T) {
 	for _, store := range stores {
 		require.NoError(t, c.Wipe(t.Context(), store.Name))
 		target := backup.Target{Name: store.Name, DataDirectory: c.DataDirectory(store.Name), Stores: stores}
-		require.NoError(t, backup.Restore(newContext(t), target, bytes.NewReader(output.content.Bytes())))
+		_, err := backup.Restore(newContext(t), target, bytes.NewReader(output.content.Bytes()))
+		require.NoError(t, err)
 	}
 	_, err := localcluster.Up(newContext(t), localcluster.Options{Directory: c.Directory(), Binary: binaryPath})
 	require.NoError(t, err)

@@ -1,17 +1,43 @@
 package catalog
 
-import "github.com/burst-runtime/burst/internal/store/kv"
+import (
+	"maps"
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// AccessFilter decides which tokens and function URLs of a backup outlast its restore.
+type AccessFilter interface {
+	KeepsToken(token *wire.Token) bool
+	// KeepsURL receives the newest version of a function that has a URL.
+	KeepsURL(version *wire.Version) bool
+}
 
 // AmendRestored changes a catalog restored from a backup so that its first leader writes every function
-// into the shards again. It also ends the intents, whose chunks the backup lacks.
-func AmendRestored(store kv.ReadWriter) error {
+// into the shards again. It ends the intents, whose chunks the backup lacks, and removes the tokens and
+// URLs that filter does not keep. A URL is removed from every version, so that no rollback reopens it.
+func AmendRestored(store kv.ReadWriter, filter AccessFilter) error {
 	s := newState()
 	if err := s.Load(store); err != nil {
 		return err
 	}
-	for name, function := range s.functions.rows {
+	for _, name := range slices.Sorted(maps.Keys(s.functions.rows)) {
+		function := s.functions.rows[name]
+		withURL := slices.DeleteFunc(slices.Clone(function.Versions), func(version *wire.Version) bool { return version.GetConfig().GetUrl() == nil })
+		if len(withURL) > 0 && !filter.KeepsURL(withURL[0]) {
+			for _, version := range withURL {
+				version.Config.Url = nil
+			}
+		}
 		function.PropagatedSequence = 0
 		s.functions.set(store, name, function)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.tokens.rows)) {
+		if !filter.KeepsToken(s.tokens.rows[id]) {
+			s.tokens.delete(store, id)
+		}
 	}
 	for id := range s.intents.rows {
 		s.intents.delete(store, id)

@@ -67,6 +67,7 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	record := proto.CloneOf(current.Record)
 	record.Assignment++
 	record.Slot = move.Slot
+	record.NeedsToken = record.NeedsToken && move.Slot == nil
 	record.FirstStartedUnixNs = cmp.Or(record.FirstStartedUnixNs, move.StartedUnixNs)
 	if move.Rerun {
 		record.Attempt++

@@ -74,8 +74,9 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 // Restore fills the empty data directory of the store with the given name from a backup. It uses
 // DataDirectory, Stores, Logger and FileSystem of config. Run it for each initial store in config.Stores, with
 // the same backup, and then start them. An initial store that is left empty copies its groups from the others.
-// amend may change the state of each group, and must be deterministic.
-func Restore(ctx context.Context, config Config, name string, input io.Reader, amend func(groupID uint32, state kv.ReadWriter) error) (err error) {
+// amend may change the state of each group, and must be deterministic. amendmentHash identifies its effect, and is
+// part of the cluster's identity, so that stores whose first states differ never form a group.
+func Restore(ctx context.Context, config Config, name string, input io.Reader, amendmentHash uint64, amend func(groupID uint32, state kv.ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	}
 	db.write(pebble.NoSync, func(batch *pebble.Batch) { writeClusterVersion(batch, clusterversion.Latest) })
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
-	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId), getStoreID(name), states)
+	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), getStoreID(name), states)
 	return nil
 }
 

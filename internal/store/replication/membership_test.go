@@ -116,7 +116,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	restore := func(index int, disk vfs.FS, data []byte) error {
 		config := c.Store(index).Config
 		config.FileSystem = disk
-		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), func(uint32, kv.ReadWriter) error { return nil })
+		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), 0, func(uint32, kv.ReadWriter) error { return nil })
 	}
 	require.ErrorContains(t, restore(0, c.CopyDisk(0), backup.Bytes()), "already holds a store")
 	damaged := bytes.Clone(backup.Bytes())

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,9 +62,7 @@ func (c *Coordinator) returnToken(inv *invocation) {
 func (c *Coordinator) requestToken(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)
 	limit := inv.admission.version.Config.MaxConcurrency
-	if limit != pool.maxConcurrency {
-		pool.maxConcurrency, pool.usableCount = limit, 0
-	}
+	pool.setLimit(limit)
 	if len(pool.waiters) >= int(min(limit, maxTokenWaiterCount)) {
 		c.refuseInvocation(inv, causeConcurrency, nil)
 		return
@@ -71,6 +70,22 @@ func (c *Coordinator) requestToken(inv *invocation) {
 	inv.admission.stage = stageToken
 	pool.waiters = append(pool.waiters, inv)
 	c.serveTokenWaiters(pool)
+}
+
+// requestTokenForRecord finds a slot for a restored invocation once it has a token. It waits without a
+// time limit, ahead of all arrivals.
+func (c *Coordinator) requestTokenForRecord(inv *invocation) {
+	pool := c.getTokenPool(inv.key.Function)
+	currentVersion := c.config.Ledger.GetVersion(inv.key.Function)
+	pool.setLimit(cmp.Or(currentVersion.GetConfig().GetMaxConcurrency(), inv.record.Version.Config.MaxConcurrency))
+	pool.waiters = append(pool.waiters, inv)
+	c.serveTokenWaiters(pool)
+}
+
+func (pool *tokenPool) setLimit(maxConcurrency uint32) {
+	if maxConcurrency != pool.maxConcurrency {
+		pool.maxConcurrency, pool.usableCount = maxConcurrency, 0
+	}
 }
 
 func (c *Coordinator) refuseTokenWaiter(inv *invocation) {
@@ -84,6 +99,10 @@ func (c *Coordinator) serveTokenWaiters(pool *tokenPool) {
 		inv := pool.waiters[0]
 		pool.waiters = slices.Delete(pool.waiters, 0, 1)
 		pool.takeToken(inv)
+		if inv.admission == nil {
+			c.leaveAssignment(inv)
+			continue
+		}
 		inv.admission.maxConcurrency = pool.maxConcurrency
 		c.placeArrival(inv)
 	}

@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
+)
+
+// The shards of a backup are copied at different times, here each while it holds all of the tokens.
+func TestCapHoldsAfterARestore(t *testing.T) {
+	const maxConcurrency = 2
+	for seed := range uint64(20) {
+		config := worldConfig{seed: seed, shardCount: 4, hostCount: 2, slotCount: 100, maxAttempts: 100}
+		original := newQuietWorld(t, config, maxConcurrency, time.Second)
+		restored := newWorld(t, config, NewMetrics(nil))
+		for index, shard := range original.shards {
+			var copied ledgertest.State
+			for len(shard.committed.ledger.ListRecords()) < maxConcurrency {
+				original.advanceTime(2 * time.Second)
+				original.submitAndDecide(10, smallEvent)
+				copied = maps.Clone(shard.committed.state)
+			}
+			require.NoError(t, ledger.AmendRestored(copied, nil))
+			restored.restoreShard(restored.shards[index], copied)
+			original.advanceTime(2 * time.Second)
+		}
+
+		for range 2000 {
+			restored.advanceTime(time.Millisecond)
+			if restored.drawChance(0.01) {
+				restored.shards[restored.random.IntN(config.shardCount)].replaceLeader(0)
+			}
+			require.LessOrEqual(t, restored.hosts[0].runningCount+restored.hosts[1].runningCount, maxConcurrency, "seed %d", seed)
+		}
+		restored.advanceTime(time.Minute)
+		restored.checker.checkQuiescence()
+	}
+}
+
+// restoreShard gives an unused shard a state in which no host of this world has a slot.
+func (w *world) restoreShard(shard *simShard, state ledgertest.State) {
+	shard.committed.state = state
+	require.NoError(w.t, shard.committed.ledger.Load(state))
+	for _, record := range shard.committed.ledger.ListRecords() {
+		w.checker.getHistory(ledger.GetRecordKey(record)).record = record
+	}
+	shard.replaceLeader(0)
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import "github.com/burst-runtime/burst/internal/store/kv"
+
+// AmendRestored changes a shard restored from a backup.
+//
+// The shards of a backup were copied at different times, so their unfinished invocations together can
+// exceed a concurrency cap, and the token accounts match none of them. The accounts are therefore emptied,
+// and each capped invocation has to acquire a token before it gets a slot again.
+//
+// A function loses its URL unless keepsURL is true for it. The catalog's copy would arrive only after
+// the shard has begun to serve.
+func AmendRestored(state kv.ReadWriter, keepsURL func(function string) bool) error {
+	l := New()
+	if err := l.Load(state); err != nil {
+		return err
+	}
+	for function := range l.accounts {
+		state.Delete(encodeFunctionKey(tableAccounts, function))
+	}
+	for key, record := range l.records {
+		if record.Version.GetConfig().GetMaxConcurrency() == 0 {
+			continue
+		}
+		if record.Slot != nil {
+			record.Slot = nil
+			record.Assignment++
+			record.Attempt++
+		}
+		record.NeedsToken = true
+		l.saveRecord(state, key, record)
+	}
+	for function, entry := range l.functions {
+		if entry.Version.GetConfig().GetUrl() != nil && !keepsURL(function) {
+			entry.Version.Config.Url = nil
+			state.Set(encodeFunctionKey(tableFunctions, function), encodeMessage(entry))
+		}
+	}
+	return nil
+}
