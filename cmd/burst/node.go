@@ -22,7 +22,8 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster.
 
-A gateway reads its tokens from BURST_TOKEN (administrators) and BURST_INVOKE_TOKEN (callers).
+A gateway reads its tokens from BURST_TOKEN (administrators), BURST_INVOKE_TOKEN (callers) and
+BURST_METRICS_TOKEN (monitoring).
 Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,6 +33,7 @@ Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
 				}
 			}
 			config.Tokens.Admin, config.Tokens.Invoke = readTokens("BURST_TOKEN"), readTokens("BURST_INVOKE_TOKEN")
+			config.Tokens.Metrics = readTokens("BURST_METRICS_TOKEN")
 			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
 			return node.Run(command.Context(), config, logger)
 		},

@@ -44,6 +44,8 @@ type Config struct {
 	Tokens  auth.Tokens
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// HTTPAddress is the advertised HOST:PORT.
+	HTTPAddress string
 }
 
 // Gateway handles HTTP requests.
@@ -54,10 +56,11 @@ type Gateway struct {
 	chunks  chunk.Source
 }
 
-// Mount adds the API's routes to mux. Scoped tokens are accepted while the returned task runs.
-func Mount(mux *http.ServeMux, config Config) (run func(context.Context) error) {
+// Mount adds the API's routes to mux, and returns the handler for those and for function URLs. Scoped tokens
+// are accepted while the returned task runs.
+func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
-	g := &Gateway{Config: config, deploys: newDeployQueue(), invoker: invoker.New(config.Router, config.Clock, config.Metrics)}
+	g := &Gateway{Config: config, deploys: newDeployQueue(), invoker: invoker.New(config.Router, config.Clock, config.Tokens, config.Metrics)}
 	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {
 		pattern    string
@@ -91,9 +94,9 @@ func Mount(mux *http.ServeMux, config Config) (run func(context.Context) error) 
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
-	functionurl.Mount(mux, functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens})
 	dashboard.Mount(mux)
-	return func(ctx context.Context) error {
+	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
+	return handler, func(ctx context.Context) error {
 		config.Tokens.Scoped.Run(ctx, g.fetchTokens)
 		return nil
 	}

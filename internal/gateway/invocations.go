@@ -18,7 +18,7 @@ import (
 func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) (err error) {
 	request := invoker.Request{Function: r.PathValue("function"), ID: r.Header.Get(api.HeaderIdempotencyKey)}
 	if request.ID == "" {
-		request.ID = uuid.NewString()
+		request.ID, request.IsIDGenerated = uuid.NewString(), true
 	}
 	if request.Wait, err = parseInvocationRequest(r, request.ID); err != nil {
 		return err

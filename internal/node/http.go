@@ -45,7 +45,6 @@ func (n *node) addHTTPServer() error {
 		return err
 	}
 	server := &http.Server{
-		Handler:           gateway.LimitWriteTime(n.mux, transferTimeout),
 		ReadTimeout:       transferTimeout,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -60,7 +59,7 @@ func (n *node) addHTTPServer() error {
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	serve := server.Serve
-	n.httpURL = "http://" + address
+	n.handler, n.httpAddress, n.httpURL = n.mux, address, "http://"+address
 	if n.config.HTTPCertificatePath != "" {
 		pair, err := pki.LoadKeyPair(n.config.HTTPCertificatePath, n.config.HTTPKeyPath)
 		if err != nil {
@@ -74,6 +73,7 @@ func (n *node) addHTTPServer() error {
 
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		server.Handler = gateway.LimitWriteTime(n.handler, transferTimeout)
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
 		listenConfig := net.ListenConfig{Control: limitUnsentBytes}
@@ -99,7 +99,7 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
 }
 
 func (n *node) addRoutes() {
-	n.mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.metrics, n.functionMetrics}, promhttp.HandlerOpts{DisableCompression: true}))
+	n.mux.Handle("GET /metrics", problem.HandlerFunc(n.serveMetrics))
 	n.mux.Handle("GET /healthz", problem.HandlerFunc(n.checkHealth))
 	n.mux.Handle("/", problem.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) error {
 		return problem.New(http.StatusNotFound, "no route matches %s %.200q", r.Method, r.URL.Path)
@@ -117,6 +117,19 @@ func (n *node) addRoutes() {
 		})
 	}
 	n.addFault("crash", func(context.Context) error { return syscall.Kill(os.Getpid(), syscall.SIGKILL) })
+}
+
+// serveMetrics needs a token for the series that name functions if the port also serves public function URLs.
+func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) error {
+	gatherers := prometheus.Gatherers{n.metrics}
+	switch {
+	case !n.config.HasRole(api.RoleGateway) || n.config.Tokens.CanReadMetrics(r):
+		gatherers = append(gatherers, n.functionMetrics)
+	case r.Header.Get("Authorization") != "":
+		return problem.New(http.StatusUnauthorized, "the bearer token is neither BURST_METRICS_TOKEN nor BURST_TOKEN")
+	}
+	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+	return nil
 }
 
 // addFault serves POST /faults/name on a node that allows fault injection.

@@ -39,7 +39,8 @@ type node struct {
 	config  Config
 	logger  *slog.Logger
 	metrics *prometheus.Registry
-	// functionMetrics is separate, because GetMetrics gathers all of metrics for each poll of the dashboard.
+	// functionMetrics holds every series that names a function. Those are not public, and GetMetrics gathers all
+	// of metrics for each poll of the dashboard.
 	functionMetrics *prometheus.Registry
 	clock           *clock.Clock
 	link            *link.Link
@@ -48,7 +49,9 @@ type node struct {
 	router          *router.Router
 	members         *membership.Watcher
 	mux             *http.ServeMux
-	httpURL         string
+	// handler is mux, unless the gateway role has wrapped it.
+	handler              http.Handler
+	httpAddress, httpURL string
 
 	// Roles append to these while they are added.
 	keyPairs        []*pki.KeyPair

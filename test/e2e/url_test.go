@@ -183,13 +183,12 @@ func TestFunctionURL(t *testing.T) {
 			{"POST", url + "/buy", "{}", newHeader("Idempotency-Key", "order-1")},
 			{"POST", url + "/buy", "{}", newHeader("Idempotency-Key", first.header.Get(api.HeaderInvocationID), "Cookie", "session=bob")},
 			{"POST", url + "/buy", "{}", buyer("Authorization", "Bearer bob")}, {"POST", url + "/buy", "{}", buyer("X-Api-Key", "bob")},
+			{"POST", url + "/buy", "{}", buyer("Authorization", "Bearer "+token)},
 		} {
 			other.expect(t, 422)
 		}
-		withToken := urlRequest{"POST", url + "/buy", "{}", buyer("Authorization", "Bearer "+token)}.expect(t, 200)
-		assert.NotEqual(t, first.body, withToken.body)
-		guess := urlRequest{"POST", url + "/buy", "{}", newHeader("Idempotency-Key", withToken.header.Get(api.HeaderInvocationID), "Cookie", "session=ada")}
-		assert.NotEqual(t, withToken.body, guess.expect(t, 200).body)
+		withToken := urlRequest{"POST", url + "/buy", "{}", newHeader("Idempotency-Key", "order-2", "Authorization", "Bearer "+token)}.expect(t, 200)
+		urlRequest{"POST", url + "/buy", "{}", newHeader("Idempotency-Key", withToken.header.Get(api.HeaderInvocationID))}.expect(t, 422)
 		cluster.invoke(t, "web", "url:native", `{}`)
 		urlRequest{"POST", url, "{}", newHeader("Idempotency-Key", "native")}.expect(t, 422)
 		oddKey := urlRequest{"GET", url, "", newHeader("Idempotency-Key", `"a b/../#?"`)}
@@ -242,7 +241,7 @@ func TestFunctionURLUnderLoadAndFailure(t *testing.T) {
 				key, firstBody := uuid.NewString(), ""
 				for index, url := range urls {
 					wasClosed := isClosed.Load()
-					response, err := urlRequest{"POST", url, key, newHeader("Idempotency-Key", key, "X-Try", fmt.Sprint(index))}.send(ctx)
+					response, err := urlRequest{"POST", url, key, newHeader("Idempotency-Key", key, "X-Retry-Count", fmt.Sprint(index))}.send(ctx)
 					if !assert.NoError(t, err) || response.status == 401 && wasClosed {
 						return
 					} else if response.status == 401 {

@@ -66,7 +66,7 @@ func (g Grant) Check(required Permission, function string) error {
 // Tokens are a cluster's secrets.
 type Tokens struct {
 	// Each list may hold several tokens, so that one can be replaced without downtime.
-	Admin, Invoke []string
+	Admin, Invoke, Metrics []string
 	// Scoped is nil on a node without the gateway role.
 	Scoped *ScopedTokens
 }
@@ -74,9 +74,9 @@ type Tokens struct {
 // GetGrant returns what token allows. It fails if token looks like a scoped one and the list of those is stale.
 func (t Tokens) GetGrant(token string) (Grant, error) {
 	switch {
-	case containsToken(t.Admin, token):
+	case isListed(t.Admin, token):
 		return Grant{isAdmin: true}, nil
-	case containsToken(t.Invoke, token):
+	case isListed(t.Invoke, token):
 		return Grant{invokesAll: true}, nil
 	case !api.IsTokenSecret(token):
 		return Grant{}, nil
@@ -86,12 +86,21 @@ func (t Tokens) GetGrant(token string) (Grant, error) {
 }
 
 // GetBearerGrant is GetGrant for the bearer token of r.
-func (t Tokens) GetBearerGrant(r *http.Request) (Grant, error) {
+func (t Tokens) GetBearerGrant(r *http.Request) (Grant, error) { return t.GetGrant(getBearerToken(r)) }
+
+// CanReadMetrics reports whether r has a token that may read the metrics of every function.
+func (t Tokens) CanReadMetrics(r *http.Request) bool {
+	token := getBearerToken(r)
+	return isListed(t.Metrics, token) || isListed(t.Admin, token)
+}
+
+// getBearerToken returns "" if r has none.
+func getBearerToken(r *http.Request) string {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return Grant{}, nil
+		return ""
 	}
-	return t.GetGrant(strings.TrimSpace(token))
+	return strings.TrimSpace(token)
 }
 
 // FindSigner returns the grant of the token whose first signing key satisfies isSigningKey. Among scoped
@@ -111,12 +120,7 @@ func (t Tokens) FindSigner(function string, isSigningKey func(key []byte) bool) 
 	return Grant{}, err
 }
 
-// IsToken reports whether text is a configured token or has the form of a scoped one, valid or not.
-func (t Tokens) IsToken(text string) bool {
-	return containsToken(t.Admin, text) || containsToken(t.Invoke, text) || api.IsTokenSecret(text)
-}
-
-func containsToken(tokens []string, token string) bool {
+func isListed(tokens []string, token string) bool {
 	for _, candidate := range tokens {
 		if candidate != "" && subtle.ConstantTimeCompare([]byte(candidate), []byte(token)) == 1 {
 			return true

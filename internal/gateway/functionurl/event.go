@@ -3,7 +3,6 @@ package functionurl
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"encoding/json"
 	"mime"
 	"net"
@@ -28,6 +27,16 @@ const (
 // hopByHopHeaders describe one connection, so they cross the gateway in neither direction.
 var hopByHopHeaders = []string{"Connection", "Expect", "Http2-Settings", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
 
+// deleteHopByHopHeaders also deletes the headers that Connection names.
+func deleteHopByHopHeaders(header http.Header) {
+	for name := range strings.SplitSeq(strings.Join(header["Connection"], ","), ",") {
+		header.Del(strings.TrimSpace(name))
+	}
+	for _, name := range hopByHopHeaders {
+		delete(header, name)
+	}
+}
+
 // event adds the placeholders that the library's types lack.
 type event struct {
 	events.LambdaFunctionURLRequest
@@ -46,11 +55,15 @@ func (x *exchange) readEvent(id string) (*invoker.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
+	content := body.Bytes()
+	e := x.buildEvent(id)
+	e.IsBase64Encoded = len(content) > 0 && (!isTextType(x.r.Header.Get("Content-Type")) || !utf8.Valid(content))
+	var envelope bytes.Buffer
+	encoder := json.NewEncoder(&envelope)
 	encoder.SetEscapeHTML(false)
-	if err = encoder.Encode(x.buildEvent(id, body.Bytes())); err == nil {
-		err = body.Replace(encoded.Bytes(), hashRequest(x.r, body.Bytes()))
+	if err = encoder.Encode(e); err == nil {
+		encoding := eventEncoding{envelope: envelope.Bytes(), body: content, isBase64: e.IsBase64Encoded}
+		err = body.Replace(encoding.countBytes(), encoding.appendTo, x.hashRequest(content))
 	}
 	if err != nil {
 		body.Release()
@@ -59,14 +72,15 @@ func (x *exchange) readEvent(id string) (*invoker.Event, error) {
 	return body, nil
 }
 
-func (x *exchange) buildEvent(id string, body []byte) *event {
+// buildEvent returns the event without its body.
+func (x *exchange) buildEvent(id string) *event {
 	r, now := x.r, time.Now().UTC()
 	sourceIP, _, _ := net.SplitHostPort(r.RemoteAddr) // the server has set it
 	domainName := (&url.URL{Host: r.Host}).Hostname()
 	domainPrefix, _, _ := strings.Cut(domainName, ".")
 
 	e := &event{RouteKey: defaultRoute, RequestContext: requestContext{RouteKey: defaultRoute, Stage: defaultRoute}}
-	e.Version, e.RawPath, e.RawQueryString = "2.0", getRawPath(r), r.URL.RawQuery
+	e.Version, e.RawPath, e.RawQueryString = "2.0", x.rawPath, r.URL.RawQuery
 	e.Headers, e.QueryStringParameters = x.buildHeaders(sourceIP), parseQuery(r.URL.RawQuery)
 	e.Cookies = splitCookies([]string{e.Headers["cookie"]})
 	e.RequestContext.LambdaFunctionURLRequestContext = events.LambdaFunctionURLRequestContext{
@@ -76,27 +90,15 @@ func (x *exchange) buildEvent(id string, body []byte) *event {
 			Method: r.Method, Path: unescape(e.RawPath, url.PathUnescape), Protocol: r.Proto, SourceIP: sourceIP, UserAgent: e.Headers["user-agent"],
 		},
 	}
-	if e.IsBase64Encoded = len(body) > 0 && (!isTextType(r.Header.Get("Content-Type")) || !utf8.Valid(body)); e.IsBase64Encoded {
-		e.Body = base64.StdEncoding.EncodeToString(body)
-	} else {
-		e.Body = string(body)
-	}
 	return e
-}
-
-// getRawPath returns the escaped path below the function's name.
-func getRawPath(r *http.Request) string {
-	const prefixSegmentCount = 3 // "", "fn" and the name
-	segments := strings.SplitN(r.URL.EscapedPath(), "/", prefixSegmentCount+1)
-	return "/" + strings.Join(segments[prefixSegmentCount:], "")
 }
 
 // buildHeaders leaves out every value that holds one of the cluster's tokens.
 func (x *exchange) buildHeaders(sourceIP string) map[string]string {
 	headers := make(map[string]string, len(x.r.Header))
 	for name, values := range x.r.Header {
-		values = slices.DeleteFunc(slices.Clone(values), x.containsToken)
-		if len(values) == 0 || slices.Contains(hopByHopHeaders, name) {
+		values = slices.DeleteFunc(slices.Clone(values), x.Tokens.ContainsToken)
+		if len(values) == 0 || x.Tokens.ContainsToken(strings.ToLower(name)) {
 			continue
 		}
 		separator := ","
@@ -114,19 +116,6 @@ func (x *exchange) buildHeaders(sourceIP string) map[string]string {
 	headers["x-forwarded-proto"] = cmp.Or(headers["x-forwarded-proto"], scheme)
 	headers["x-forwarded-prefix"] = api.URLPathPrefix + x.function
 	return headers
-}
-
-// containsToken finds a token that is a word of value, the value of a cookie or parameter, or part of Basic credentials.
-func (x *exchange) containsToken(value string) bool {
-	if user, password, isBasic := (&http.Request{Header: http.Header{"Authorization": {value}}}).BasicAuth(); isBasic {
-		return x.Tokens.IsToken(user) || x.Tokens.IsToken(password)
-	}
-	for word := range strings.FieldsFuncSeq(value, func(character rune) bool { return strings.ContainsRune(" \t,;\"", character) }) {
-		if _, assigned, _ := strings.Cut(word, "="); x.Tokens.IsToken(word) || x.Tokens.IsToken(assigned) {
-			return true
-		}
-	}
-	return false
 }
 
 // splitCookies keeps the cookies that net/http would drop as invalid, such as those with JSON values.

@@ -9,7 +9,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
@@ -28,6 +31,8 @@ var errURLChanged = errors.New("the function's URL settings changed during the r
 type Config struct {
 	Invoker *invoker.Invoker
 	Tokens  auth.Tokens
+	// Address is the HOST:PORT that the gateway advertises for HTTP.
+	Address string
 }
 
 type handler struct {
@@ -42,26 +47,48 @@ type exchange struct {
 	w        http.ResponseWriter
 	r        *http.Request
 	function string
-	grant    auth.Grant
+	// rawPath is the path below the function's name, as it was sent.
+	rawPath string
+	grant   auth.Grant
 	// current is nil until the settings are known.
 	current *wire.CurrentURL
 }
 
-// Mount adds the API's routes to mux.
-func Mount(mux *http.ServeMux, config Config) {
-	h := &handler{Config: config}
-	serve := problem.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
-		w.Header().Set("Content-Security-Policy", sandboxPolicy)
-		x := &exchange{handler: h, w: w, r: r, function: r.PathValue("function")}
-		err := x.serve()
-		if err != nil {
-			w.Header().Set("Cache-Control", "no-store")
-			x.addCORSHeaders()
+// NewHandler returns a handler that serves the paths below api.URLPathPrefix, and passes all others to next. It
+// is no route of an http.ServeMux, which would redirect a path with "//", "." or "..".
+func NewHandler(config Config, next http.Handler) http.Handler {
+	serve := problem.HandlerFunc((&handler{Config: config}).serveURL)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(getRequestPath(r), api.URLPathPrefix) {
+			serve.ServeHTTP(w, r)
+		} else {
+			next.ServeHTTP(w, r)
 		}
-		return err
 	})
-	mux.Handle(api.URLPathPrefix+"{function}", serve)
-	mux.Handle(api.URLPathPrefix+"{function}/", serve)
+}
+
+func (h *handler) serveURL(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set("Content-Security-Policy", sandboxPolicy)
+	name, path, _ := strings.Cut(strings.TrimPrefix(getRequestPath(r), api.URLPathPrefix), "/")
+	x := &exchange{handler: h, w: w, r: r, function: unescape(name, url.PathUnescape), rawPath: "/" + path}
+	err := x.serve()
+	if err != nil {
+		w.Header().Set("Cache-Control", "no-store")
+		x.addCORSHeaders()
+	}
+	return err
+}
+
+// getRequestPath returns the path as it was sent. r.URL.EscapedPath encodes a path again if it has a
+// character such as "|".
+func getRequestPath(r *http.Request) string {
+	path, _, _ := strings.Cut(r.RequestURI, "?")
+	if r.URL.IsAbs() {
+		_, path, _ = strings.Cut(path, "://")
+		_, path, _ = strings.Cut(path, "/")
+		return "/" + path
+	}
+	return path
 }
 
 func (x *exchange) serve() (err error) {
@@ -86,8 +113,27 @@ func (x *exchange) serve() (err error) {
 	if err := x.checkAccess(); err != nil {
 		return err
 	}
-	id := x.chooseInvocationID()
+	if err := x.checkTarget(); err != nil {
+		return err
+	}
+	deleteHopByHopHeaders(x.r.Header)
+	id, err := x.chooseInvocationID()
+	if err != nil {
+		return err
+	}
 	return invoker.DescribeUnconfirmed(x.w, id, x.invoke(x.r.Context(), id))
+}
+
+// checkTarget refuses a URL that the handler cannot be given unchanged.
+func (x *exchange) checkTarget() error {
+	switch {
+	case !utf8.ValidString(x.r.RequestURI):
+		return problem.New(http.StatusBadRequest, "the path or query is not UTF-8; percent-encode its bytes")
+	case x.Tokens.ContainsToken(x.r.Host + x.r.RequestURI):
+		return problem.New(http.StatusBadRequest, "the URL contains a burst token, which the handler would see; send it in the Authorization header")
+	default:
+		return nil
+	}
 }
 
 func (x *exchange) refreshSettings() error {
@@ -105,10 +151,10 @@ func (x *exchange) refreshSettings() error {
 
 // checkAccess does not tell an unknown function from one without a URL.
 func (x *exchange) checkAccess() error {
-	switch url := x.current.GetUrl(); {
-	case url == nil:
+	switch settings := x.current.GetUrl(); {
+	case settings == nil:
 		return problem.New(http.StatusNotFound, "function %q has no URL; deploy or update it with --url", x.function)
-	case url.IsPublic:
+	case settings.IsPublic:
 		return nil
 	default:
 		return x.grant.Check(auth.Invoke, x.function)
@@ -127,7 +173,9 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	outcome, err := x.Invoker.Submit(ctx, invoker.Request{Function: x.function, ID: id, Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait})
+	outcome, err := x.Invoker.Submit(ctx, invoker.Request{
+		Function: x.function, ID: id, IsIDGenerated: x.getKey() == "", Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait,
+	})
 	if err != nil {
 		return err
 	}
@@ -136,7 +184,7 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
 		return x.explainDenial()
 	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
-		return problem.New(http.StatusUnprocessableEntity, "this %s was already used with a different method, path, query, body or credentials", api.HeaderIdempotencyKey)
+		return problem.New(http.StatusUnprocessableEntity, "this %s was already used with a different method, host, path, query, body or header", api.HeaderIdempotencyKey)
 	}
 	if err := invoker.CheckAccepted(x.w, x.function, id, outcome.InvocationState); err != nil {
 		return err

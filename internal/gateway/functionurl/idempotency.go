@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"regexp"
 	"slices"
@@ -15,50 +16,90 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// An anonymous caller can neither read nor occupy an ID without the first prefix.
 const (
-	anonymousIDPrefix     = "url:"
-	authenticatedIDPrefix = "url-token:"
+	// idPrefix is the same for every caller, so the ID does not depend on whether a token is still valid.
+	idPrefix = "url:"
+	// legacyIDPrefix starts the IDs that release 2f3ee6b saved for callers with a token.
+	legacyIDPrefix = "url-token:"
 )
 
 var (
 	plainKeyPattern = regexp.MustCompile(`^[A-Za-z0-9_.:-]{1,200}$`)
-	// credentialMarkers are the parts of a header's name that mark its value as a credential.
-	credentialMarkers = []string{"auth", "cookie", "token", "key", "session", "secret", "jwt", "password"}
+
+	// variableHeaders may differ between the tries of one request. Any other header may identify the caller.
+	variableHeaders = []string{
+		// Set by clients.
+		api.HeaderIdempotencyKey, "Accept", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Length", "Content-Type",
+		"Date", "Pragma", "Priority", "User-Agent", "Amz-Sdk-Request", "X-Retry-Count", "X-Stainless-Retry-Count",
+		// Set by proxies.
+		"Via", "X-Forwarded-For", "X-Forwarded-Port", "X-Forwarded-Proto", "X-Forwarded-Server", "X-Real-Ip", "X-Request-Id", "X-Request-Start",
+		"Cf-Connecting-Ip", "Cf-Ray", "X-Amz-Cf-Id", "X-Azure-Ref", "X-Envoy-Attempt-Count", "X-Envoy-Expected-Rq-Timeout-Ms", "X-Envoy-External-Address",
+		// Set by tracers.
+		"B3", "Baggage", "Sentry-Trace", "Traceparent", "Tracestate", "Uber-Trace-Id", "X-Amzn-Trace-Id", "X-Cloud-Trace-Context", "X-Correlation-Id",
+	}
+	variableHeaderPrefixes = []string{"Sec-Ch-", "Sec-Fetch-", "X-B3-", "X-Datadog-"}
+	// forwardedAddressPattern matches the parameters of Forwarded that correspond to X-Forwarded-For.
+	forwardedAddressPattern = regexp.MustCompile(`(?i)\b(for|by)=[^;,]*`)
 )
 
-// chooseInvocationID derives the ID from the request's key. An ID that it returned is a key for that same ID.
-func (x *exchange) chooseInvocationID() string {
-	prefix := anonymousIDPrefix
-	if x.getCallerKind() == wire.CallerKind_CALLER_KIND_AUTHENTICATED_URL {
-		prefix = authenticatedIDPrefix
-	}
-	switch key := strings.TrimPrefix(x.r.Header.Get(api.HeaderIdempotencyKey), prefix); {
-	case key == "":
-		return prefix + uuid.NewString()
-	case plainKeyPattern.MatchString(key) && !x.Tokens.IsToken(key):
-		return prefix + key
-	default:
-		return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(key)))
-	}
+// getKey returns "" for a request without a key. An ID that chooseInvocationID returned is a key for that same ID.
+func (x *exchange) getKey() string {
+	return strings.TrimPrefix(strings.TrimPrefix(x.r.Header.Get(api.HeaderIdempotencyKey), idPrefix), legacyIDPrefix)
 }
 
-// hashRequest covers what must be equal in a retry. Credentials are part of it and not of the ID, so a retry
-// with other credentials is refused: it neither reads the first result nor runs a second time.
-func hashRequest(r *http.Request, body []byte) []byte {
-	hash := sha256.New()
-	fmt.Fprintf(hash, "function URL %q %q %q\n", r.Method, getRawPath(r), r.URL.RawQuery)
+func (x *exchange) chooseInvocationID() (string, error) {
+	key := x.getKey()
+	if key == "" {
+		return idPrefix + uuid.NewString(), nil
+	}
+	if !plainKeyPattern.MatchString(key) || x.Tokens.ContainsToken(key) {
+		key = fmt.Sprintf("%x", sha256.Sum256([]byte(key)))
+	}
+	if x.getCallerKind() == wire.CallerKind_CALLER_KIND_AUTHENTICATED_URL {
+		// No such ID is created any more, so the read cannot race with a submit.
+		state, err := x.Invoker.Get(x.r.Context(), x.function, legacyIDPrefix+key, 0)
+		if err != nil || state.Status != wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION {
+			return legacyIDPrefix + key, err
+		}
+	}
+	return idPrefix + key, nil
+}
+
+// hashRequest covers what must be equal in a retry. The caller's identity is part of it and not of the ID, so a
+// retry with other credentials is refused: it neither reads the first result nor runs a second time. Saved
+// results hold this hash, so its format must not change.
+func (x *exchange) hashRequest(body []byte) []byte {
+	hash, r := sha256.New(), x.r
+	fmt.Fprintf(hash, "function URL %q %q %q\n", r.Method, x.rawPath, r.URL.RawQuery)
+	if site := x.getSiteName(); site != "" {
+		fmt.Fprintf(hash, "Host %q\n", site)
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
-		lowerName := strings.ToLower(name)
-		isCredential := slices.ContainsFunc(credentialMarkers, func(marker string) bool { return strings.Contains(lowerName, marker) })
-		switch {
+		switch values := r.Header[name]; {
 		case name == "Cookie":
-			fmt.Fprintf(hash, "%s %q\n", name, slices.Sorted(slices.Values(splitCookies(r.Header[name]))))
-		case isCredential && name != api.HeaderIdempotencyKey:
-			fmt.Fprintf(hash, "%s %q\n", name, r.Header[name])
+			fmt.Fprintf(hash, "%s %q\n", name, slices.Sorted(slices.Values(splitCookies(values))))
+		case name == "Forwarded":
+			fmt.Fprintf(hash, "%s %q\n", name, forwardedAddressPattern.ReplaceAllString(strings.Join(values, ","), ""))
+		case !isVariableHeader(name):
+			fmt.Fprintf(hash, "%s %q\n", name, values)
 		}
 	}
 	fmt.Fprintln(hash)
 	hash.Write(body)
 	return hash.Sum(nil)
+}
+
+func isVariableHeader(name string) bool {
+	return slices.Contains(variableHeaders, name) ||
+		slices.ContainsFunc(variableHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// getSiteName returns Host without what only selects this gateway, because a retry may go to another one.
+func (x *exchange) getSiteName() string {
+	host, localAddress := strings.ToLower(x.r.Host), fmt.Sprint(x.r.Context().Value(http.LocalAddrContextKey))
+	if host == localAddress || host == x.Address {
+		return ""
+	}
+	_, localPort, _ := net.SplitHostPort(localAddress) // the server has set it
+	return strings.TrimSuffix(host, ":"+localPort)
 }

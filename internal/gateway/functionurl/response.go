@@ -54,6 +54,7 @@ func (x *exchange) writeResponse(id string, state *wire.InvocationState) error {
 	if err != nil {
 		return problem.New(http.StatusBadGateway, "the function's response is malformed: %v", err)
 	}
+	deleteHopByHopHeaders(parsed.header)
 	for name, values := range parsed.header {
 		if !x.isReservedHeader(name) {
 			header[name] = append(header[name], values...)
@@ -73,7 +74,7 @@ func (x *exchange) writeResponse(id string, state *wire.InvocationState) error {
 }
 
 func (x *exchange) isReservedHeader(name string) bool {
-	return slices.Contains(hopByHopHeaders, name) || slices.Contains(originWideHeaders, name) || strings.HasPrefix(name, "Burst-") ||
+	return slices.Contains(originWideHeaders, name) || strings.HasPrefix(name, "Burst-") ||
 		x.handlesCORS() && strings.HasPrefix(name, "Access-Control-")
 }
 

@@ -46,7 +46,7 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function str
 	}
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
-	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead), trace: readTraceContext(r.Header)}
+	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead), trace: readTraceContext(r.Header, i.tokens.ContainsToken)}
 	var body io.Reader = http.MaxBytesReader(w, r.Body, api.MaxEventBytes)
 	if r.ContentLength < 0 || r.ContentLength > smallEventBytes {
 		event.hasher = sha256.New()
@@ -108,17 +108,20 @@ func (e *Event) read(body io.Reader, length int64) error {
 // Bytes returns the event. It is nil after Release.
 func (e *Event) Bytes() []byte { return e.data }
 
-// Replace substitutes data, which the caller has built from the request, for the event. Two tries count as the
-// same invocation if their requestHash is equal. The decision's deadline starts again, because encoding
-// megabytes takes a large part of it. The error is as for ReadEvent.
-func (e *Event) Replace(data, requestHash []byte) error {
-	if len(data) > api.MaxEventBytes {
-		return problem.New(http.StatusRequestEntityTooLarge, "the request has %d bytes as an event, above the limit of %d", len(data), api.MaxEventBytes)
+// Replace substitutes the byteCount bytes that encode appends for the event. It counts them before it allocates
+// them. Two tries count as the same invocation if their requestHash is equal. The decision's deadline starts
+// again, because encoding megabytes takes a large part of it. The error is as for ReadEvent.
+func (e *Event) Replace(byteCount int, encode func(buffer []byte) []byte, requestHash []byte) error {
+	if byteCount > api.MaxEventBytes {
+		return problem.New(http.StatusRequestEntityTooLarge, "the request has %d bytes as an event, above the limit of %d", byteCount, api.MaxEventBytes)
 	}
-	if len(data) > smallEventBytes && !e.lease.grow(int64(cap(data))) {
-		return newUnconfirmedError(errBudgetExhausted)
+	if byteCount > smallEventBytes {
+		if !e.lease.grow(int64(cap(e.data) + byteCount)) {
+			return newUnconfirmedError(errBudgetExhausted)
+		}
+		defer e.lease.grow(int64(byteCount))
 	}
-	e.data, e.requestHash, e.receivedAt = data, requestHash, time.Now()
+	e.data, e.requestHash, e.receivedAt = encode(make([]byte, 0, byteCount)), requestHash, time.Now()
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -48,6 +51,7 @@ type ShardRouter interface {
 type Invoker struct {
 	router ShardRouter
 	clock  *clock.Clock
+	tokens auth.Tokens
 	budget *memoryBudget
 	// resultBudget is charged by LoadResult.
 	resultBudget *memoryBudget
@@ -62,9 +66,9 @@ type Invoker struct {
 }
 
 // New returns an Invoker.
-func New(shards ShardRouter, clusterClock *clock.Clock, registerer prometheus.Registerer) *Invoker {
+func New(shards ShardRouter, clusterClock *clock.Clock, tokens auth.Tokens, registerer prometheus.Registerer) *Invoker {
 	return &Invoker{
-		router: shards, clock: clusterClock, metrics: newMetrics(registerer), urlLookups: semaphore.NewWeighted(maxURLLookups),
+		router: shards, clock: clusterClock, tokens: tokens, metrics: newMetrics(registerer), urlLookups: semaphore.NewWeighted(maxURLLookups),
 		budget: newMemoryBudget(eventBudgetBytes), resultBudget: newMemoryBudget(resultBudgetBytes),
 	}
 }
@@ -75,6 +79,8 @@ type Request struct {
 	Event         *Event
 	ClientContext string
 	CallerKind    wire.CallerKind
+	// IsIDGenerated is set if the gateway drew ID, so that no other request has it.
+	IsIDGenerated bool
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -110,10 +116,17 @@ var (
 )
 
 // Submit returns the decision on request, or the result if it arrives within request.Wait. It
-// releases request.Event. The error is always an *UnconfirmedError.
+// releases request.Event. The error is an *UnconfirmedError, or a problem with the request.
 func (i *Invoker) Submit(ctx context.Context, request Request) (Outcome, error) {
 	defer request.Event.Release()
-	outcome, err := i.submit(ctx, request)
+	if !request.IsIDGenerated && i.tokens.ContainsToken(request.ID) {
+		return Outcome{}, problem.New(http.StatusBadRequest, "the invocation ID contains a token, which the handler would see")
+	}
+	submit := i.submitWithDeadline
+	if request.CallerKind != wire.CallerKind_CALLER_KIND_UNSPECIFIED {
+		submit = i.submitUntilResolved
+	}
+	outcome, err := submit(ctx, request)
 	if err != nil {
 		unconfirmed := newUnconfirmedError(err)
 		unconfirmed.DecisionLatency = time.Since(request.Event.receivedAt)
@@ -133,41 +146,53 @@ func (o Outcome) isPending() bool {
 	return o.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
 }
 
-func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome, err error) {
+// submission is the state of one request across its tries.
+type submission struct {
+	Request
+	// isEarlierTryOpen is set once a try has ended without an answer, so that it may still be accepted.
+	isEarlierTryOpen bool
+}
+
+func (i *Invoker) submitWithDeadline(ctx context.Context, request Request) (Outcome, error) {
+	return i.submit(ctx, &submission{Request: request}, decisionTimeout-time.Since(request.Event.receivedAt))
+}
+
+// submit returns an error unless the shard decides within timeout.
+func (i *Invoker) submit(ctx context.Context, request *submission, timeout time.Duration) (outcome Outcome, err error) {
 	if i.router.ShardCount() == 0 {
 		return outcome, errNoStore
 	}
 	event := request.Event
-	deadline := event.receivedAt.Add(decisionTimeout + getReplicationTime(len(event.data)))
+	replicationTime := getReplicationTime(len(event.data))
+	deadline := time.Now().Add(timeout + replicationTime)
 	// One timer ends the call. It runs without the replication time until the leader asks for the event,
 	// and after the decision until the end of the wait.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	refuse := func() { cancel(errDecisionLate) }
-	timer := time.AfterFunc(decisionTimeout-time.Since(event.receivedAt), refuse)
+	timer := time.AfterFunc(timeout, refuse)
 	defer timer.Stop()
 	shard := i.router.ShardFor(request.Function, request.ID)
-	stopEarlyRefusal := i.refuseEarlyInOutage(shard, outageDecisionTimeout-time.Since(event.receivedAt), refuse)
+	stopEarlyRefusal := i.refuseEarlyInOutage(shard, timeout-decisionTimeout+outageDecisionTimeout, refuse)
 	defer stopEarlyRefusal()
 
-	isEarlierTryOpen := false
 	err = i.router.Call(ctx, shard, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		send := func(data, offeredHash []byte) (stream wire.Ledger_SubmitClient, err error) {
 			stream, err = wire.NewLedgerClient(conn).Submit(ctx, &wire.SubmitRequest{
 				Shard: shard, Function: request.Function, InvocationId: request.ID, Event: data, OfferedEventHash: offeredHash,
 				ArrivalUnixNs: event.arrivalUnixNs, Wait: request.Wait > 0,
 				ClientContext: event.trace.extendClientContext(request.ClientContext), TraceId: event.trace.amazonTraceID,
-				DecisionTimeoutUs: uint32(max(time.Until(deadline).Microseconds(), 1)),
+				DecisionTimeoutUs: uint32(max(min(time.Until(deadline), decisionTimeout+replicationTime).Microseconds(), 1)),
 				OfferedEventBytes: uint32(len(event.data) - len(data)), AcceptsBodyReference: true,
 				CallerKind: request.CallerKind, RequestHash: event.requestHash,
 			})
 			if err == nil {
 				outcome.InvocationState, err = stream.Recv()
 			}
-			isEarlierTryOpen = isEarlierTryOpen || err != nil && offeredHash == nil && !router.IsNotLeader(err)
+			request.isEarlierTryOpen = request.isEarlierTryOpen || err != nil && offeredHash == nil && !router.IsNotLeader(err)
 			return stream, err
 		}
-		stream, err := send(i.choosePayload(request))
+		stream, err := send(i.choosePayload(request.Request))
 		if err == nil && outcome.Status == wire.InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED {
 			stopEarlyRefusal()
 			timer.Reset(time.Until(deadline))
@@ -177,8 +202,8 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 			return err
 		}
 		stopEarlyRefusal()
-		i.noteDecision(request, outcome.Status)
-		if isEarlierTryOpen && isRefusal(outcome.Status) {
+		i.noteDecision(request.Request, outcome.Status)
+		if request.isEarlierTryOpen && isRefusal(outcome.Status) {
 			return errEarlierTryOpen // so "this request never runs" cannot be promised
 		}
 		outcome.AcceptLatency = time.Since(event.receivedAt)
@@ -194,7 +219,7 @@ func (i *Invoker) submit(ctx context.Context, request Request) (outcome Outcome,
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errDecisionLate) {
 		err = errDecisionLate
-		i.startProbe(shard, request)
+		i.startProbe(shard, request.Request)
 	}
 	return outcome, err
 }

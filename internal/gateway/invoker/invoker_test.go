@@ -19,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -73,6 +74,8 @@ func (s *scriptedShard) RecvMsg(message any) error {
 	return nil
 }
 
+func newTestInvoker(shards ShardRouter) *Invoker { return New(shards, nil, auth.Tokens{}, nil) }
+
 func readEvent(i *Invoker, function string, body io.Reader) (*Event, error) {
 	return i.ReadEvent(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body), function)
 }
@@ -94,7 +97,7 @@ func TestSubmit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				i := New(&scriptedShard{replies: test.replies}, nil, nil)
+				i := newTestInvoker(&scriptedShard{replies: test.replies})
 				event, err := readEvent(i, "f", bytes.NewReader([]byte("{}")))
 				require.NoError(t, err)
 				defer time.Sleep(probeTimeout)
@@ -112,8 +115,39 @@ func TestSubmit(t *testing.T) {
 	}
 }
 
+func TestURLRequestEndsInAnErrorOnlyAfterALongOutage(t *testing.T) {
+	denied := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION}
+	unknown := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
+	for name, test := range map[string]struct {
+		replies       []any
+		expectedState *wire.InvocationState // nil when unconfirmed
+	}{
+		"silent leader":                     {nil, nil},
+		"refusal":                           {[]any{refused}, refused},
+		"refusals after an unknown outcome": {[]any{errReset, refused, refused, completed}, completed},
+		"URL closed after an acceptance":    {[]any{errReset, denied, completed}, completed},
+		"URL closed before any acceptance":  {[]any{errReset, denied, unknown}, denied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				i := newTestInvoker(&scriptedShard{replies: test.replies})
+				event, err := readEvent(i, "f", bytes.NewReader([]byte("{}")))
+				require.NoError(t, err)
+				defer time.Sleep(probeTimeout)
+				start := time.Now()
+				outcome, err := i.Submit(t.Context(), Request{
+					Function: "f", ID: "id", IsIDGenerated: true, Event: event, Wait: time.Minute, CallerKind: wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
+				})
+				require.Equal(t, test.expectedState.GetStatus(), outcome.GetStatus())
+				require.Equal(t, test.expectedState == nil, err != nil)
+				require.Equal(t, test.expectedState == nil, time.Since(start) >= outageTimeout)
+			})
+		})
+	}
+}
+
 func TestOneFunctionCannotTakeTheWholeBudget(t *testing.T) {
-	i := New(&scriptedShard{}, nil, nil)
+	i := newTestInvoker(&scriptedShard{})
 	body := make([]byte, 1<<20)
 	var events []*Event
 	for {
@@ -136,7 +170,7 @@ func TestOneFunctionCannotTakeTheWholeBudget(t *testing.T) {
 }
 
 func TestEventOfUnknownLengthIsReadWholeOrRefused(t *testing.T) {
-	i := New(&scriptedShard{}, nil, nil)
+	i := newTestInvoker(&scriptedShard{})
 	rapid.Check(t, func(t *rapid.T) {
 		boundary := rapid.SampledFrom([]int{1, smallEventBytes, 4 * smallEventBytes, api.MaxEventBytes}).Draw(t, "boundary")
 		body := bytes.Repeat([]byte{'x'}, boundary+rapid.IntRange(-1, 1).Draw(t, "delta"))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -38,7 +39,7 @@ func (i *Invoker) LoadResult(ctx context.Context, w http.ResponseWriter, functio
 	if reference == nil {
 		return result, nil
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, partTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, api.MaxWait) // the handler has run, so an error is the last resort
 	defer cancel()
 	result.lease.endTransfer() // the client is not at fault while the parts arrive
 	for !result.lease.grow(int64(reference.ByteCount)) {

@@ -53,7 +53,7 @@ func (c stalledClient) SetWriteDeadline(time.Time) error {
 func TestStalledClientYieldsItsLoadedResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const byteCount = 4 * progressStepBytes
-		invoker := New(partSource{}, nil, nil)
+		invoker := newTestInvoker(partSource{})
 		invoker.resultBudget = newMemoryBudget(byteCount)
 		state := &wire.InvocationState{Result: &wire.Result{}, BodyReference: &wire.BodyReference{ByteCount: byteCount}}
 		recorder, done := httptest.NewRecorder(), make(chan error)

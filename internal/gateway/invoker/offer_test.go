@@ -51,7 +51,7 @@ func TestLargeEventGetsReplicationTimeOnlyOnceItIsNeeded(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(probeTimeout)
 				shard := &recordingShard{scriptedShard: &scriptedShard{replies: test.replies}}
-				i := New(shard, nil, nil)
+				i := newTestInvoker(shard)
 				event, err := readEvent(i, "f", bytes.NewReader(make([]byte, size)))
 				require.NoError(t, err)
 				_, err = i.Submit(t.Context(), Request{Function: "f", ID: "id", Event: event})
@@ -69,7 +69,7 @@ func TestMediumEventsAreOfferedAfterARefusal(t *testing.T) {
 	const size = 2 * smallEventBytes
 	synctest.Test(t, func(t *testing.T) {
 		shard := &recordingShard{scriptedShard: &scriptedShard{}}
-		i := New(shard, nil, nil)
+		i := newTestInvoker(shard)
 		for index, step := range []struct {
 			delay         time.Duration
 			replies       []any

@@ -39,7 +39,7 @@ func TestOutageIsRefusedEarlyUntilTheShardAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// This leader is too slow for the early timeout, so only the probe can end the outage.
 		shard := &delayedShard{leaderAt: time.Now().Add(time.Second), latency: (outageDecisionTimeout + decisionTimeout) / 2}
-		i := New(shard, nil, nil)
+		i := newTestInvoker(shard)
 		expectedElapsed := decisionTimeout
 		for time.Now().Before(shard.leaderAt) {
 			elapsed, err := submitOnce(t, i)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
-	"unicode/utf8"
 )
 
 // maxTraceHeaderBytes is twice the 512 characters of tracestate that W3C Trace Context asks to keep. It
@@ -13,7 +12,7 @@ import (
 const maxTraceHeaderBytes = 1024
 
 // traceContext holds a request's trace headers. Tracing never fails a request, so a value that is
-// too long, or is not UTF-8, is left out.
+// too long or contains a token is left out. So is one that is not ASCII, which ends AWS's Rust runtime.
 type traceContext struct {
 	amazonTraceID string
 	w3c           w3cFields
@@ -25,12 +24,14 @@ type w3cFields struct {
 	Baggage     string `json:"baggage,omitempty"`
 }
 
-func readTraceContext(header http.Header) traceContext {
+func readTraceContext(header http.Header, containsToken func(string) bool) traceContext {
 	readValue := func(canonicalName string) string {
-		if value := strings.Join(header[canonicalName], ","); len(value) <= maxTraceHeaderBytes && utf8.ValidString(value) {
-			return value
+		value := strings.Join(header[canonicalName], ",")
+		isNonASCII := func(character rune) bool { return character > '~' }
+		if value == "" || len(value) > maxTraceHeaderBytes || strings.ContainsFunc(value, isNonASCII) || containsToken(value) {
+			return ""
 		}
-		return ""
+		return value
 	}
 	return traceContext{readValue("X-Amzn-Trace-Id"), w3cFields{readValue("Traceparent"), readValue("Tracestate"), readValue("Baggage")}}
 }

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 )
 
 func TestTraceHeadersExtendTheClientContext(t *testing.T) {
 	trace := readTraceContext(http.Header{
-		"Traceparent": {`"a\`}, "Tracestate": {"a=1", "b=2"}, "Baggage": {strings.Repeat("x", 1025)}, "X-Amzn-Trace-Id": {"\xff"},
-	})
+		"Traceparent": {`"a\`}, "Tracestate": {"a=1", "b=2"}, "Baggage": {strings.Repeat("x", 1025)}, "X-Amzn-Trace-Id": {"é"},
+	}, auth.Tokens{}.ContainsToken)
 	require.Empty(t, trace.amazonTraceID)
 	const w3c = `"w3c":{"traceparent":"\"a\\","tracestate":"a=1,b=2"}`
 	for clientContext, expected := range map[string]string{
@@ -21,5 +23,5 @@ func TestTraceHeadersExtendTheClientContext(t *testing.T) {
 	} {
 		require.Equal(t, expected, trace.extendClientContext(clientContext))
 	}
-	require.Empty(t, readTraceContext(http.Header{"Baggage": {"a=1"}}).extendClientContext(""))
+	require.Empty(t, readTraceContext(http.Header{"Baggage": {"a=1"}}, auth.Tokens{}.ContainsToken).extendClientContext(""))
 }

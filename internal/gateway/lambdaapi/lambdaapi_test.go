@@ -107,7 +107,7 @@ func (s *submitStream) RecvMsg(reply any) error {
 func startAPI(t *testing.T) (*lambda.Client, *fakeShard) {
 	shard, mux := &fakeShard{accepted: map[string]*wire.SubmitRequest{}}, http.NewServeMux()
 	lambdaapi.Mount(mux, lambdaapi.Config{
-		Invoker: invoker.New(shard, nil, nil),
+		Invoker: invoker.New(shard, nil, auth.Tokens{}, nil),
 		Tokens:  auth.Tokens{Admin: []string{adminToken}, Invoke: []string{"", invokeToken}},
 		CheckFunction: func(_ context.Context, function string) error {
 			if function == "missing" {

@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/url"
 	"os"
+	"regexp"
 	"strings"
 
+	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploggrpc"
 	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploghttp"
 	sdklog "go.opentelemetry.io/otel/sdk/log"
 	"go.opentelemetry.io/otel/sdk/resource"
+	"golang.org/x/net/http/httpguts"
 )
 
 // The OTEL_ variables may be meant for another program. As OpenTelemetry's specification requires, a value
@@ -45,15 +49,39 @@ func newClient(logger *slog.Logger) (sdklog.Exporter, error) {
 	if !isExportEnabled(logger) {
 		return nil, nil
 	}
+	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { logger.Warn("OpenTelemetry error", "error", redactError(err)) }))
+	headers := parseHeaders(getOTLPSetting("HEADERS"), logger)
 	switch protocol := strings.ToLower(getOTLPSetting("PROTOCOL")); protocol {
 	case "grpc":
-		return otlploggrpc.New(context.Background())
+		return otlploggrpc.New(context.Background(), otlploggrpc.WithHeaders(headers))
 	case "", "http/protobuf":
 	default:
 		logger.Warn("ignoring the OTLP protocol, expected http/protobuf or grpc", "value", protocol)
 	}
-	return otlploghttp.New(context.Background())
+	return otlploghttp.New(context.Background(), otlploghttp.WithHeaders(headers))
 }
+
+// parseHeaders skips empty and malformed entries. For one of those, the exporters' own parser logs the whole
+// list with its secrets, and sends no header.
+func parseHeaders(list string, logger *slog.Logger) map[string]string {
+	headers := map[string]string{}
+	for index, entry := range strings.Split(list, ",") {
+		name, escapedValue, hasValue := strings.Cut(entry, "=")
+		value, err := url.PathUnescape(escapedValue)
+		name, value = strings.TrimSpace(name), strings.TrimSpace(value)
+		if hasValue && err == nil && httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value) {
+			headers[name] = value
+		} else if strings.TrimSpace(entry) != "" {
+			logger.Warn("ignoring an entry of the OTLP headers, expected NAME=VALUE with a percent-encoded VALUE", "index", index)
+		}
+	}
+	return headers
+}
+
+// urlPattern captures the scheme and host of a URL. Its user information, path and query may hold secrets.
+var urlPattern = regexp.MustCompile(`(\w+://)(?:\S*@)?([^\s/?"]*)[^\s"]*`)
+
+func redactError(err error) string { return urlPattern.ReplaceAllString(err.Error(), "$1$2") }
 
 func loadResource(config Config) *resource.Resource {
 	identity, err := resource.New(context.Background(), resource.WithAttributes(

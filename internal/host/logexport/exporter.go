@@ -177,7 +177,7 @@ func (e *Exporter) exportBatch(ctx context.Context) {
 			e.exportedLines.Add(float64(len(records)))
 			return
 		}
-		e.failureLog.Do(func() { e.config.Logger.Warn("log export failed", "error", err) })
+		e.failureLog.Do(func() { e.config.Logger.Warn("log export failed", "error", redactError(err)) })
 		if !isUnreachable(err) || !clock.Sleep(ctx, retryDelay) {
 			e.rejectedLines.Add(float64(len(records)))
 			return
