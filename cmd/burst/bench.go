@@ -17,6 +17,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/bench"
+	"github.com/burst-runtime/burst/internal/bench/probe"
 	"github.com/burst-runtime/burst/internal/bench/report"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
@@ -66,7 +67,7 @@ type benchRun struct {
 func newBenchRun(profile bench.Profile) *benchRun {
 	return &benchRun{
 		settings: profile.Settings, crashFraction: profile.CrashFraction, parallelDeployCount: 8, part: "1/1",
-		target: loadTarget{options: localcluster.Options{Hosts: profile.HostCount}},
+		target: loadTarget{options: localcluster.Options{Hosts: profile.HostCount, HostCores: profile.HostCores, CoreCount: profile.ControlCoreCount}},
 	}
 }
 
@@ -91,6 +92,15 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.TailRate, "tail-rate", s.TailRate, "long-tail invocations per second")
 	case report.ProfileMixed:
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions have 1 MiB of state")
+	case report.ProfileSilent:
+		flags.DurationVar(&s.Silence, "silence", s.Silence, "time from the deploy to the load, unless --start-at is set")
+	case report.ProfileRateOverload:
+		flags.IntVar(&s.Capacity, "capacity", s.Capacity, "invocations per second that the cluster completes in the sustained profile with --reuse")
+		flags.IntVar(&s.RetryCount, "retries", s.RetryCount, "further tries of a refused invocation, each sent at once")
+	case report.ProfileCompute:
+		flags.DurationVar(&s.Spin, "spin", s.Spin, "CPU time of each handler")
+	case report.ProfileRedeploy:
+		flags.IntVar(&s.DeployCount, "deploys", s.DeployCount, "deploys during the load")
 	case report.ProfileBroadcast:
 		flags.IntVar(&s.WorkingSetMB, "working-set-mb", s.WorkingSetMB, "size of the working set on the wire")
 	}
@@ -168,6 +178,14 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if r.settings.Silence > 0 && options.StartAt.IsZero() {
+		printNotice("Waiting for %s of silence", r.settings.Silence)
+		if probe.Sleep(ctx, r.settings.Silence) && r.target.cluster != nil {
+			if err := r.target.cluster.DropPageCache(); err != nil {
+				return err
+			}
+		}
+	}
 	debug.SetGCPercent(generatorGCPercent)
 	recording, err := bench.Run(ctx, options)
 	if err != nil {
@@ -190,6 +208,8 @@ func (r *benchRun) selectKillHost() func(context.Context, api.Node) error {
 			command.Stdout, command.Stderr = os.Stderr, os.Stderr
 			return command.Run()
 		}
+	case r.target.cluster != nil && r.settings.Profile == report.ProfileReplace:
+		return r.target.replaceNode
 	case r.target.cluster != nil:
 		return r.target.killNode
 	}

@@ -41,6 +41,8 @@ func (t *loadTarget) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.CombineRoles, "combine-roles", false, "in the temporary cluster, "+combineRolesUsage)
 	flags.StringVar(&o.Binary, "binary", "", "burst `EXECUTABLE` of the temporary cluster's nodes (default: this one)")
 	flags.IntVar(&o.Slots, "slots", 0, "slots of each host of the temporary cluster (default: enough for the load)")
+	flags.IntSliceVar(&o.HostCores, "host-cores", o.HostCores, "cores of the temporary cluster's hosts in turn, such as 1,1,2,4 (default: all share the machine)")
+	flags.IntVar(&o.CoreCount, "control-cores", o.CoreCount, "cores that the temporary cluster's other nodes share (default: the whole machine)")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "further burst node flag for the temporary cluster, as --node-flag=--NAME=VALUE")
 	flags.BoolVar(&t.keepsDirectory, "keep", false, "keep the temporary cluster's logs and data")
 }
@@ -92,6 +94,11 @@ func (t *loadTarget) removeTemporary() error {
 func (t *loadTarget) killNode(ctx context.Context, node api.Node) error {
 	t.killedNode = node.Name
 	return t.cluster.Kill(ctx, node.Name)
+}
+
+// replaceNode starts a node again with an empty disk.
+func (t *loadTarget) replaceNode(ctx context.Context, node api.Node) error {
+	return errors.Join(t.cluster.Kill(ctx, node.Name), t.cluster.Wipe(ctx, node.Name), t.cluster.Restart(ctx, node.Name))
 }
 
 // close removes a temporary cluster. In any other it restarts the node that killNode killed.

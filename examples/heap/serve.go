@@ -45,6 +45,9 @@ func (s Shape) Serve() {
 		var usage syscall.Rusage
 		err = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		answer.MajorFaults, reportedFaultCount = usage.Majflt-reportedFaultCount, usage.Majflt
+		for end := getCPUTime(usage) + time.Duration(event.SpinMs)*time.Millisecond; err == nil && getCPUTime(usage) < end; {
+			err = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		}
 		time.Sleep(time.Duration(event.HoldMs) * time.Millisecond)
 		invocation, _ := lambdacontext.FromContext(ctx)
 		answer.Answer = authorize.Answer{
@@ -53,4 +56,8 @@ func (s Shape) Serve() {
 		}
 		return answer, err
 	})
+}
+
+func getCPUTime(usage syscall.Rusage) time.Duration {
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -42,6 +42,9 @@ var Shapes = []Shape{
 	{"orders", "python", 2700, 3, selectScattered(8), nil},
 	{"prices", "nodejs", 4000, 1, selectRange, nil},
 	{"statements", "provided", 2000, statementEntryCount, selectScattered(statementsPerEvent), buildStatements},
+	{"postcodes", "python", 1500, 1, selectScattered(7), nil},
+	{"baskets", "nodejs", 2500, 2, selectScattered(5), nil},
+	{"vouchers", "provided", 1700, 1, selectScattered(vouchersPerEvent), buildVouchers},
 }
 
 // CountRecords returns the value of RECORD_COUNT for stateMB.

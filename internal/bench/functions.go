@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// Each run's seed owns this many state seeds: one for each main function, and the last for the deploy under load.
-	stateSeedsPerRun = 16
+	// Each run's seed owns this many state seeds: one for each main function, and the rest for deploys under load.
+	stateSeedsPerRun = 64
+	maxFunctionCount = 32
 	// Tail functions have their own range of state seeds, so they serve every run.
 	firstTailSeed    = maxSeed * stateSeedsPerRun
 	smallTailStateMB = 1
@@ -61,11 +62,13 @@ func listFunctions(s report.Settings) []workload.Function {
 	return functions
 }
 
-// getReplacement returns the version of the first main function that is deployed under load.
-func getReplacement(s report.Settings) workload.Function {
-	function := listFunctions(s)[0]
-	function.Seed += stateSeedsPerRun - 1
-	return function
+// listReplacements returns the versions of the first main function that are deployed under load, in order.
+func listReplacements(s report.Settings) []workload.Function {
+	replacements := slices.Repeat(listFunctions(s)[:1], s.DeployCount)
+	for index := range replacements {
+		replacements[index].Seed += uint64(maxFunctionCount + index)
+	}
+	return replacements
 }
 
 // Deploy deploys those of this part's functions that the cluster lacks, parallelCount at a time.

@@ -25,6 +25,9 @@ const (
 	// maxRefusalCount bounds the 429 responses after which a client that obeys retry-after gives up.
 	maxRefusalCount     = 5
 	transportRetryDelay = 20 * time.Millisecond
+	// In an overload, every clientTimingStride-th invocation reads its result in a second request, so that
+	// the client sees when it was accepted. A prime spreads these over the gateways.
+	clientTimingStride  = 17
 	maxReplayCount      = 2000
 	parallelReplayCount = 16
 	maxEvidenceCount    = 10
@@ -38,15 +41,17 @@ type target struct {
 	example   string
 	versionID string
 	oracle    *workload.Oracle
-	// replacement checks the answers of the version that is deployed under load, if there is one.
-	replacement *workload.Oracle
+	// replacements check the answers of the versions that are deployed under load, by their seeds.
+	replacements map[uint64]*workload.Oracle
+	// replacementSeeds maps each such version's ID to the seed of its first answer.
+	replacementSeeds sync.Map
 }
 
 // generator sends one part of the load and checks each answer.
 type generator struct {
 	settings report.Settings
 	pool     *probe.Pool
-	targets  []target
+	targets  []*target
 	arrivals []arrival
 	idPrefix string
 	// start is the local time of offset zero; clockOffset is cluster time minus local time.
@@ -65,14 +70,10 @@ type generator struct {
 	evidence   []string
 }
 
-// prepareOracles computes the pages that the answers need, so that checking is cheap under load.
+// prepareOracles computes the pages that the answers need, so that checking a flat state is cheap under load.
 func (g *generator) prepareOracles() {
 	for _, arrival := range g.arrivals {
-		target := g.targets[arrival.functionIndex]
-		target.oracle.ComputeAnswer("", arrival.event)
-		if target.replacement != nil {
-			target.replacement.ComputeAnswer("", arrival.event)
-		}
+		g.targets[arrival.functionIndex].oracle.Prepare(arrival.event)
 	}
 }
 
@@ -124,16 +125,23 @@ func (g *generator) invoke(ctx context.Context, index int) {
 	arrival, sample, request := g.arrivals[index], &g.samples[index], g.buildRequest(index)
 	scheduledAt := g.start.Add(arrival.at)
 	*sample = report.Sample{
-		Class: arrival.class, Example: g.targets[arrival.functionIndex].example, Scheduled: arrival.at, Hold: time.Duration(arrival.event.HoldMs) * time.Millisecond, Outcome: report.OutcomeUndecided,
+		Class: arrival.class, Example: g.targets[arrival.functionIndex].example, Scheduled: arrival.at,
+		Hold: time.Duration(arrival.event.HoldMs+arrival.event.SpinMs) * time.Millisecond, Outcome: report.OutcomeUndecided,
 	}
 	ctx, cancel := context.WithTimeout(ctx, sample.Hold+resultTimeout)
 	defer cancel()
 
-	send, refusalCount := g.pool.Submit, 0
+	send, refusalCount, resultWait := g.pool.Submit, 0, request.Wait
+	if isOverload(g.settings) && index%clientTimingStride == 0 {
+		request.Wait = 0
+	}
 	var response probe.Response
 	for tryIndex := 0; ctx.Err() == nil; tryIndex++ {
 		response = send(ctx, index+tryIndex, request)
 		sample.Decision = max(sample.Decision, response.Decision)
+		if request.Wait == 0 {
+			sample.ClientDecision = max(sample.ClientDecision, response.Elapsed)
+		}
 		if tryIndex == 0 {
 			sample.FirstStatus, sample.Lag = response.Status, cmp.Or(response.SentAt, scheduledAt).Sub(scheduledAt)
 		}
@@ -143,7 +151,7 @@ func (g *generator) invoke(ctx context.Context, index int) {
 			g.recordResult(index, request, response)
 			return
 		case response.Status == http.StatusAccepted:
-			sample.Outcome, send = report.OutcomeLost, g.pool.Get
+			sample.Outcome, send, request.Wait = report.OutcomeLost, g.pool.Get, resultWait
 		case response.Status == 0:
 			probe.Sleep(ctx, transportRetryDelay)
 		case !response.IsRefused() || !response.HasRetryAfter:
@@ -152,11 +160,16 @@ func (g *generator) invoke(ctx context.Context, index int) {
 			probe.Sleep(ctx, response.RetryAfter)
 		default:
 			sample.Outcome = report.OutcomeRefused
+			if isOverload(g.settings) && arrival.class == report.ClassMain {
+				if tryIndex >= g.settings.RetryCount {
+					return
+				}
+				continue
+			}
 			if response.Status == http.StatusTooManyRequests {
 				refusalCount++
 			}
-			// The overload profile's arrivals already stand for clients that retry at once.
-			if refusalCount == maxRefusalCount || g.settings.Profile == report.ProfileOverload && arrival.class == report.ClassMain {
+			if refusalCount == maxRefusalCount {
 				return
 			}
 			probe.Sleep(ctx, response.RetryAfter)
@@ -190,24 +203,25 @@ func (g *generator) recordResult(index int, request probe.Request, response prob
 		sample.Start = min(sample.Entered, sample.ReportedStart)
 	}
 	target := g.targets[arrival.functionIndex]
-	sample.OnReplacedVersion = target.replacement != nil && response.Version == target.versionID
+	sample.OnReplacedVersion = target.replacements != nil && response.Version == target.versionID
 	g.resultCRCs[index] = crc32.ChecksumIEEE(response.Body)
 }
 
 // checkResult requires the answer of exactly the version that the response names.
-func (t target) checkResult(invocationID string, event workload.Event, response probe.Response) (workload.Answer, error) {
+func (t *target) checkResult(invocationID string, event workload.Event, response probe.Response) (workload.Answer, error) {
 	if response.FunctionError != "" {
 		return workload.Answer{}, fmt.Errorf("function error %s: %.300s", response.FunctionError, response.Body)
-	}
-	oracle := t.oracle
-	if response.Version != t.versionID {
-		if oracle = t.replacement; oracle == nil {
-			return workload.Answer{}, fmt.Errorf("expected version %s, actual %s", t.versionID, response.Version)
-		}
 	}
 	answer, err := workload.DecodeAnswer(response.Body)
 	if err != nil {
 		return answer, err
+	}
+	oracle := t.oracle
+	if response.Version != t.versionID {
+		seed, _ := t.replacementSeeds.LoadOrStore(response.Version, answer.Seed)
+		if oracle = t.replacements[seed.(uint64)]; oracle == nil {
+			return answer, fmt.Errorf("expected version %s, actual %s with seed %d", t.versionID, response.Version, answer.Seed)
+		}
 	}
 	return answer, oracle.Check(invocationID, event, answer)
 }

@@ -51,7 +51,7 @@ func newFakeGenerator(t *testing.T, statuses []int, changeAnswer func(*workload.
 	pool, err := probe.Open(t.Context(), []string{server.URL}, "token", 1)
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
-	g := &generator{pool: pool, targets: []target{{name: "f", versionID: "v1", oracle: oracle}}, arrivals: []arrival{{class: report.ClassMain}}}
+	g := &generator{pool: pool, targets: []*target{{name: "f", versionID: "v1", oracle: oracle}}, arrivals: []arrival{{class: report.ClassMain}}}
 	g.clockOffset, _, err = pool.EstimateClockOffset(t.Context())
 	require.NoError(t, err)
 	g.start = time.Now()

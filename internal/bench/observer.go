@@ -21,7 +21,7 @@ const (
 	// overloadScrapeCount scrapes follow the memory during an overload.
 	overloadScrapeCount  = 12
 	parallelVersionCount = 16
-	// The deploy under load begins after this part of the load's duration.
+	// The first deploy under load begins after this part of the load's duration.
 	deployFraction = 0.1
 )
 
@@ -31,7 +31,7 @@ type observer struct {
 	cluster  *client.Client
 	scraper  *scraper
 	deployer *workload.Deployer
-	// versions gains the version that is deployed under load.
+	// versions gains the first version that is deployed under load.
 	versions     []api.Version
 	observations report.Observations
 }
@@ -44,8 +44,9 @@ func (o *observer) observeLoad(ctx context.Context, start time.Time) error {
 		o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration)
 		return nil
 	})
-	if o.options.Settings.Profile == report.ProfileOnsale {
-		group.Go(func() error { return o.deployUnderLoad(ctx, start) })
+	group.Go(func() error { return o.deployUnderLoad(ctx, start) })
+	if o.options.Settings.Profile == report.ProfileReplace && o.options.KillHost != nil {
+		group.Go(func() error { return o.replaceHosts(ctx, start) })
 	}
 	return group.Wait()
 }
@@ -53,12 +54,13 @@ func (o *observer) observeLoad(ctx context.Context, start time.Time) error {
 func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) error {
 	settings := o.options.Settings
 	offsets := []time.Duration{-baselineScrapeLead, max(settings.Duration, baselineScrapeLead)}
-	if settings.Profile == report.ProfileOverload {
+	if isOverload(settings) {
 		for index := 1; index < overloadScrapeCount; index++ {
 			offsets = append(offsets, settings.Duration*time.Duration(index)/overloadScrapeCount)
 		}
 	}
-	if o.options.KillHost != nil {
+	hasCrash := o.options.KillHost != nil && settings.Profile != report.ProfileReplace
+	if hasCrash {
 		offsets = append(offsets, o.options.CrashAt)
 	}
 	slices.Sort(offsets)
@@ -67,7 +69,7 @@ func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) error {
 			break
 		}
 		o.scraper.scrapeAll(ctx)
-		if o.options.KillHost != nil && offset == o.options.CrashAt {
+		if hasCrash && offset == o.options.CrashAt {
 			if err := o.killBusiestHost(ctx, start); err != nil {
 				return err
 			}
@@ -88,16 +90,40 @@ func (o *observer) killBusiestHost(ctx context.Context, start time.Time) error {
 	return nil
 }
 
-func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
-	replacement := getReplacement(o.options.Settings)
-	sleepUntil(ctx, start.Add(time.Duration(deployFraction*float64(o.options.Settings.Duration))))
-	began := time.Since(start)
-	version, err := o.deployer.Deploy(ctx, replacement)
-	if err != nil {
-		return err
+// replaceHosts spreads one kill of each host over the rest of the load.
+func (o *observer) replaceHosts(ctx context.Context, start time.Time) error {
+	hosts := slices.DeleteFunc(slices.Clone(o.scraper.nodes), func(node api.Node) bool { return !slices.Equal(node.Roles, []string{api.RoleHost}) })
+	for index, host := range hosts {
+		sleepUntil(ctx, start.Add(o.spreadOverLoad(o.options.CrashAt, index, len(hosts))))
+		if err := o.options.KillHost(ctx, host); err != nil {
+			return fmt.Errorf("replace %s: %w", host.Name, err)
+		}
 	}
-	o.observations.Deploy = &report.Deploy{BeganMs: report.ToMilliseconds(began), AcknowledgedMs: report.ToMilliseconds(time.Since(start))}
-	o.versions = append(o.versions, version)
+	return nil
+}
+
+// spreadOverLoad returns the offset of one of count events, evenly spaced from first to the end of the load.
+func (o *observer) spreadOverLoad(first time.Duration, index, count int) time.Duration {
+	return first + (o.options.Settings.Duration-first)*time.Duration(index)/time.Duration(count)
+}
+
+func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
+	settings := o.options.Settings
+	var durations []time.Duration
+	for index, replacement := range listReplacements(settings) {
+		sleepUntil(ctx, start.Add(o.spreadOverLoad(time.Duration(deployFraction*float64(settings.Duration)), index, settings.DeployCount)))
+		began := time.Since(start)
+		version, err := o.deployer.Deploy(ctx, replacement)
+		if err != nil {
+			return err
+		}
+		acknowledged := time.Since(start)
+		if durations = append(durations, acknowledged-began); index == 0 {
+			o.observations.Deploy = &report.Deploy{BeganMs: report.ToMilliseconds(began), AcknowledgedMs: report.ToMilliseconds(acknowledged)}
+			o.versions = append(o.versions, version)
+		}
+	}
+	o.observations.DeployTime = report.Summarize(durations)
 	return nil
 }
 

@@ -24,9 +24,13 @@ const (
 	// survivorSlotFactor is the least that remains of it after one host has crashed.
 	survivorSlotFactor = 1.1
 	// holdMargin keeps the first sandbox of a ramp running until the last one has started.
-	holdMargin     = time.Second
-	overloadFactor = 10
-	maxSeed        = 1 << 48
+	holdMargin = time.Second
+	// ampleSlotCount is for the profiles in which slots must not be the limit.
+	ampleSlotCount     = 250
+	overloadFactor     = 10
+	rateOverloadFactor = 3
+	// maxSeed keeps every state seed exact as a JavaScript number.
+	maxSeed = 1 << 46
 )
 
 // Profile is a named load with its default settings.
@@ -35,6 +39,9 @@ type Profile struct {
 	Settings report.Settings
 	// HostCount is the default size of a local cluster.
 	HostCount int
+	// HostCores and ControlCoreCount confine the nodes of a local cluster.
+	HostCores        []int
+	ControlCoreCount int
 	// CrashFraction is the part of the load's duration after which a host is killed; zero means never.
 	CrashFraction float64
 }
@@ -49,10 +56,21 @@ func ListProfiles() []Profile {
 		adjust(&settings)
 		return settings
 	}
+	// Ordinary traffic is the same before and during the measured load, which therefore shows its steady cost.
+	defineOrdinary := func(name string, startCount, functionCount int, adjust func(*report.Settings)) report.Settings {
+		return define(name, startCount, time.Minute, func(s *report.Settings) {
+			s.Functions, s.LeadIn, s.Preseed = slices.Repeat(s.Functions, functionCount)[:functionCount], 30*time.Second, true
+			adjust(s)
+		})
+	}
 	return []Profile{
 		{
 			Summary: "200 running for 10 s, then 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
 			Settings: define(report.ProfileBurst, 20_000, 10*time.Second, func(s *report.Settings) { s.RunningCount = 200 }),
+		},
+		{
+			Summary: "a default deploy, a minute of silence, then 20,000 restores in 10 s with a host crash", HostCount: 100, CrashFraction: 0.1,
+			Settings: define(report.ProfileSilent, 20_000, 10*time.Second, func(s *report.Settings) { s.Preseed, s.Silence = true, time.Minute }),
 		},
 		{
 			Summary: "20,000 restores in 10 s from silence and empty caches, with a host crash", HostCount: 100, CrashFraction: 0.1,
@@ -62,7 +80,7 @@ func ListProfiles() []Profile {
 			Summary: "200 to 40,000 concurrent in 15 s over 6,000 versions, with a deploy and a host crash", HostCount: 100, CrashFraction: 0.5,
 			Settings: define(report.ProfileOnsale, 40_000, 15*time.Second, func(s *report.Settings) {
 				s.RunningCount, s.VersionCount, s.LargeTailCount, s.TailRate = 200, 6000, 20, 200
-				s.Preseed = true
+				s.Preseed, s.DeployCount = true, 1
 			}),
 		},
 		{
@@ -83,10 +101,38 @@ func ListProfiles() []Profile {
 			}),
 		},
 		{
+			Summary: "3x capacity in short handlers for 60 s, with retries at once, beside a second function", HostCount: 8, ControlCoreCount: 2,
+			Settings: define(report.ProfileRateOverload, 0, time.Minute, func(s *report.Settings) {
+				s.Capacity, s.RetryCount, s.StateMB, s.Preseed = 2000, 1, 4, true
+			}),
+		},
+		{
 			Summary: "one working set to every host at once", HostCount: 100,
 			Settings: define(report.ProfileBroadcast, 0, 0, func(s *report.Settings) {
 				s.Hold, s.WorkingSetMB, s.Warmup, s.Functions = 5*time.Second, 24, true, []string{examples.Payment.Name}
 			}),
+		},
+		{
+			Summary: "20 calls a second of 100 ms of CPU on four one-core hosts, beside a function that sleeps", HostCount: 4, HostCores: []int{1},
+			Settings: defineOrdinary(report.ProfileCompute, 1200, 2, func(s *report.Settings) { s.Spin = 100 * time.Millisecond }),
+		},
+		{
+			Summary: "24 large functions at 3 restores a second each", HostCount: 4,
+			Settings: defineOrdinary(report.ProfileSteady, 24*3*60, 24, func(s *report.Settings) { s.Reuse = false }),
+		},
+		{
+			Summary: "12 large functions, each with 3 or 4 parallel calls every 30 to 60 s", HostCount: 4,
+			Settings: defineOrdinary(report.ProfilePeriodic, 0, 12, func(s *report.Settings) {
+				s.Hold, s.LeadIn, s.Duration = time.Second, time.Minute, 2*time.Minute
+			}),
+		},
+		{
+			Summary: "17 deploys of one large function under load", HostCount: 4,
+			Settings: defineOrdinary(report.ProfileRedeploy, 3600, 1, func(s *report.Settings) { s.DeployCount, s.Duration = 17, 3*time.Minute }),
+		},
+		{
+			Summary: "every host in turn returns with an empty disk, under light load", HostCount: 4, CrashFraction: 0.1,
+			Settings: defineOrdinary(report.ProfileReplace, 600, 3, func(*report.Settings) {}),
 		},
 	}
 }
@@ -105,18 +151,23 @@ func ValidateSettings(s report.Settings) error {
 		}
 	}
 	switch {
-	case len(s.Functions) == 0 || len(s.Functions) >= stateSeedsPerRun:
-		return fmt.Errorf("--functions has %d entries and must have 1 to %d", len(s.Functions), stateSeedsPerRun-1)
+	case len(s.Functions) == 0 || len(s.Functions) > maxFunctionCount:
+		return fmt.Errorf("--functions has %d entries and must have 1 to %d", len(s.Functions), maxFunctionCount)
 	case s.Seed >= maxSeed:
 		return fmt.Errorf("--seed %d must be below %d", s.Seed, maxSeed)
 	case s.StateMB < 1:
 		return fmt.Errorf("--state-mb %d must be at least 1", s.StateMB)
-	case min(s.StartCount, s.RunningCount, s.EventBytes, s.WorkingSetMB, s.VersionCount, s.LargeTailCount, s.TailRate, s.LinkMbit) < 0, min(s.Hold, s.LeadIn) < 0:
-		return errors.New("counts, sizes, --hold and --lead-in must not be negative")
+	case min(s.StartCount, s.RunningCount, s.EventBytes, s.WorkingSetMB, s.VersionCount, s.LargeTailCount, s.TailRate, s.LinkMbit, s.RetryCount) < 0,
+		min(s.Hold, s.LeadIn, s.Silence, s.Spin) < 0:
+		return errors.New("counts, sizes and durations must not be negative")
 	case s.Profile != report.ProfileBroadcast && s.Duration <= 0:
 		return fmt.Errorf("--duration %s must be positive", s.Duration)
 	case s.Profile == report.ProfileOverload && s.Hold <= 0:
 		return fmt.Errorf("--hold %s must be positive, because it defines the capacity", s.Hold)
+	case s.Profile == report.ProfileRateOverload && s.Capacity < 1:
+		return fmt.Errorf("--capacity %d must be at least 1", s.Capacity)
+	case s.DeployCount < 0 || s.DeployCount > stateSeedsPerRun-maxFunctionCount:
+		return fmt.Errorf("--deploys %d must be from 0 to %d", s.DeployCount, stateSeedsPerRun-maxFunctionCount)
 	case getScanPageCount(s) > s.StateMB*authorize.PagesPerMB:
 		return fmt.Errorf("--working-set-mb %d needs more than --state-mb %d, which compresses by 2.5x", s.WorkingSetMB, s.StateMB)
 	}
@@ -131,6 +182,8 @@ func CountSlotsPerHost(s report.Settings, hostCount int) int {
 		return 1
 	case report.ProfileOverload:
 		return 10
+	case report.ProfileCompute, report.ProfileSteady, report.ProfilePeriodic, report.ProfileRedeploy, report.ProfileReplace, report.ProfileRateOverload:
+		return ampleSlotCount
 	case report.ProfileSustained:
 		peakCount = float64(s.StartCount) / s.Duration.Seconds() * (s.Hold + time.Second).Seconds()
 	}
@@ -147,10 +200,20 @@ func resolveSettings(s report.Settings, slotCount int) report.Settings {
 		s.StartCount = int(overloadFactor * float64(slotCount) * s.Duration.Seconds() / s.Hold.Seconds())
 	case s.Profile == report.ProfileBroadcast && s.StartCount == 0:
 		s.StartCount = slotCount
-	case s.Profile != report.ProfileSustained && s.Hold == 0:
+	case s.Profile == report.ProfileRateOverload && s.StartCount == 0:
+		s.StartCount = int(rateOverloadFactor * float64(s.Capacity) * s.Duration.Seconds())
+	case s.Hold == 0 && !isOrdinary(s) && s.Profile != report.ProfileSustained && s.Profile != report.ProfileRateOverload:
 		s.Hold = s.Duration + holdMargin
 	}
 	return s
+}
+
+func isOrdinary(s report.Settings) bool {
+	return slices.Contains([]string{report.ProfileCompute, report.ProfileSteady, report.ProfilePeriodic, report.ProfileRedeploy, report.ProfileReplace}, s.Profile)
+}
+
+func isOverload(s report.Settings) bool {
+	return s.Profile == report.ProfileOverload || s.Profile == report.ProfileRateOverload
 }
 
 // getScanPageCount returns the number of pages whose compressed size is the broadcast's working set.

@@ -25,14 +25,16 @@ func TestPartsCoverEachProfileOnce(t *testing.T) {
 				}
 			}
 			require.Positive(t, mainCount)
-			require.Equal(t, settings.StartCount, mainCount)
+			if settings.Profile != report.ProfilePeriodic { // Its count follows from the jobs' intervals.
+				require.Equal(t, settings.StartCount, mainCount)
+			}
 		})
 	}
 }
 
 func TestEveryVersionHasDistinctState(t *testing.T) {
 	settings := GetProfile(report.ProfileOnsale).Settings
-	seeds, largeCount := map[uint64]bool{getReplacement(settings).Seed: true}, 0
+	seeds, largeCount := map[uint64]bool{listReplacements(settings)[0].Seed: true}, 0
 	for _, function := range listFunctions(settings) {
 		require.NoError(t, api.ValidateFunctionName(function.Name))
 		seeds[function.Seed] = true

@@ -24,7 +24,8 @@ type Options struct {
 	Token    string
 	// IsLocal says that every node runs on this machine and shares its clock and its CPU.
 	IsLocal bool
-	// KillHost, if set, is called with the busiest chunk server CrashAt after the main traffic begins.
+	// KillHost, if set, is called with the busiest chunk server CrashAt after the main traffic begins, or in
+	// the replace profile with every host in turn.
 	KillHost func(ctx context.Context, host api.Node) error
 	CrashAt  time.Duration
 	// Part, from 1 to PartCount, selects this process's share. Part 1 also observes the cluster.
@@ -87,26 +88,29 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 	return recording, ctx.Err()
 }
 
-func findTargets(ctx context.Context, cluster *client.Client, settings report.Settings) ([]target, []api.Version, error) {
+func findTargets(ctx context.Context, cluster *client.Client, settings report.Settings) ([]*target, []api.Version, error) {
 	deployed, err := listCurrentVersions(ctx, cluster)
 	if err != nil {
 		return nil, nil, err
 	}
-	var targets []target
+	var targets []*target
 	var versions []api.Version
 	for _, function := range listFunctions(settings) {
 		version, ok := deployed[function.Name]
 		if !ok {
 			return nil, nil, fmt.Errorf("function %s is not deployed: run the same command with --deploy-only first", function.Name)
 		}
-		targets = append(targets, target{name: function.Name, example: function.Example.Name, versionID: version.Version, oracle: function.NewOracle()})
+		targets = append(targets, &target{name: function.Name, example: function.Example.Name, versionID: version.Version, oracle: function.NewOracle()})
 		versions = append(versions, version)
 	}
-	if settings.Profile == report.ProfileOnsale {
+	if settings.DeployCount > 0 {
 		if history, err := cluster.ListVersions(ctx, targets[0].name); err == nil && len(history) > 1 {
 			return nil, nil, fmt.Errorf("an earlier run with --seed %d has replaced %s: use a new seed", settings.Seed, targets[0].name)
 		}
-		targets[0].replacement = getReplacement(settings).NewOracle()
+		targets[0].replacements = map[uint64]*workload.Oracle{}
+		for _, function := range listReplacements(settings) {
+			targets[0].replacements[function.Seed] = function.NewOracle()
+		}
 	}
 	return targets, versions, nil
 }

@@ -48,6 +48,8 @@ type Node struct {
 	// Command starts the node, with Env added to the environment.
 	Command []string `json:"command"`
 	Env     []string `json:"env,omitempty"`
+	// CPUs confines the node and its sandboxes, in the list format of taskset(1).
+	CPUs string `json:"cpus,omitempty"`
 
 	// logOffset is where the output of the process begins in its log, if this process started it.
 	logOffset int64

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
@@ -143,6 +146,34 @@ func (c *Cluster) DropCaches(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+// DropPageCache removes the hosts' files from this machine's page cache, as a long silence would.
+func (c *Cluster) DropPageCache() error {
+	for _, name := range c.NodeNames(api.RoleHost) {
+		err := filepath.WalkDir(c.DataDirectory(name), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				err = dropCachedPages(path)
+			}
+			if errors.Is(err, fs.ErrNotExist) { // The host is running.
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func dropCachedPages(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	// The kernel keeps dirty pages.
+	return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 }
 
 func (c *Cluster) injectFault(ctx context.Context, name, fault string) error {

@@ -50,6 +50,10 @@ type Options struct {
 	CacheBytes int64
 	LinkMbit   int
 	Origin     string
+	// HostCores gives each host in turn this many cores, which hosts share only if the machine has too few.
+	HostCores []int
+	// CoreCount confines all other nodes together to this many cores.
+	CoreCount int
 	// NodeFlags are further `burst node` flags for every node.
 	NodeFlags []string
 	// Detach lets the nodes outlive this process.
@@ -83,6 +87,11 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 	// A loopback address of its own keeps a stopped node's ports free from other clusters.
 	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
 	var stores []string
+	cpus, err := newCPUAllocator()
+	if err != nil {
+		return description, err
+	}
+	sharedCPUs := cpus.allocate(options.CoreCount)
 	for _, group := range options.listNodeGroups() {
 		if group.count < 1 || group.count > maxNodeCount-len(description.Nodes) {
 			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.name, group.count, maxNodeCount)
@@ -109,7 +118,11 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 				node.URL = "http://" + node.HTTPAddress
 				description.Gateways = append(description.Gateways, node.URL)
 			}
-			if node.HasRole(api.RoleHost) {
+			if !node.HasRole(api.RoleHost) {
+				node.CPUs = sharedCPUs
+			} else if len(options.HostCores) > 0 {
+				node.CPUs = cpus.allocate(options.HostCores[index%len(options.HostCores)])
+			} else {
 				threadCount := min(runtime.NumCPU(), max(minThreadsPerNode, oversubscription*runtime.NumCPU()/group.count))
 				node.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
 			}

@@ -54,7 +54,11 @@ func (c *Cluster) startProcess(node *Node) error {
 		return err
 	}
 
-	command := exec.Command(node.Command[0], node.Command[1:]...)
+	arguments := node.Command
+	if node.CPUs != "" {
+		arguments = append([]string{"taskset", "--cpu-list", node.CPUs}, arguments...)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = c.directory
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(slices.Concat(node.Env, os.Environ()),

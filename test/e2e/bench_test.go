@@ -65,6 +65,20 @@ func TestOverloadKeepsMemoryBounded(t *testing.T) {
 	}
 }
 
+func TestOrdinaryProfilesKeepThePromises(t *testing.T) {
+	run := func(t *testing.T, arguments string) report.Report {
+		return decodeJSON[report.Report](t, runOnTemporaryCluster(t, "bench "+arguments+" --hosts 3 --seed 1 --state-mb 2 --lead-in 1s --ignore-timing --json"))
+	}
+	t.Run("compute", func(t *testing.T) {
+		actual := run(t, "compute --starts 10 --duration 2s --spin 50ms --host-cores 1,2")
+		require.Equal(t, 10, actual.Traffic[report.ClassMain].CorrectCount)
+		require.Positive(t, actual.Traffic[report.ClassBystander].CorrectCount)
+	})
+	t.Run("redeploy", func(t *testing.T) {
+		require.Equal(t, 2, run(t, "redeploy --starts 50 --duration 5s --deploys 2").DeployTime.Count)
+	})
+}
+
 func TestOnsaleMergesPartsFromRemoteGenerators(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Hosts: 3, Slots: 50})
 	directory := t.TempDir()

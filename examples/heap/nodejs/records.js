@@ -16,16 +16,24 @@ const selectIndex = (key, step) => parseInt(hashText(`${key}:${step}`).slice(0, 
 /** Returns the wall time, rounded up to a millisecond so that no start looks faster than it was. */
 const getTimeNs = () => (Date.now() + 1) * 1e6;
 
+/** Returns once the process has used durationMs more of CPU time. */
+function useCpu(durationMs) {
+  const before = process.cpuUsage();
+  let used = { user: 0, system: 0 };
+  while (used.user + used.system < durationMs * 1000) used = process.cpuUsage(before);
+}
+
 /** Returns a handler that answers with the checksum of the lines for the event's key. */
 function createHandler(readLines) {
   let reportedFaultCount = 0;
-  return async ({ key, hold_ms: holdMs }, context) => {
+  return async ({ key, hold_ms: holdMs, spin_ms: spinMs }, context) => {
     const enteredNs = getTimeNs();
     const startedAt = process.hrtime.bigint();
     const checksum = crc32(readLines(key).join(""));
     const workNs = Number(process.hrtime.bigint() - startedAt);
     const faultCount = process.resourceUsage().majorPageFault - reportedFaultCount;
     reportedFaultCount += faultCount;
+    if (spinMs) useCpu(spinMs);
     await sleep(holdMs);
     return {
       invocation_id: context.awsRequestId,

@@ -40,6 +40,10 @@ def create_handler(read_lines: Callable[[int], Iterable[str]]) -> Handler:
         work_ns = time.time_ns() - entered_ns
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt - reported_fault_count
         reported_fault_count += fault_count
+        if spin_ms := event.get("spin_ms"):
+            end_seconds = time.process_time() + spin_ms / 1000
+            while time.process_time() < end_seconds:
+                pass
         time.sleep(event["hold_ms"] / 1000)
         return {
             "invocation_id": context.aws_request_id,

@@ -33,6 +33,8 @@ type Event struct {
 	Key uint64 `json:"key"`
 	// HoldMs is the time to keep the sandbox busy after the reads.
 	HoldMs int64 `json:"hold_ms"`
+	// SpinMs is the CPU time that the functions in examples/heap use after the reads.
+	SpinMs int64 `json:"spin_ms,omitempty"`
 	// ScanPages is the number of additional pages to read from the start of the table.
 	ScanPages int `json:"scan_pages,omitempty"`
 }

@@ -58,7 +58,9 @@ type Response struct {
 	GatewayDecision time.Duration
 	// Decision equals GatewayDecision, except for a 503, where it is the time from the request's last
 	// byte to the response. That includes the network, and any delay before the gateway's timer starts.
-	Decision        time.Duration
+	Decision time.Duration
+	// Elapsed is the time from the request's last byte to the response.
+	Elapsed         time.Duration
 	StartLatency    time.Duration
 	HostClockOffset time.Duration
 }
@@ -185,9 +187,12 @@ func (p *Pool) send(ctx context.Context, route int, method, pathSuffix string, r
 		response.SentAt = *at
 	}
 	response.Gateway, response.Decision = connection.gateway, response.GatewayDecision
+	if at := lastByteAt.Load(); at != nil {
+		response.Elapsed = time.Since(*at)
+	}
 	isTimedHere := response.Status == http.StatusServiceUnavailable || response.IsRefused() && response.Decision == 0
-	if at := lastByteAt.Load(); at != nil && method == http.MethodPost && isTimedHere {
-		response.Decision = max(response.Decision, time.Since(*at))
+	if method == http.MethodPost && isTimedHere {
+		response.Decision = max(response.Decision, response.Elapsed)
 	}
 	return response
 }

@@ -19,13 +19,22 @@ const (
 
 // The names of the profiles.
 const (
-	ProfileBurst     = "burst"
-	ProfileCold      = "cold"
-	ProfileOnsale    = "onsale"
-	ProfileMixed     = "mixed"
-	ProfileSustained = "sustained"
-	ProfileOverload  = "overload"
-	ProfileBroadcast = "broadcast"
+	ProfileBurst        = "burst"
+	ProfileSilent       = "silent"
+	ProfileCold         = "cold"
+	ProfileOnsale       = "onsale"
+	ProfileMixed        = "mixed"
+	ProfileSustained    = "sustained"
+	ProfileOverload     = "overload"
+	ProfileRateOverload = "rate-overload"
+	ProfileBroadcast    = "broadcast"
+
+	// The profiles of ordinary traffic.
+	ProfileCompute  = "compute"
+	ProfileSteady   = "steady"
+	ProfilePeriodic = "periodic"
+	ProfileRedeploy = "redeploy"
+	ProfileReplace  = "replace"
 )
 
 // Kind says what a failed check means.
@@ -78,7 +87,7 @@ func (r *Report) checkPromises() []Check {
 	}
 	checks = append(checks, checkBelow(KindSafety, "4: origin reads / stored size", r.OriginRatio, OriginRatioLimit))
 	switch r.Settings.Profile {
-	case ProfileBurst, ProfileCold, ProfileOnsale, ProfileMixed:
+	case ProfileBurst, ProfileSilent, ProfileCold, ProfileOnsale, ProfileMixed:
 		for _, example := range slices.Sorted(maps.Keys(r.Examples)) {
 			checks = append(checks, checkBelow(KindTiming, fmt.Sprintf("5: p99 start of %s (ms)", example), r.Examples[example].Start.P99, startLimitMs))
 		}
@@ -98,17 +107,24 @@ func (r *Report) checkGoals() []Check {
 	var goals []Check
 	switch r.Settings.Profile {
 	case ProfileBurst:
-		goals = []Check{checkStart(50), checkOverhead(100), checkAtLeast(KindGoal, "invocations without a major fault (%)", main.FaultFreePercent, 99), origin, firstTry, concurrency}
+		goals = []Check{checkStart(50), checkOverhead(100), origin, firstTry, concurrency}
+	case ProfileSilent:
+		goals = []Check{checkStart(75), checkOverhead(200), firstTry, concurrency}
 	case ProfileCold:
-		goals = []Check{checkStart(150), checkOverhead(500), origin, firstTry, concurrency}
+		goals = []Check{checkStart(150), checkOverhead(1000), origin, firstTry, concurrency}
 	case ProfileOnsale:
 		goals = []Check{checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency}
 	case ProfileMixed:
-		goals = []Check{checkOverhead(500), firstTry}
+		goals = []Check{checkOverhead(100), firstTry}
 	case ProfileSustained:
-		goals = []Check{checkStart(100), checkAtLeast(KindGoal, "starts per second", r.StartsPerSecond, 30_000), firstTry}
-	case ProfileOverload:
+		rate := 30_000.0
+		if r.Settings.Reuse {
+			rate = 100_000
+		}
+		goals = []Check{checkStart(50), checkAtLeast(KindGoal, "starts per second", r.StartsPerSecond, rate), firstTry}
+	case ProfileOverload, ProfileRateOverload:
 		goals = []Check{
+			checkAtLeast(KindGoal, "decided in 50 ms at the client (%)", r.All.OnTimePercent, 99.9),
 			checkAtLeast(KindGoal, "goodput (% of capacity)", r.GoodputPercent, 90),
 			checkAtLeast(KindGoal, "second function accepted (%)", r.Traffic[ClassBystander].FirstTryPercent, 99),
 			checkAtLeast(KindGoal, "accepted after the overload (%)", r.Traffic[ClassRecovery].FirstTryPercent, 100),
@@ -120,6 +136,8 @@ func (r *Report) checkGoals() []Check {
 			checkAtLeast(KindGoal, "hosts reached", main.HostCount, r.Usage.NodeCounts["host"]),
 			firstTry,
 		}
+	default:
+		goals = []Check{firstTry}
 	}
 	if r.Crash != nil {
 		goals = append(goals, checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, 300))

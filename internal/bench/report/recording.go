@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const formatVersion = 2
+const formatVersion = 3
 
 // Class separates the traffic that a profile reports on.
 type Class string
@@ -27,7 +27,7 @@ const (
 	ClassBackground Class = "background"
 	// ClassTail is the traffic to the rarely used functions.
 	ClassTail Class = "tail"
-	// ClassBystander is the traffic to the second function during an overload.
+	// ClassBystander is the traffic to the second function in the overload and compute profiles.
 	ClassBystander Class = "bystander"
 	// ClassRecovery is the traffic to the overloaded function after the overload.
 	ClassRecovery Class = "recovery"
@@ -62,6 +62,10 @@ type Sample struct {
 	FirstStatus int
 	// Decision is the longest time that a gateway took to accept or refuse one of the tries.
 	Decision time.Duration
+
+	// ClientDecision is the longest time from a try's last byte to its decision. It is zero for an invocation
+	// that waited for its result, whose acceptance the client does not see.
+	ClientDecision time.Duration
 
 	// The following durations are measured from Scheduled.
 
@@ -102,8 +106,13 @@ type Settings struct {
 	VersionCount   int           `json:"versions,omitempty"`
 	LargeTailCount int           `json:"large_tail_versions,omitempty"`
 	TailRate       int           `json:"tail_rate,omitempty"`
-	// Functions names the examples that the measured load calls. In the overload profile, the first is
-	// overloaded and the last is the second function.
+	Silence        time.Duration `json:"silence_ns,omitempty"`
+	Spin           time.Duration `json:"spin_ns,omitempty"`
+	Capacity       int           `json:"capacity,omitempty"`
+	RetryCount     int           `json:"retries,omitempty"`
+	DeployCount    int           `json:"deploys,omitempty"`
+	// Functions names the examples that the measured load calls. In the overload and compute profiles,
+	// the first gets that load and the last is the second function.
 	Functions []string `json:"functions"`
 	Warmup    bool     `json:"warmup_event"`
 	Preseed   bool     `json:"preseed"`
@@ -178,7 +187,9 @@ type Usage struct {
 type Observations struct {
 	Crash  *Crash  `json:"crash,omitempty"`
 	Deploy *Deploy `json:"deploy,omitempty"`
-	Usage  Usage   `json:"usage"`
+	// DeployTime covers every deploy under load.
+	DeployTime Distribution `json:"deploy_time"`
+	Usage      Usage        `json:"usage"`
 	// Probe is the time of a TCP handshake between the generator and a host during the measured load.
 	Probe    Distribution `json:"tcp_probe"`
 	Versions []VersionUse `json:"-"`

@@ -71,19 +71,27 @@ type Traffic struct {
 	FaultFreePercent float64      `json:"fault_free_percent"`
 	MajorFaultMean   float64      `json:"major_faults_mean"`
 	Decision         Distribution `json:"decision"`
-	Lag              Distribution `json:"generator_lag"`
+	// ClientDecision covers the samples that have one, and OnTimePercent of them are within DecisionLimit.
+	ClientDecision Distribution `json:"client_decision"`
+	OnTimePercent  float64      `json:"client_decisions_on_time_percent"`
+	Lag            Distribution `json:"generator_lag"`
 }
 
 func summarizeTraffic(samples []*Sample) Traffic {
 	traffic := Traffic{OfferedCount: len(samples), FirstStatusCounts: map[int]int{}}
 	outcomeCounts := map[Outcome]int{}
 	hosts := map[string]bool{}
-	var starts, startErrors, overheads, interruptedOverheads, works, decisions, lags []time.Duration
-	var majorFaultCount, faultFreeCount float64
+	var starts, startErrors, overheads, interruptedOverheads, works, decisions, clientDecisions, lags []time.Duration
+	var majorFaultCount, faultFreeCount, onTimeCount float64
 	for _, sample := range samples {
 		outcomeCounts[sample.Outcome]++
 		traffic.FirstStatusCounts[sample.FirstStatus]++
 		decisions, lags = append(decisions, sample.Decision), append(lags, sample.Lag)
+		if sample.ClientDecision > 0 {
+			if clientDecisions = append(clientDecisions, sample.ClientDecision); sample.ClientDecision <= DecisionLimit {
+				onTimeCount++
+			}
+		}
 		if sample.Outcome != OutcomeCorrect {
 			continue
 		}
@@ -114,6 +122,7 @@ func summarizeTraffic(samples []*Sample) Traffic {
 	traffic.FaultFreePercent = 100 * divide(faultFreeCount, float64(traffic.CorrectCount))
 	traffic.MajorFaultMean = divide(majorFaultCount, float64(traffic.CorrectCount))
 	traffic.Decision, traffic.Lag = Summarize(decisions), Summarize(lags)
+	traffic.ClientDecision, traffic.OnTimePercent = Summarize(clientDecisions), 100*divide(onTimeCount, float64(len(clientDecisions)))
 	return traffic
 }
 
@@ -184,13 +193,21 @@ func CountPeakOverlap(periods []Period) int {
 	return peakCount
 }
 
-// computeGoodputPercent returns the share of the slots' time, during the load, that correct runs used.
+// computeGoodputPercent returns the share of the slots' time, during the load, that correct runs used. Where
+// the capacity is a rate, it is the share of that rate at which results arrived.
 func computeGoodputPercent(samples []*Sample, settings Settings) float64 {
 	var busy time.Duration
+	var resultCount float64
 	for _, sample := range samples {
 		if sample.Outcome == OutcomeCorrect {
 			busy += max(0, min(sample.Scheduled+sample.Returned, settings.Duration)-max(sample.Scheduled+sample.Entered, 0))
+			if finished := sample.Scheduled + sample.Finished; finished >= 0 && finished <= settings.Duration {
+				resultCount++
+			}
 		}
+	}
+	if settings.Capacity > 0 {
+		return 100 * divide(resultCount, float64(settings.Capacity)*settings.Duration.Seconds())
 	}
 	return math.Min(100, 100*divide(busy.Seconds(), float64(settings.SlotCount)*settings.Duration.Seconds()))
 }

@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 func (r *Report) writeSetup(w io.Writer) {
 	s := r.Settings
 	fmt.Fprintf(w, "Profile\t%s, seed %d: %s invocations in %s, each held for %s\n", s.Profile, s.Seed, humanize.Comma(int64(s.StartCount)), s.Duration, s.Hold)
-	fmt.Fprintf(w, "Functions\t%s with %d MiB of state; warm-up event %t, preseed %t, reuse %t\n", strings.Join(s.Functions, ", "), s.StateMB, s.Warmup, s.Preseed, s.Reuse)
+	fmt.Fprintf(w, "Functions\t%s with %d MiB of state; warm-up event %t, preseed %t, reuse %t\n", strings.Join(slices.Sorted(maps.Keys(r.Examples)), ", "), s.StateMB, s.Warmup, s.Preseed, s.Reuse)
 	fmt.Fprintf(w, "Cluster\t%s; %d slots; link cap %d Mbit/s\n", formatEntries(r.Usage.NodeCounts, func(count int) string { return fmt.Sprint(count) }), s.SlotCount, s.LinkMbit)
 	fmt.Fprintf(w, "Generator\t%d x %s\n", len(r.Generators), r.Generators[0].Hardware)
 	if r.Crash != nil {
@@ -76,6 +76,8 @@ func (r *Report) writeLatencies(w io.Writer) {
 		writeRow(string(class)+" start", r.Traffic[class].Start)
 	}
 	writeRow("decision", r.All.Decision)
+	writeRow("decision at the client", r.All.ClientDecision)
+	writeRow("deploy", r.DeployTime)
 	writeRow("rerun delay", r.RerunDelay)
 	writeRow("generator lag", r.All.Lag)
 	writeRow("TCP probe", r.Probe)
@@ -105,6 +107,7 @@ func (r *Report) writeCost(w io.Writer) {
 		divide(usage.ImageFaultCount, startCount), divide(usage.RemoteFaultCount, startCount),
 		divide(1000*usage.RemoteFaultSeconds, usage.RemoteFaultCount), divide(usage.RemoteFaultCount+usage.ForwardedFaultCount, usage.RemoteFaultCount))
 	fmt.Fprintf(w, "Before the load\t%s sent and %.1f s of CPU in nodes\n", formatBytes(usage.LeadInSentBytes), usage.LeadInCPUSeconds)
+	fmt.Fprintf(w, "During the load\t%s sent for each of its invocations\n", formatBytes(divide(usage.SentBytes-usage.LeadInSentBytes, float64(r.Traffic[ClassMain].CorrectCount))))
 	fmt.Fprintf(w, "Chunk caches\t%s\n", formatBytes(usage.CacheBytes))
 	fmt.Fprintf(w, "Busiest link\t%s at %.0f Mbit/s\n", r.Usage.BusiestNode, r.Usage.BusiestLinkMbit)
 	fmt.Fprintf(w, "Largest node\t%s\n", formatEntries(r.Usage.PeakResidentBytes, formatBytes))

@@ -71,6 +71,8 @@ func DecodeAnswer(body []byte) (Answer, error) {
 type Oracle struct {
 	seed            uint64
 	computeChecksum func(Event) uint32
+	// hasCache is set if computeChecksum is faster the second time.
+	hasCache bool
 }
 
 // NewOracle returns the oracle for the flat state that seed and stateMB select. It keeps 4 bytes for each page.
@@ -87,7 +89,14 @@ func NewOracle(seed uint64, stateMB int) *Oracle {
 		}
 		return crc
 	}
-	return &Oracle{seed, func(event Event) uint32 { return authorize.ComputeChecksum(event, len(pageCRCs), getPageCRC) }}
+	return &Oracle{seed, func(event Event) uint32 { return authorize.ComputeChecksum(event, len(pageCRCs), getPageCRC) }, true}
+}
+
+// Prepare makes a later check of event cheap.
+func (o *Oracle) Prepare(event Event) {
+	if o.hasCache {
+		o.computeChecksum(event)
+	}
 }
 
 // ComputeAnswer returns the deterministic fields of the answer to event.
