@@ -398,7 +398,7 @@ func (x *StoreRemoval) GetIsRefused() bool {
 	return false
 }
 
-// ClusterIdentity holds the values that never change in a cluster.
+// ClusterIdentity holds the values that never change once a cluster has several stores.
 type ClusterIdentity struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -407,7 +407,10 @@ type ClusterIdentity struct {
 	// Identifies the backup from which the groups start. Zero when they start empty.
 	BackupId uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Random when one store bootstrapped the cluster alone, so that a repeated bootstrap is a new cluster.
-	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// A random ID for each start of the first store while it was the only one, oldest first. Two histories that
+	// continue one copy of its disk therefore belong to different clusters.
+	SoleStartIds  []uint64 `protobuf:"fixed64,5,rep,packed,name=sole_start_ids,json=soleStartIds,proto3" json:"sole_start_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +471,13 @@ func (x *ClusterIdentity) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *ClusterIdentity) GetSoleStartIds() []uint64 {
+	if x != nil {
+		return x.SoleStartIds
+	}
+	return nil
 }
 
 type StoreEntry struct {
@@ -646,7 +656,9 @@ type AppliedState struct {
 	// Local to a replica: selects the key prefix that holds the records.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Absent in a state that a binary of cluster version 1 wrote.
-	Checksum      *StateChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum *StateChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The store whose state this one descends from through snapshots. Zero means the store that holds it.
+	SourceStoreId uint64 `protobuf:"fixed64,6,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +726,13 @@ func (x *AppliedState) GetChecksum() *StateChecksum {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *AppliedState) GetSourceStoreId() uint64 {
+	if x != nil {
+		return x.SourceStoreId
+	}
+	return 0
 }
 
 // StateChecksum holds sums of the hashes of records.
@@ -828,7 +847,7 @@ type PeerFrame struct {
 	// Set in the first frame of a stream only.
 	Hello     *PeerHello     `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Heartbeat *PeerHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	// Sent to a peer whose heartbeat has an older version.
+	// Set when the sender's directory is newer than the last one on this stream.
 	Directory *StoreDirectory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	Messages  []*GroupMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Part of one large encoded GroupMessage.
@@ -1160,9 +1179,11 @@ func (x *PeerHeartbeat) GetIsDirectorySettled() bool {
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Groups of which the store holds a replica.
-	Replicas      []*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas []*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The store keeps a damaged database, which may hold records that its present one lacks.
+	HasDamagedDatabase bool `protobuf:"varint,2,opt,name=has_damaged_database,json=hasDamagedDatabase,proto3" json:"has_damaged_database,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1202,6 +1223,13 @@ func (x *StoreReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
+func (x *StoreReport) GetHasDamagedDatabase() bool {
+	if x != nil {
+		return x.HasDamagedDatabase
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1214,8 +1242,10 @@ type ReplicaReport struct {
 	Checksums         []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
 	// The stores whose answer to its recovery poll the replica lacks.
 	AwaitedStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in AppliedState, but never zero.
+	SourceStoreId uint64 `protobuf:"fixed64,8,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1295,6 +1325,13 @@ func (x *ReplicaReport) GetAwaitedStoreIds() []uint64 {
 		return x.AwaitedStoreIds
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetSourceStoreId() uint64 {
+	if x != nil {
+		return x.SourceStoreId
+	}
+	return 0
 }
 
 type GroupMessage struct {
@@ -1379,14 +1416,15 @@ func (x *GroupMessage) GetPollAnswer() *RecoveryPoll {
 type RecoveryPoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the polling replica at its start and repeated in answers.
-	Nonce     uint64            `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term      uint64            `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64            `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64            `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Replicas  *ReplicaSet       `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Checksums []*ChecksumSample `protobuf:"bytes,6,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	Nonce     uint64      `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term      uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64      `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64      `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Replicas  *ReplicaSet `protobuf:"bytes,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The replica has applied a configuration of four voters, and its log holds no later one.
 	HasFourVoters bool `protobuf:"varint,7,opt,name=has_four_voters,json=hasFourVoters,proto3" json:"has_four_voters,omitempty"`
+	// The voters of the configurations that are in the log and not applied.
+	PendingVoters []uint64 `protobuf:"fixed64,8,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,18 +1494,18 @@ func (x *RecoveryPoll) GetReplicas() *ReplicaSet {
 	return nil
 }
 
-func (x *RecoveryPoll) GetChecksums() []*ChecksumSample {
-	if x != nil {
-		return x.Checksums
-	}
-	return nil
-}
-
 func (x *RecoveryPoll) GetHasFourVoters() bool {
 	if x != nil {
 		return x.HasFourVoters
 	}
 	return false
+}
+
+func (x *RecoveryPoll) GetPendingVoters() []uint64 {
+	if x != nil {
+		return x.PendingVoters
+	}
+	return nil
 }
 
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
@@ -1670,8 +1708,10 @@ func (x *BackupHeader) GetShardCount() uint32 {
 }
 
 type ExportGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Any replica answers, with the state that it has applied.
+	AllowsStale   bool `protobuf:"varint,2,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1751,13 @@ func (x *ExportGroupRequest) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *ExportGroupRequest) GetAllowsStale() bool {
+	if x != nil {
+		return x.AllowsStale
+	}
+	return false
 }
 
 type RemoveStoreRequest struct {
@@ -2039,13 +2086,14 @@ const file_replication_proto_rawDesc = "" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\x8c\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xb2\x01\n" +
 	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0einitial_stores\x18\x02 \x03(\tR\rinitialStores\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"f\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12$\n" +
+	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\"f\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2057,7 +2105,7 @@ const file_replication_proto_rawDesc = "" +
 	"ReplicaSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x06R\blearners\"\xbf\x01\n" +
+	"\blearners\x18\x03 \x03(\x06R\blearners\"\xe7\x01\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
@@ -2065,7 +2113,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x123\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x17.burst.v1.StateChecksumR\bchecksum\"\xab\x01\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x17.burst.v1.StateChecksumR\bchecksum\x12&\n" +
+	"\x0fsource_store_id\x18\x06 \x01(\x06R\rsourceStoreId\"\xab\x01\n" +
 	"\rStateChecksum\x12\x1e\n" +
 	"\n" +
 	"unbucketed\x18\x01 \x01(\x06R\n" +
@@ -2106,9 +2155,10 @@ const file_replication_proto_rawDesc = "" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
-	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\"B\n" +
+	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\"t\n" +
 	"\vStoreReport\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\"\x8d\x02\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
+	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\"\xb5\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2116,23 +2166,24 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12.\n" +
 	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
 	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
-	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\"\xc8\x01\n" +
+	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\x12&\n" +
+	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\"\xc8\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
 	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\x12*\n" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
-	"pollAnswer\"\x86\x02\n" +
+	"pollAnswer\"\xfb\x01\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
-	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x126\n" +
-	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12&\n" +
-	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\"s\n" +
+	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12&\n" +
+	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\x12%\n" +
+	"\x0epending_voters\x18\b \x03(\x06R\rpendingVotersJ\x04\b\x06\x10\a\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
@@ -2148,9 +2199,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"*\n" +
+	"shardCount\"M\n" +
 	"\x12ExportGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"(\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
+	"\fallows_stale\x18\x02 \x01(\bR\vallowsStale\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xe2\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
@@ -2270,36 +2322,35 @@ var file_replication_proto_depIdxs = []int32{
 	20, // 21: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
 	20, // 22: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
 	9,  // 23: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	12, // 24: burst.v1.RecoveryPoll.checksums:type_name -> burst.v1.ChecksumSample
-	22, // 25: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	10, // 26: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 27: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	27, // 28: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	28, // 29: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	7,  // 30: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	8,  // 31: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	5,  // 32: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 33: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	36, // 34: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	36, // 35: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	13, // 36: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	21, // 37: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	36, // 38: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	25, // 39: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	24, // 40: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 41: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	36, // 42: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	4,  // 43: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	36, // 44: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	36, // 45: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	26, // 46: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	36, // 47: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	21, // 48: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	41, // [41:49] is the sub-list for method output_type
-	33, // [33:41] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 24: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	10, // 25: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 26: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	27, // 27: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	28, // 28: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	7,  // 29: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	8,  // 30: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	5,  // 31: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 32: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	36, // 33: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	36, // 34: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	13, // 35: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
+	21, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	36, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	25, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	24, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	36, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	4,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	36, // 43: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
+	36, // 44: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	26, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	36, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	21, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

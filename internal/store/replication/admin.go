@@ -72,24 +72,26 @@ func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStor
 
 func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire.StoreAdmin_ExportGroupServer) error {
 	var group *Group
+	var r *replica
 	err := s.node.callEngine(func(e *engine) error {
-		r := e.replicas[request.Group]
-		if r == nil {
+		switch r = e.replicas[request.Group]; {
+		case r == nil:
 			return status.Errorf(codes.NotFound, "group %d does not exist", request.Group)
-		}
-		if r.leadership == nil {
+		case request.AllowsStale:
+		case r.leadership == nil:
 			return router.NotLeaderError(request.Group)
+		default:
+			group = r.leadership.group
 		}
-		group = r.leadership.group
 		return nil
 	})
+	if err == nil && group != nil {
+		err = group.ConfirmLeader(stream.Context())
+	}
 	if err != nil {
 		return err
 	}
-	if err := group.ConfirmLeader(stream.Context()); err != nil {
-		return err
-	}
-	e := group.replica.engine
+	e := r.engine
 	return e.db.runWhileOpen(func() error {
 		return e.exportState(&wire.SnapshotHeader{Group: request.Group}, func(part *wire.SnapshotPart) error {
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -98,7 +99,7 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 		}
 		a.hashes, a.needsLoad = loadRecordHashes(reader), false
 	}
-	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation}
+	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation, SourceStoreId: previous.SourceStoreId}
 	batch := a.db.NewIndexedBatch()
 	defer batch.Close()
 	records, samples := newRecordWriter(batch, prefix), *a.samples.Load()
@@ -111,7 +112,7 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 			state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
 			if entry.GetType() == raftpb.EntryConfChange {
 				_, state.Replicas = decodeConfChange(entry)
-			} else if err := a.applyCommands(records, entry.Data, job.batches[state.Index]); err != nil {
+			} else if err := a.applyCommands(records, entry, job.batches[state.Index]); err != nil {
 				records.close()
 				return fmt.Errorf("group %d has a command at index %d that this binary cannot apply; upgrade it: %w", a.groupID, state.Index, err)
 			}
@@ -130,15 +131,12 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 }
 
 // applyCommands applies the commands of one entry. proposed is nil if another store proposed it.
-func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *commandBatch) error {
+func (a *applier) applyCommands(records kv.ReadWriter, entry *raftpb.Entry, proposed *commandBatch) error {
 	if proposed != nil {
 		proposed.results = make([]any, 0, proposed.commandCount)
 	}
-	for len(data) > 0 {
-		command, size := protowire.ConsumeBytes(data)
-		mustSucceed(protowire.ParseError(size))
-		data = data[size:]
-		result := a.machine.Apply(records, command[:len(command):len(command)])
+	for command := range splitCommands(entry) {
+		result := a.machine.Apply(records, command)
 		if unknown, isUnknown := result.(kv.UnknownCommand); isUnknown {
 			return fmt.Errorf("unknown command: %w", unknown.Cause)
 		}
@@ -147,6 +145,19 @@ func (a *applier) applyCommands(records kv.ReadWriter, data []byte, proposed *co
 		}
 	}
 	return nil
+}
+
+// splitCommands yields the commands of an entry. A change of the configuration has none.
+func splitCommands(entry *raftpb.Entry) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for data := entry.Data; len(data) > 0 && entry.GetType() == raftpb.EntryNormal; {
+			command, size := protowire.ConsumeBytes(data)
+			mustSucceed(protowire.ParseError(size))
+			if data = data[size:]; !yield(command[:len(command):len(command)]) {
+				return
+			}
+		}
+	}
 }
 
 // install atomically switches to a state whose records are already stored, and empties the log.

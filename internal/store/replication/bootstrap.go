@@ -3,13 +3,16 @@ package replication
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/router"
@@ -21,43 +24,56 @@ const (
 	discoveryTimeout     = time.Second
 	discoveryInterval    = 20 * time.Millisecond
 	discoveryLogInterval = 5 * time.Second
-	// callerTimeout is how long a store that lists only itself waits for a call before it bootstraps.
-	// It exceeds the 1.2 s for which a peer's failed connection can back off.
-	callerTimeout = 3 * time.Second
+	// callerRoundCount is the number of discovery intervals for which a store that knows no other store waits
+	// for a call. Counting rounds leaves out the time for which the process was starved.
+	callerRoundCount = 25
+	// maxSoleStartCount bounds ClusterIdentity.SoleStartIds. An older disk is treated as another cluster's.
+	maxSoleStartCount = 1024
 )
 
-// discoverDirectory finds the directory for a store with an empty disk. It adopts the directory of any
-// store that is listed or that calls this one, as every store of its cluster does. It bootstraps the cluster
-// only if it is listed itself and all others answer that they have none, so a wiped store can be started with
-// its original flags.
-func (n *Node) discoverDirectory(ctx context.Context) (*wire.StoreDirectory, error) {
-	config := n.config
-	listed := slices.DeleteFunc(slices.Clone(config.Stores), func(store *wire.Store) bool { return store.Name == config.Endpoint.Name() })
-	isListed := len(listed) < len(config.Stores)
-	startTime, logTime := time.Now(), time.Now()
-	for {
-		others := slices.Clone(listed)
-		for _, caller := range n.callers.Range {
-			if caller := caller.(*wire.Store); !slices.ContainsFunc(listed, func(store *wire.Store) bool { return store.Address == caller.Address }) {
-				others = append(others, caller)
+// discoverDirectory returns the directory with which the store starts. saved is the one on its disk, and has
+// version zero if the disk is empty.
+//
+// The stores of saved are asked by each replica's recovery poll. Any other store that is listed or that calls,
+// as every store of the cluster does, may know a later membership, and must answer here first.
+func (n *Node) discoverDirectory(ctx context.Context, saved *wire.StoreDirectory) (*wire.StoreDirectory, error) {
+	config, name := n.config, n.config.Endpoint.Name()
+	directory, logTime := saved, time.Now()
+	for round := 0; ; round++ {
+		targets := n.listQueryTargets(directory)
+		answers, silentNames := queryDirectories(ctx, config.Endpoint, targets, directory)
+		for _, answer := range answers {
+			if isContinuation(directory, answer) {
+				directory = answer
+			} else if !isSameCluster(directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
+				return nil, newForkError(name, answer.Entries)
 			}
 		}
-		newest, silentNames := queryDirectories(ctx, config.Endpoint, others)
-		if newest != nil {
-			return newest, nil
-		}
-		if isListed && len(silentNames) == 0 && (len(others) > 0 || time.Since(startTime) > callerTimeout) {
-			damagedPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
-			if _, err := config.FileSystem.Stat(damagedPath); err == nil {
+		// An empty disk is safe with any directory, as its replicas have nothing to offer.
+		hasJoined := saved.Version == 0 && directory.Version > 0
+		isTrusted := config.TrustDisk && saved.Version > 0 && round >= callerRoundCount
+		hasEvidence := len(directory.Entries) > 1 || len(targets) > 0 || round >= callerRoundCount
+		switch isConfirmed := hasEvidence && len(silentNames) == 0; {
+		case hasJoined:
+			return directory, nil
+		case directory.Version > 0 && (isConfirmed || isTrusted):
+			return recordSoleStart(directory, name), nil
+		case isConfirmed && slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }):
+			if hasDamagedDatabase(config) {
 				return nil, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
-					"restore a backup, or delete that directory to bootstrap an empty cluster", damagedPath)
+					"restore a backup, or delete that directory to bootstrap an empty cluster", getDamagedPath(config))
 			}
-			return makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), nil
+			return recordSoleStart(makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), name), nil
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
-				"to bootstrap one, all listed stores must run", "silent", silentNames)
+			if saved.Version == 0 {
+				config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
+					"to bootstrap one, all listed stores must run", "silent", silentNames)
+			} else {
+				config.Logger.Warn("--stores lists stores that this store's disk does not know, so the disk may be outdated: start them, "+
+					"or remove them from --stores if they never joined", "silent", silentNames)
+			}
 		}
 		if !clock.Sleep(ctx, discoveryInterval) {
 			return nil, ctx.Err()
@@ -65,8 +81,25 @@ func (n *Node) discoverDirectory(ctx context.Context) (*wire.StoreDirectory, err
 	}
 }
 
-// queryDirectories returns a directory that one of the stores has, or else the stores that did not answer.
-func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store) (found *wire.StoreDirectory, silentNames []string) {
+// listQueryTargets returns the other stores that are listed or have called, unless all are in directory. Those
+// that are in it need not answer, but their directory may account for one that does not.
+func (n *Node) listQueryTargets(directory *wire.StoreDirectory) []*wire.Store {
+	stores := slices.Clone(n.config.Stores)
+	for _, caller := range n.callers.Range {
+		if caller := caller.(*wire.Store); !slices.ContainsFunc(stores, func(store *wire.Store) bool { return store.Address == caller.Address }) {
+			stores = append(stores, caller)
+		}
+	}
+	stores = slices.DeleteFunc(stores, func(store *wire.Store) bool { return store.Name == n.config.Endpoint.Name() })
+	if !slices.ContainsFunc(stores, func(store *wire.Store) bool { return findEntry(directory, getStoreID(store.Name)) == nil }) {
+		return nil
+	}
+	return stores
+}
+
+// queryDirectories returns the directories that stores have, and the names of the stores that neither answered
+// nor are in known. It returns early with a continuation of known.
+func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, known *wire.StoreDirectory) (found []*wire.StoreDirectory, silentNames []string) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	answers := make([]*wire.StoreDirectory, len(stores))
@@ -75,20 +108,81 @@ func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores 
 		queries.Go(func() {
 			conn := endpoint.Conn(store.Address, transport.ClassControl)
 			conn.ResetConnectBackoff()
-			if answers[i], _ = wire.NewStorePeerClient(conn).GetDirectory(ctx, &wire.Empty{}); answers[i].GetVersion() > 0 {
+			if answers[i], _ = wire.NewStorePeerClient(conn).GetDirectory(ctx, &wire.Empty{}); isContinuation(known, answers[i]) {
 				cancel()
 			}
 		})
 	}
 	queries.Wait()
 	for i, answer := range answers {
-		if answer == nil {
+		if answer.GetVersion() > 0 {
+			found = append(found, answer)
+		} else if answer == nil && findEntry(known, getStoreID(stores[i].Name)) == nil {
 			silentNames = append(silentNames, stores[i].Name)
-		} else if answer.Version > found.GetVersion() {
-			found = answer
 		}
 	}
 	return found, silentNames
+}
+
+// isSameCluster reports whether later belongs to the history that includes earlier. Every history includes the
+// empty directory.
+func isSameCluster(earlier, later *wire.StoreDirectory) bool {
+	if earlier.Version == 0 {
+		return true
+	}
+	identity, startIDs := proto.CloneOf(earlier.Identity), earlier.Identity.SoleStartIds
+	if len(earlier.Entries) == 1 && (len(startIDs) == 0 || slices.Contains(later.Identity.SoleStartIds, startIDs[len(startIDs)-1])) {
+		identity.SoleStartIds = later.Identity.SoleStartIds
+	}
+	return proto.Equal(identity, later.Identity)
+}
+
+func isContinuation(earlier, later *wire.StoreDirectory) bool {
+	return later.GetVersion() > earlier.Version && isSameCluster(earlier, later)
+}
+
+// recordSoleStart returns directory with a new identity if the named store is its only one, and else unchanged.
+func recordSoleStart(directory *wire.StoreDirectory, name string) *wire.StoreDirectory {
+	if len(directory.Entries) > 1 || directory.Entries[0].Name != name {
+		return directory
+	}
+	directory = proto.CloneOf(directory)
+	startIDs := append(directory.Identity.SoleStartIds, rand.Uint64())
+	directory.Identity.SoleStartIds = startIDs[max(len(startIDs)-maxSoleStartCount, 0):]
+	return directory
+}
+
+// newForkError describes a store whose data has a history apart from that of the cluster with entries.
+func newForkError(name string, entries []*wire.StoreEntry) error {
+	var others []string
+	for _, entry := range entries {
+		if entry.Name != name && isExpected(entry) {
+			others = append(others, entry.Name+"="+entry.Address)
+		}
+	}
+	return fmt.Errorf("store %s has run as a cluster of its own, but is a member of another, and both keep their data; to rejoin that one, "+
+		"move or empty its data directory, and start it with --stores %s", name, strings.Join(others, ","))
+}
+
+// readDirectory returns the directory on the disk, or one of version zero. A sole store has committed every
+// directory in its log, and may have sent the last one to a new store before saving it.
+func readDirectory(db *database) *wire.StoreDirectory {
+	directory := &wire.StoreDirectory{}
+	if readMessage(db, directoryKey, directory); len(directory.Entries) != 1 {
+		return directory
+	}
+	log := loadStableLog(db, router.DirectoryGroup)
+	entries, err := log.Entries(log.baseIndex+1, log.getLast().index+1, math.MaxUint64)
+	mustSucceed(err)
+	for _, entry := range entries {
+		for command := range splitCommands(entry) {
+			logged := &wire.StoreDirectory{}
+			if mustSucceed(proto.Unmarshal(command, logged)); logged.Version > directory.Version {
+				directory = logged
+			}
+		}
+	}
+	return directory
 }
 
 func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64) *wire.StoreDirectory {

@@ -1,10 +1,21 @@
 package replication
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// maxMissingRecordCount bounds the memory of a comparison. A replica with more missing records is kept.
+const maxMissingRecordCount = 1 << 18
 
 // checksumSamples holds a state's checksum at the last index that is a multiple of 1, 16, 256 and 4096.
 // Replicas apply at different moments, but at any rate of commits they share one of these indexes.
@@ -48,39 +59,198 @@ func haveConflict(a, b []*wire.ChecksumSample) bool {
 	})
 }
 
-// isOutvoted reports whether, at one index, more than half of replicaCount replicas share a checksum that
-// own does not have. Without such a majority nobody knows which state is right, and all are kept.
-func isOutvoted(own []*wire.ChecksumSample, others [][]*wire.ChecksumSample, replicaCount int) bool {
-	for _, sample := range own {
-		counts := map[uint64]int{}
-		for _, samples := range others {
-			if other := findSample(samples, sample.Index); other != nil && other.Total != sample.Total {
-				if counts[other.Total]++; 2*counts[other.Total] > replicaCount {
-					return true
-				}
-			}
+// haveAgreement reports whether two replicas have a checksum at the same index, and no conflict.
+func haveAgreement(a, b []*wire.ChecksumSample) bool {
+	return !haveConflict(a, b) && slices.ContainsFunc(a, func(sample *wire.ChecksumSample) bool { return findSample(b, sample.Index) != nil })
+}
+
+// countSources returns the number of independent states among reports that agree with subject. A copy repeats
+// the defects of its source, so both count as one.
+func countSources(subject *wire.ReplicaReport, reports []*wire.ReplicaReport) int {
+	sourceIDs := map[uint64]bool{}
+	for _, report := range reports {
+		if haveAgreement(subject.GetChecksums(), report.GetChecksums()) {
+			sourceIDs[report.SourceStoreId] = true
 		}
 	}
-	return false
+	return len(sourceIDs)
 }
 
-// discardIfOutvoted discards the state if the other voters, whose samples getChecksums returns, agree on
-// another one. The replica then recovers like an empty one. It reports whether it did.
-func (r *replica) discardIfOutvoted(getChecksums func(storeID uint64) []*wire.ChecksumSample) bool {
-	var others [][]*wire.ChecksumSample
-	for _, id := range subtract(r.recovery.newestReplicas.GetVoters(), []uint64{r.engine.storeID}) {
-		others = append(others, getChecksums(id))
-	}
-	if !isOutvoted(r.listChecksums(), others, max(len(others)+1, replicaCount)) {
-		return false
-	}
-	r.logger.Error("this replica's state differs from that of the others; rebuilding it from them", "index", r.appliedIndex)
-	r.engine.metrics.divergences.Inc()
-	r.discard()
-	return true
+// isOutvoted reports whether more independent states agree with a rival of subject than with subject.
+func isOutvoted(subject *wire.ReplicaReport, reports []*wire.ReplicaReport) bool {
+	return slices.ContainsFunc(reports, func(rival *wire.ReplicaReport) bool {
+		return haveConflict(subject.GetChecksums(), rival.GetChecksums()) && countSources(rival, reports) > countSources(subject, reports)
+	})
 }
 
-// getReportedChecksums returns the samples in the last report of a live store.
+// getReplicaReport returns the last report of a live store's replica, or nil.
+func (r *replica) getReplicaReport(storeID uint64) *wire.ReplicaReport {
+	return findReplicaReport(r.engine.getReport(storeID), r.groupID)
+}
+
 func (r *replica) getReportedChecksums(storeID uint64) []*wire.ChecksumSample {
-	return findReplicaReport(r.engine.getReport(storeID), r.groupID).GetChecksums()
+	return r.getReplicaReport(storeID).GetChecksums()
+}
+
+// isOutvoted reports whether a store's replica is outvoted, and must therefore not lead.
+func (r *replica) isOutvoted(storeID uint64) bool {
+	var reports []*wire.ReplicaReport
+	for _, id := range r.recovery.newestReplicas.GetVoters() {
+		reports = append(reports, r.getReplicaReport(id))
+	}
+	return isOutvoted(r.getReplicaReport(storeID), reports)
+}
+
+// comparison resolves conflicts between the checksums of a group's replicas:
+//
+//   - A replica that is outvoted does not campaign, and as a leader hands over to a rival.
+//   - A leader also hands over to a rival that is not outvoted and has all of its records.
+//   - A follower discards its state if the leader is not outvoted and has all of its records.
+//
+// Votes therefore decide only who leads. No record is discarded that the leader lacks, and the leader of the
+// highest term discards nothing. Any other conflict stays, and listProblems reports it.
+type comparison struct {
+	isRunning bool
+	// nextTicks holds, by rival, the tick before which the records are not compared again.
+	nextTicks map[uint64]int
+	// agreements holds the stores whose checksum was equal the last time that there was a common index.
+	agreements map[uint64]bool
+}
+
+func newComparison() comparison {
+	return comparison{nextTicks: map[uint64]int{}, agreements: map[uint64]bool{}}
+}
+
+func (r *replica) updateAgreements() {
+	own := r.listChecksums()
+	for _, id := range listReplicaIDs(r.replicas) {
+		other := r.getReportedChecksums(id)
+		r.comparison.agreements[id] = haveAgreement(own, other) || r.comparison.agreements[id] && len(own) > 0 && len(other) > 0 && !haveConflict(own, other)
+	}
+}
+
+func (r *replica) resolveConflicts() {
+	e, c := r.engine, &r.comparison
+	r.updateAgreements()
+	for _, id := range subtract(r.replicas.GetVoters(), []uint64{e.storeID}) {
+		isLeaderInvolved := r.leadership != nil || id == r.softState.Lead
+		if !isLeaderInvolved || !haveConflict(r.listChecksums(), r.getReportedChecksums(id)) || r.isOutvoted(id) {
+			continue
+		}
+		if r.leadership != nil && r.isOutvoted(e.storeID) {
+			r.startTransfer(id, "this replica's checksum is outvoted")
+		} else if !c.isRunning && e.tickCount >= c.nextTicks[id] {
+			r.startComparison(e.peers[id])
+		}
+	}
+}
+
+func (r *replica) startComparison(rival *peer) {
+	e, c, term, link := r.engine, &r.comparison, r.getTerm(), rival.link
+	c.isRunning = true
+	e.spawn(func() {
+		isContained, err := r.applier.isContainedIn(link)
+		e.postEvent(func() {
+			r.processReady()
+			c.isRunning, c.nextTicks[rival.id] = false, e.tickCount+repollIntervalTicks
+			switch {
+			case err != nil || r.getTerm() != term:
+				r.logger.Warn("the comparison of records was interrupted", "store", rival.name, "error", err)
+			case !isContained:
+				c.nextTicks[rival.id] = e.tickCount + int(e.config.ScrubInterval/tickInterval)
+				r.logger.Error("this replica has records that another one lacks; keeping both", "store", rival.name)
+			case r.leadership != nil:
+				r.startTransfer(rival.id, "this replica lacks records")
+			case r.softState.Lead == rival.id:
+				r.logger.Error("this replica lacks records and has none that the leader lacks; copying it again", "leader", rival.name)
+				e.metrics.divergences.Inc()
+				r.discard()
+			}
+		})
+	})
+}
+
+// isContainedIn reports whether the replica on link's store has every record of this one.
+//
+// The two states are at different indexes, this one at the lower. A record that the other lacks may have been
+// changed in between, so it counts only if it is still here once this replica has reached the other's index.
+func (a *applier) isContainedIn(link *peerLink) (bool, error) {
+	view, state := a.db.NewSnapshot(), &wire.AppliedState{}
+	defer view.Close()
+	readMessage(view, makeGroupKey(kindApplied, a.groupID), state)
+	ctx, cancel := context.WithCancel(link.ctx)
+	defer cancel()
+	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
+	defer timeout.Stop()
+	stream, err := wire.NewStoreAdminClient(link.getConn(transport.ClassBulk)).ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true})
+	if err != nil {
+		return false, err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return false, err
+	}
+	otherIndex := first.Header.GetState().GetIndex()
+	if otherIndex < state.Index {
+		return false, fmt.Errorf("the other replica is at index %d, before %d", otherIndex, state.Index)
+	}
+	prefix := makeRecordPrefix(a.groupID, state.Generation)
+	missing, err := listMissingRecords(&recordReader{source: view, prefix: prefix}, func() (*wire.SnapshotPart, error) {
+		timeout.Reset(snapshotPartTimeout)
+		return stream.Recv()
+	})
+	if err != nil || len(missing) > maxMissingRecordCount {
+		return false, err
+	}
+	for a.state.Load().Index < otherIndex {
+		if !clock.Sleep(ctx, tickInterval) {
+			return false, ctx.Err()
+		}
+	}
+	current := &recordReader{source: a.db, prefix: prefix}
+	for key, hash := range missing {
+		if value, exists := current.Get([]byte(key)); exists && hashRecord([]byte(key), value) == hash {
+			return false, nil
+		}
+	}
+	if a.state.Load().Generation != state.Generation {
+		return false, errors.New("the state was replaced")
+	}
+	return true, nil
+}
+
+// listMissingRecords returns the records of own that the parts from receive lack. Both are in key order. It stops
+// above maxMissingRecordCount.
+func listMissingRecords(own kv.Reader, receive func() (*wire.SnapshotPart, error)) (missing recordHashes, err error) {
+	missing = recordHashes{}
+	part := &wire.SnapshotPart{}
+	var otherKey, otherValue []byte
+	// advance moves to the next record of the parts, and reports whether there is one.
+	advance := func() bool {
+		for len(part.Records) == 0 {
+			if part.IsLast {
+				return false
+			}
+			if part, err = receive(); err != nil {
+				return false
+			}
+		}
+		otherKey, otherValue, part.Records, err = consumeRecord(part.Records)
+		return err == nil
+	}
+	hasOther := advance()
+	own.Scan(nil, nil, func(key, value []byte) bool {
+		for hasOther && bytes.Compare(otherKey, key) < 0 {
+			hasOther = advance()
+		}
+		if !hasOther || !bytes.Equal(otherKey, key) || !bytes.Equal(otherValue, value) {
+			missing[string(key)] = hashRecord(key, value)
+		}
+		return err == nil && len(missing) <= maxMissingRecordCount
+	})
+	// The sender withholds the last part if its records do not match their checksum.
+	for hasOther && len(missing) <= maxMissingRecordCount {
+		hasOther = advance()
+	}
+	return missing, err
 }

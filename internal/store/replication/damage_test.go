@@ -106,13 +106,17 @@ func TestDamagedStoreIsRebuiltBeforeItLeads(t *testing.T) {
 			c := startFilledCluster(t)
 			disk := c.Disk(1)
 			editFile(t, disk, slices.Max(listFiles(t, disk, damage.pattern)), damage.edit)
+			directory, err := disk.OpenDir(databasePath)
+			require.NoError(t, err)
+			require.NoError(t, directory.Sync()) // A clone lacks unsynced deletions.
+			_, isReplaced, err := replication.DumpDatabase(cloneDisk(disk))
+			require.NoError(t, err)
+			require.True(t, isReplaced)
 			c.Restart(1)
 			c.waitUntilLeadsShard(1)
 			for key := range byte(filledKeyCount) {
 				c.requireAll(key, makeFilledValue(key))
 			}
-			_, err := disk.Stat(replicationtest.DataDirectory + "/raft.corrupt")
-			require.NoError(t, err)
 		})
 	}
 }

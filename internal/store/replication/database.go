@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,9 +21,8 @@ import (
 )
 
 const (
-	databaseName        = "raft"
-	damagedDatabaseName = "raft.corrupt"
-	memTableBytes       = 32 << 20
+	databaseName  = "raft"
+	memTableBytes = 32 << 20
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
 )
@@ -46,30 +44,6 @@ type database struct {
 	clusterVersion atomic.Uint32
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
-}
-
-// openOrReplaceDatabase opens the database. If it is damaged, it keeps the files under another name and
-// starts empty. Such a store can only join its cluster, and never bootstraps one.
-func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error) {
-	db, err := openDatabase(ctx, config)
-	if err == nil || !isDamage(err) {
-		return db, err
-	}
-	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
-	keptPath := config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
-	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", keptPath)
-	if err := errors.Join(config.FileSystem.RemoveAll(keptPath), config.FileSystem.Rename(path, keptPath)); err != nil {
-		return nil, fmt.Errorf("set aside damaged database %s: %w", path, err)
-	}
-	return openDatabase(ctx, config)
-}
-
-// isDamage reports whether an error from opening comes from the files' contents or their absence.
-// Pebble does not mark every parse error as corruption, so this excludes the other causes.
-func isDamage(err error) bool {
-	var errno syscall.Errno
-	isSystemError := errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
-	return !isSystemError && !errors.Is(err, errUnknownFormat) && !errors.Is(err, context.Canceled)
 }
 
 // openDatabase verifies and opens the database, and adds what data of cluster version 1 lacks.

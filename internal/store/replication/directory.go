@@ -122,6 +122,9 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 			e.connectPeer(entry.Name, entry.Address)
 		}
 	}
+	if len(directory.Entries) > 1 && len(e.config.Stores) == 1 && e.config.Stores[0].Name == e.config.Endpoint.Name() {
+		e.config.Logger.Warn("add the other stores to --stores before the next start; without them, this store cannot recognize an old disk while they are down")
+	}
 	e.isJoining = e.isJoining && !isActive(findEntry(directory, e.storeID))
 	e.queueWrite(&logWrite{key: directoryKey, value: mustMarshal(directory)})
 	e.needsAnnouncement = true

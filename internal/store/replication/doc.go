@@ -9,6 +9,20 @@
 // replica first polls its peers (recovery.go). Before that, the store verifies its whole database
 // (verify.go), and replicas keep comparing the checksums of their states (comparison.go).
 //
+// # The rule of evidence
+//
+// No store leads, answers or causes another to discard data on the evidence of its own disk alone, whatever
+// membership that disk remembers. When replicas disagree and nothing proves which is right, all keep their
+// data and the status says so. The rule has four applications:
+//
+//   - A store starts only when every store that its flags list is in its directory or has answered
+//     (bootstrap.go). A start without any other store begins a new cluster identity, so the two
+//     histories of a copied disk reject each other instead of overwriting each other.
+//   - A replica votes only when the other voters have bounded what it may have forgotten (recovery.go).
+//   - A replica whose checksum differs is replaced only by a leader that has every one of its records
+//     (comparison.go).
+//   - A damaged database is deleted only when intact stores hold every group (damaged.go).
+//
 // An I/O error other than a full disk panics, because a state machine cannot be told that a read
 // failed without risking a wrong answer. A full disk blocks writes until there is space again, and the
 // store gives up its leaderships meanwhile.

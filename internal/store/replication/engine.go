@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -46,10 +47,11 @@ type engine struct {
 	peers     map[uint64]*peer
 	report    *wire.StoreReport
 	// isJoining is set from a start with an empty disk until the directory lists the store as active.
-	isJoining         bool
-	needsAnnouncement bool
-	tickCount         int
-	lastTransferTick  int
+	isJoining          bool
+	hasDamagedDatabase bool
+	needsAnnouncement  bool
+	tickCount          int
+	lastTransferTick   int
 	// newWrites go to the writer together at the end of an iteration.
 	newWrites         []*logWrite
 	pendingWriteCount int
@@ -76,6 +78,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		report:              &wire.StoreReport{},
 		lastShutdown:        &wire.ShutdownRecord{},
 		needsAnnouncement:   true,
+		hasDamagedDatabase:  hasDamagedDatabase(n.config),
 	}
 	readMessage(db, shutdownKey, e.lastShutdown)
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
@@ -172,6 +175,7 @@ func (e *engine) tick() {
 		report = e.reconcileGroups()
 		e.report = report
 		e.reconcileDirectory()
+		e.reclaimDamagedDatabase()
 		e.metrics.observeReport(report, e.isDiskStalled())
 	}
 	for _, p := range e.peers {
@@ -184,10 +188,10 @@ func (e *engine) tick() {
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
-	report := &wire.StoreReport{}
+	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase}
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
-			r.discardIfOutvoted(r.getReportedChecksums)
+			r.resolveConflicts()
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
 				Group:             r.groupID,
 				Term:              r.getTerm(),
@@ -196,6 +200,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsFullyReplicated: r.leadership != nil && r.reconcile(),
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),
+				SourceStoreId:     cmp.Or(r.applier.state.Load().SourceStoreId, e.storeID),
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -57,8 +58,7 @@ func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 	}
 	if isAddressed && len(s.node.directory.Load().Entries) == 1 {
 		e.postEvent(func() {
-			e.fail(fmt.Errorf("store %s has bootstrapped a cluster of its own, but store %s counts it as a member of another; to rejoin that one, "+
-				"empty its data directory, and start it with --stores %[2]s=%s", name, hello.Sender.Name, hello.Sender.Address))
+			e.fail(newForkError(name, []*wire.StoreEntry{{Name: hello.Sender.Name, Address: hello.Sender.Address, State: wire.StoreState_STORE_STATE_ACTIVE}}))
 		})
 	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
@@ -88,6 +88,7 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 		}
 	})
 	defer e.postEvent(func() { sender.detach(inbound) })
+	var droppedDirectory *wire.StoreDirectory // A real stream loses no frame without ending.
 	for e.ctx.Err() == nil && !inbound.isSuperseded.Load() {
 		encoded, err := stream.Recv()
 		if err != nil {
@@ -98,8 +99,10 @@ func (s *peerService) Replicate(stream wire.StorePeer_ReplicateServer) error {
 			return status.Errorf(codes.InvalidArgument, "decode frame from store %q: %v", store.GetName(), err)
 		}
 		if e.config.DropFrame != nil && e.config.DropFrame(store.GetName()) {
+			droppedDirectory = cmp.Or(frame.Directory, droppedDirectory)
 			continue
 		}
+		frame.Directory, droppedDirectory = cmp.Or(frame.Directory, droppedDirectory), nil
 		e.postEvent(func() {
 			if sender.inbound == inbound && e.adoptClusterVersion(frame.ClusterVersion) && !sender.isOutdated() {
 				sender.receive(frame)

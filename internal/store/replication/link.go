@@ -57,6 +57,8 @@ type peerLink struct {
 	small, large  *mailbox[outgoing]
 	// sendMutex serializes the use of the stream.
 	sendMutex sync.Mutex
+	// sentDirectory is the last directory on the stream. Guarded by sendMutex.
+	sentDirectory *wire.StoreDirectory
 
 	mutex sync.Mutex
 	// largeAppends holds, by group, the appends that are in large or being sent. Guarded by mutex.
@@ -153,6 +155,7 @@ func (l *peerLink) runStream() error {
 		if err := stream.Send(&wire.PeerFrame{Hello: l.hello}); err != nil {
 			return err
 		}
+		l.sentDirectory = nil
 		l.isConnected.Store(true)
 		senders.Go(func() error { return l.sendLarge(ctx, stream) })
 		return l.sendSmall(ctx, stream)
@@ -184,9 +187,14 @@ func (l *peerLink) sendFrame(stream wire.StorePeer_ReplicateClient, fragment []b
 	}
 	frame := &wire.PeerFrame{Messages: make([]*wire.GroupMessage, 0, len(items)), Fragment: fragment, IsLastFragment: isLast}
 	frame.ClusterVersion = l.engine.db.clusterVersion.Load()
+	// No message overtakes the directory under which it was made, so whoever acknowledges a change of voters
+	// or receives the answer to a poll knows the stores involved.
+	if directory := l.engine.published.Load(); directory != l.sentDirectory {
+		frame.Directory, l.sentDirectory = directory, directory
+	}
 	for _, item := range items {
 		if item.heartbeat != nil {
-			frame.Heartbeat, frame.Directory = item.heartbeat.Heartbeat, item.heartbeat.Directory
+			frame.Heartbeat = item.heartbeat.Heartbeat
 		} else {
 			frame.Messages = append(frame.Messages, item.encode())
 		}

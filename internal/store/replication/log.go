@@ -6,10 +6,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // entryHeaderSize is the stored size of an entry's term and type.
@@ -41,6 +44,8 @@ type stableLog struct {
 	// Entries above evictedIndex are cached.
 	evictedIndex    uint64
 	cachedByteCount int
+	// configurations holds the results of the entries that change the configuration, in log order.
+	configurations []*wire.ReplicaSet
 }
 
 func loadStableLog(db pebble.Reader, groupID uint32) *stableLog {
@@ -52,6 +57,7 @@ func loadStableLog(db pebble.Reader, groupID uint32) *stableLog {
 		} else {
 			l.slots = append(l.slots, logSlot{term: term, size: len(value)})
 			l.byteCount += len(value)
+			l.indexConfiguration(&raftpb.Entry{Index: &index, Type: new(raftpb.EntryType(value[entryHeaderSize-1])), Data: value[entryHeaderSize:]})
 		}
 		if l.evictedIndex = l.getLast().index; index != l.evictedIndex {
 			mustSucceed(fmt.Errorf("log of group %d has index %d, expected %d", groupID, index, l.evictedIndex))
@@ -80,7 +86,14 @@ func writeEntry(batch *pebble.Batch, groupID uint32, entry *raftpb.Entry) {
 
 func (l *stableLog) reset(base position) {
 	l.baseIndex, l.evictedIndex, l.slots = base.index, base.index, []logSlot{{term: base.term}}
-	l.byteCount, l.cachedByteCount = 0, 0
+	l.byteCount, l.cachedByteCount, l.configurations = 0, 0, nil
+}
+
+func (l *stableLog) indexConfiguration(entry *raftpb.Entry) {
+	if entry.GetType() == raftpb.EntryConfChange {
+		_, replicas := decodeConfChange(entry)
+		l.configurations = append(l.configurations, replicas)
+	}
 }
 
 func (l *stableLog) getLast() position {
@@ -96,7 +109,11 @@ func (l *stableLog) append(entries []*raftpb.Entry) {
 	l.release(l.slots[keptCount:])
 	l.slots = l.slots[:keptCount]
 	l.evictedIndex = min(l.evictedIndex, l.getLast().index)
+	l.configurations = slices.DeleteFunc(l.configurations, func(replicas *wire.ReplicaSet) bool {
+		return replicas.Index <= l.baseIndex || replicas.Index >= entries[0].GetIndex()
+	})
 	for _, entry := range entries {
+		l.indexConfiguration(entry)
 		size := entryHeaderSize + len(entry.Data)
 		l.slots = append(l.slots, logSlot{term: entry.GetTerm(), size: size, entry: entry})
 		l.byteCount += size

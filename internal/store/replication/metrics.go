@@ -30,7 +30,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		leaderships:        newCounter("leaderships_total", "Terms in which this store began to lead a group."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because the queue to a peer was full."),
 		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other stores."),
-		divergences:        newCounter("divergences_total", "Replicas discarded because their checksum differed from that of the others."),
+		divergences:        newCounter("divergences_total", "Replicas discarded because they lacked records that the leader has."),
 		commitDuration:     newHistogram("commit_duration_seconds", "Time from the first command of an entry until it is applied."),
 		syncDuration:       newHistogram("sync_duration_seconds", "Time of one synced log write."),
 		ledGroups:          newGauge("led_groups", "Groups that this store leads."),

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -25,7 +26,7 @@ type Node struct {
 	config    Config
 	metrics   *metrics
 	announcer *announcer
-	// directory is nil until the disk is read, and has version zero until the cluster is bootstrapped.
+	// directory is nil until discovery has confirmed the saved one, and has version zero while the disk is empty.
 	directory atomic.Pointer[wire.StoreDirectory]
 	// callers holds, by name, the *wire.Store of each store that has called this one before it ran.
 	callers sync.Map
@@ -90,18 +91,23 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, db.close()) }()
 
-	directory := &wire.StoreDirectory{}
-	isEmpty := !readMessage(db, directoryKey, directory)
-	n.directory.Store(directory)
+	saved := readDirectory(db)
+	isEmpty := saved.Version == 0
 	if isEmpty {
-		if directory, err = n.discoverDirectory(ctx); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()), nil)
-		n.directory.Store(directory)
+		n.directory.Store(saved)
 	}
+	directory, err := n.discoverDirectory(ctx, saved)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	case isEmpty:
+		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()), nil)
+	default:
+		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
+	}
+	n.directory.Store(directory)
 	e := newEngine(ctx, n, db, isEmpty)
 	if n.config.FileSystem == vfs.Default { // A file system in memory gains nothing from spares.
 		e.spawn(func() {

@@ -12,7 +12,8 @@ import (
 const (
 	// forgetPeerTicks is the silence after which a store that is not expected back is disconnected.
 	forgetPeerTicks = 500
-	// redialTicks is the period of connection attempts to a silent store. It is well below callerTimeout.
+	// redialTicks is the period of connection attempts to a silent store. It is well below the time
+	// for which a sole store waits for a call.
 	redialTicks = 5
 )
 
@@ -130,9 +131,6 @@ func (p *peer) tick(report *wire.StoreReport) {
 		IsDirectorySettled: e.isDirectorySettled(),
 		Report:             report,
 	}}
-	if p.isLive() && p.heartbeat.DirectoryVersion < e.directory.Version {
-		frame.Directory = e.directory
-	}
 	p.link.sendHeartbeat(frame)
 }
 

@@ -17,12 +17,17 @@ func (e *engine) listProblems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%s is ignored because its binary supports cluster version %d, and the cluster has version %d. Upgrade it",
 				entry.Name, p.supportedVersion, e.db.clusterVersion.Load()))
 		}
-		problems = append(problems, e.describeWaits(entry.Name, e.getReport(id))...)
+		report := e.getReport(id)
+		problems = append(problems, e.describeWaits(entry.Name, report)...)
+		if report.GetHasDamagedDatabase() {
+			problems = append(problems, fmt.Sprintf("%s keeps its damaged database in %s, because the stores with intact disks may lack some of its records. "+
+				"Start any store that is down; if several were damaged, move the directory off the disk and restart %[1]s", entry.Name, damagedDatabaseName))
+		}
 	}
 	for _, r := range e.orderedReplicas {
 		if names := r.listConflictingStores(); len(names) > 0 {
-			problems = append(problems, fmt.Sprintf("the replicas of group %d on %s have different checksums. One that differs from a majority "+
-				"rebuilds itself; without a majority, stop a store that you distrust and start it with an empty data directory", r.groupID, strings.Join(names, ", ")))
+			problems = append(problems, fmt.Sprintf("the replicas of group %d on %s have different checksums. One that only lacks records rebuilds itself, and the others are kept. "+
+				"To replace one, stop its store, save its data directory, and start it with an empty one", r.groupID, strings.Join(names, ", ")))
 		}
 	}
 	return problems
@@ -53,12 +58,16 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport) (problems 
 
 // listConflictingStores returns the stores whose checksum of the group differs from that of another.
 func (r *replica) listConflictingStores() (names []string) {
-	placement := r.getPlacement()
+	placement := slices.Concat(r.getPlacement(), subtract(r.replicas.GetVoters(), r.getPlacement()))
 	for _, id := range placement {
 		if slices.ContainsFunc(placement, func(other uint64) bool {
 			return haveConflict(r.getReportedChecksums(id), r.getReportedChecksums(other))
 		}) {
-			names = append(names, findEntry(r.engine.directory, id).GetName())
+			name := findEntry(r.engine.directory, id).GetName()
+			if r.isOutvoted(id) {
+				name += " (outvoted)"
+			}
+			names = append(names, name)
 		}
 	}
 	slices.Sort(names)

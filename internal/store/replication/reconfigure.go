@@ -23,12 +23,12 @@ func (r *replica) getPlacement() []uint64 {
 }
 
 // listCurrentReplicas returns the replicas that are healthy, recovered, keeping up with the leader and
-// not known to differ from it.
+// known to have its checksum.
 func (r *replica) listCurrentReplicas() []uint64 {
 	var ids []uint64
 	for id, progress := range r.getProgress() {
 		isKeepingUp := progress.State == tracker.StateReplicate && progress.Match >= r.leadership.checkedCommitIndex
-		if isKeepingUp && !haveConflict(r.listChecksums(), r.getReportedChecksums(id)) && r.engine.isHealthy(id) && (id == r.engine.storeID || r.engine.peers[id].hasRecovered(r.groupID)) {
+		if isKeepingUp && r.engine.isHealthy(id) && (id == r.engine.storeID || r.comparison.agreements[id] && r.engine.peers[id].hasRecovered(r.groupID)) {
 			ids = append(ids, id)
 		}
 	}
@@ -53,9 +53,9 @@ func (r *replica) reconcile() bool {
 		r.proposeChange(raftpb.ConfChangeAddNode, promoted[0])
 	default:
 		for _, id := range subtract(surplus, []uint64{r.engine.storeID}) {
-			// The voters that stay must be able to commit without it.
+			// The voters that stay must be able to commit without it, and it must hold no record that they lack.
 			remaining := subtract(voters, []uint64{id})
-			if len(remaining) >= min(len(placement), len(voters)) && 2*len(subtract(remaining, current)) < len(remaining) {
+			if !haveConflict(r.listChecksums(), r.getReportedChecksums(id)) && len(remaining) >= min(len(placement), len(voters)) && 2*len(subtract(remaining, current)) < len(remaining) {
 				r.proposeChange(raftpb.ConfChangeRemoveNode, id)
 				break
 			}
@@ -82,15 +82,26 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		hasBetterDisk := e.isDiskSlow() && int(target.heartbeat.StalledTicks) <= e.failureTimeoutTicks/4
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
 		isPreferred := rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
-		if isDisplaced || hasBetterDisk || isPreferred {
-			l.transferTarget, l.transferDeadline = id, e.tickCount+e.failureTimeoutTicks
-			e.lastTransferTick = e.tickCount
-			r.logger.Info("transferring leadership", "to", target.name, "is_disk_slow", hasBetterDisk)
-			r.isDirty.Store(true)
-			return true
+		switch {
+		case isDisplaced:
+			r.startTransfer(id, "the group has moved")
+		case hasBetterDisk:
+			r.startTransfer(id, "this store's disk is slow")
+		case isPreferred:
+			r.startTransfer(id, "it is the preferred leader")
 		}
 	}
-	return false
+	return l.transferTarget != raft.None
+}
+
+// startTransfer hands the leadership to targetID, unless a transfer is running.
+func (r *replica) startTransfer(targetID uint64, reason string) {
+	if l, e := r.leadership, r.engine; l.transferTarget == raft.None {
+		l.transferTarget, l.transferDeadline = targetID, e.tickCount+e.failureTimeoutTicks
+		e.lastTransferTick = e.tickCount
+		r.logger.Info("transferring leadership", "to", e.peers[targetID].name, "reason", reason)
+		r.isDirty.Store(true)
+	}
 }
 
 // tickTransfer abandons a transfer that has taken too long.

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -94,7 +93,10 @@ func (r *replica) tickRecovery() {
 // listPollTargets returns the other stores that vote in the group or are about to. Stores that have
 // left the directory count as lost.
 func (r *replica) listPollTargets() []uint64 {
-	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement())
+	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement(), r.listPendingVoters())
+	for _, answer := range r.recovery.answers {
+		ids = append(ids, answer.PendingVoters...)
+	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
 		return id == r.engine.storeID || !isMember(findEntry(r.engine.directory, id))
@@ -102,7 +104,7 @@ func (r *replica) listPollTargets() []uint64 {
 }
 
 func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
-	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas, Checksums: r.listChecksums()}
+	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas, PendingVoters: r.listPendingVoters()}
 }
 
 func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
@@ -158,11 +160,18 @@ func (r *replica) canSkip(silentID uint64) bool {
 
 // hasFourVoters reports whether the group has four voters and the log holds no further change of them.
 func (r *replica) hasFourVoters() bool {
-	if len(r.replicas.GetVoters()) != 4 || r.replicas.Index != r.recovery.newestReplicas.Index || r.pendingInstallCount > 0 {
-		return false
+	return len(r.replicas.GetVoters()) == 4 && r.replicas.Index == r.recovery.newestReplicas.Index && r.pendingInstallCount == 0 && len(r.listPendingVoters()) == 0
+}
+
+// listPendingVoters returns the voters of the configurations that are in the synced log and not applied. One
+// of them may be committed, and its voters may have gone on without this replica.
+func (r *replica) listPendingVoters() (ids []uint64) {
+	for _, replicas := range r.configurations {
+		if replicas.Index > r.appliedIndex {
+			ids = append(ids, replicas.Voters...)
+		}
 	}
-	entries, err := r.Entries(r.appliedIndex+1, r.getLast().index+1, math.MaxUint64)
-	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+	return ids
 }
 
 // evaluateAnswers sets the floor and starts Raft once all answers are present.
@@ -183,8 +192,7 @@ func (r *replica) evaluateAnswers() {
 		}
 	}
 	r.recovery.floor = floor
-	getChecksums := func(id uint64) []*wire.ChecksumSample { return r.recovery.answers[id].GetChecksums() }
-	if r.raw != nil || r.pendingApplyCount > 0 || r.discardIfOutvoted(getChecksums) {
+	if r.raw != nil || r.pendingApplyCount > 0 {
 		return
 	}
 	// A vote for itself, without a campaign, is a vote that nobody can use.
@@ -202,7 +210,7 @@ func (r *replica) filterForRecovery(message *raftpb.Message) bool {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return r.recovery.isCaughtUp(position{message.GetLogTerm(), message.GetIndex()})
 	case raftpb.MsgTimeoutNow:
-		return r.isRecovered()
+		return r.isRecovered() && !r.isOutvoted(r.engine.storeID)
 	case raftpb.MsgHeartbeat:
 		// Only a log that ends in the leader's term is known to be a prefix of the leader's log.
 		if r.last.term == message.GetTerm() {

@@ -53,6 +53,7 @@ type replica struct {
 
 	recovery   recovery
 	election   election
+	comparison comparison
 	leadership *leadership
 	// leadDone is closed when the last call of Lead has returned.
 	leadDone chan struct{}
@@ -65,6 +66,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 		applier:      newApplier(e.db, groupID, machine),
 		logger:       e.config.Logger.With("group", groupID),
 		hardState:    &raftpb.HardState{},
+		comparison:   newComparison(),
 		emptyAppends: map[uint64]*raftpb.Message{},
 	}
 	readMessage(e.db, makeGroupKey(kindHardState, groupID), r.hardState)

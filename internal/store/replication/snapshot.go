@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (e *engine) exportState(header *wire.SnapshotHeader, send func(*wire.Snapsh
 		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
 	}
 	// The receiver computes its own checksum. One of cluster version 1 would save this one without updating it.
-	header.State = &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas}
+	header.State = &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
 	header.ClusterVersion = e.db.clusterVersion.Load()
 	if err := send(&wire.SnapshotPart{Header: header}); err != nil {
 		return err
@@ -76,16 +77,25 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 	writer := newRecordWriter(batch, makeRecordPrefix(header.Group, header.State.Generation))
 	writer.checksum = decodeChecksum(header.State.Checksum)
 	for len(records) > 0 {
-		key, keySize := protowire.ConsumeBytes(records)
-		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 {
-			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
+		key, value, remaining, err := consumeRecord(records)
+		if err != nil {
+			return err
 		}
 		writer.insert(key, value)
-		records = records[keySize+valueSize:]
+		records = remaining
 	}
 	header.State.Checksum = writer.checksum.encode()
 	return batch.Commit(pebble.NoSync)
+}
+
+// consumeRecord splits the first record off the records of a wire.SnapshotPart.
+func consumeRecord(records []byte) (key, value, remaining []byte, err error) {
+	key, keySize := protowire.ConsumeBytes(records)
+	value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
+	if keySize < 0 || valueSize < 0 {
+		return nil, nil, nil, fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
+	}
+	return key, value, records[keySize+valueSize:], nil
 }
 
 // startSnapshotTransfer sends the state to a follower in the background, and tells Raft the outcome.

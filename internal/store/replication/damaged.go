@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const damagedDatabaseName = "raft.corrupt"
+
+func getDamagedPath(config Config) string {
+	return config.FileSystem.PathJoin(config.DataDirectory, damagedDatabaseName)
+}
+
+func hasDamagedDatabase(config Config) bool {
+	_, err := config.FileSystem.Stat(getDamagedPath(config))
+	return err == nil
+}
+
+// openOrReplaceDatabase opens the database. If it is damaged, it keeps the files under another name and
+// starts empty. Such a store can only join its cluster, and never bootstraps one.
+func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error) {
+	db, err := openDatabase(ctx, config)
+	if err == nil || !isDamage(err) {
+		return db, err
+	}
+	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
+	keptPath := getDamagedPath(config)
+	if hasDamagedDatabase(config) {
+		keptPath = config.FileSystem.PathJoin(keptPath, fmt.Sprint(databaseName, "-", time.Now().UnixNano()))
+	}
+	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", keptPath)
+	if err := config.FileSystem.Rename(path, keptPath); err != nil {
+		return nil, fmt.Errorf("set aside damaged database %s: %w", path, err)
+	}
+	return openDatabase(ctx, config)
+}
+
+// isDamage reports whether an error from opening comes from the files' contents or their absence.
+// Pebble does not mark every parse error as corruption, so this excludes the other causes.
+func isDamage(err error) bool {
+	var errno syscall.Errno
+	isSystemError := errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
+	return !isSystemError && !errors.Is(err, errUnknownFormat) && !errors.Is(err, context.Canceled)
+}
+
+// reclaimDamagedDatabase deletes the damaged database once it is redundant, which is normally before the first
+// snapshot has arrived. A rebuild therefore needs no more space than the store had.
+func (e *engine) reclaimDamagedDatabase() {
+	if !e.hasDamagedDatabase || slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool { return !r.isIntactElsewhere() }) {
+		return
+	}
+	e.hasDamagedDatabase = false
+	e.spawn(func() {
+		err := e.config.FileSystem.RemoveAll(getDamagedPath(e.config))
+		e.config.Logger.Info("deleted the damaged database, because intact stores hold every group", "error", err)
+	})
+}
+
+// isIntactElsewhere reports whether every quorum of the group includes a recovered replica on an undamaged store,
+// and those replicas do not conflict.
+func (r *replica) isIntactElsewhere() bool {
+	intactCount, placement := 0, r.getPlacement()
+	for _, id := range placement {
+		if !r.engine.getReport(id).GetHasDamagedDatabase() && r.getReplicaReport(id).GetIsRecovered() {
+			intactCount++
+		}
+	}
+	return 2*intactCount >= len(placement) && len(r.listConflictingStores()) == 0
+}
