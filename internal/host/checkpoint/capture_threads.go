@@ -40,11 +40,10 @@ func (c *capture) runUntil(isDone func() bool, timeout time.Duration) error {
 // resumeThreads undoes stopThreads. No system call fails with EINTR because of the stop.
 func (c *capture) resumeThreads() error {
 	for _, thread := range c.threads {
-		registers, err := thread.GetRegisters()
+		registers, err := c.mask.tracer.GetRewoundRegisters(thread)
 		if err != nil {
 			return err
 		}
-		rewindSyscall(&registers)
 		if err := errors.Join(thread.SetRegisters(registers), thread.Continue(0)); err != nil {
 			return err
 		}
@@ -146,10 +145,9 @@ func (c *capture) captureThreads() (err error) {
 }
 
 func (c *capture) captureRegisters(thread *tracee.Thread) (state Thread, err error) {
-	if state.Registers, err = thread.GetRegisters(); err != nil {
+	if state.Registers, err = c.mask.tracer.GetRewoundRegisters(thread); err != nil {
 		return Thread{}, err
 	}
-	rewindSyscall(&state.Registers)
 	// The thread is about to make a system call if the stop interrupted one, now or in resumeThreads.
 	var code [2]byte
 	if c.readValue(state.Registers.Rip, &code) == nil && bytes.Equal(code[:], syscallInstruction) && state.Registers.Rcx == state.Registers.Rip+2 {
@@ -167,35 +165,6 @@ func (c *capture) captureRegisters(thread *tracee.Thread) (state Thread, err err
 	}
 	state.FloatingPoint, state.VectorState = splitXSave(xsave)
 	return state, nil
-}
-
-// The kernel's internal results of an interrupted system call.
-const (
-	errRestartSys          = 512
-	errRestartNoInterrupt  = 513
-	errRestartNoHandler    = 514
-	errRestartRestartBlock = 516
-)
-
-// rewindSyscall makes a thread repeat the system call that the stop interrupted.
-func rewindSyscall(registers *unix.PtraceRegs) {
-	number := registers.Orig_rax
-	registers.Orig_rax = tracee.NoSyscall
-	if int64(number) < 0 {
-		return
-	}
-	switch -registers.Rax {
-	case uint64(unix.EINTR):
-		// The kernel does not restart these after a stop, though no handler ran.
-		if !slices.Contains([]uint64{unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT}, number) {
-			return
-		}
-	case errRestartSys, errRestartNoInterrupt, errRestartNoHandler, errRestartRestartBlock:
-	default:
-		return
-	}
-	registers.Rax = number
-	registers.Rip -= uint64(len(syscallInstruction))
 }
 
 func (c *capture) captureKernelState(thread *tracee.Thread, state *Thread) error {

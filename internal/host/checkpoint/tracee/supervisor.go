@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -48,9 +50,10 @@ type Supervisor struct {
 	mu           sync.Mutex
 	tracer       *tracerThread // nil until Run
 	shouldFreeze bool
+	// Only the tracer's thread changes threads, so it reads it without mu.
+	threads map[int]*supervisedThread
 
 	// Only the tracer's thread uses the fields below.
-	threads      map[int]*supervisedThread
 	isFrozen     bool
 	heldStops    []Stop
 	heldRequests []func()
@@ -99,6 +102,13 @@ func (s *Supervisor) SetFrozen(isFrozen bool) {
 		s.tracer.enqueueCall(func() { s.setFrozen(isFrozen) })
 	}
 	s.shouldFreeze = isFrozen
+}
+
+// ListThreadIDs returns the traced threads.
+func (s *Supervisor) ListThreadIDs() []int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.threads))
 }
 
 // Trace passes function the running thread tid, at a time when the threads are not frozen. function must
@@ -188,13 +198,17 @@ func (s *Supervisor) finish() {
 }
 
 func (s *Supervisor) addThread(tid int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.threads[tid], s.tracer.byThreadID[tid] = &supervisedThread{}, s
 }
 
 func (s *Supervisor) removeThread(tid int) {
 	if state := s.threads[tid]; state != nil {
 		state.abortRequest()
+		s.mu.Lock()
 		delete(s.threads, tid)
+		s.mu.Unlock()
 		delete(s.tracer.byThreadID, tid)
 	}
 }
@@ -267,8 +281,17 @@ func (s *Supervisor) resume(stop Stop) {
 	if !stop.isSignalDelivery() {
 		stop.Signal = 0
 	}
-	if state.transfer = startTransfer(stop); state.transfer == nil {
-		_ = stop.Thread.DeliverSignal(stop.Signal)
+	registers, err := stop.Thread.GetRegisters()
+	switch {
+	case err != nil:
+	case stop.Signal != 0 && hasEpollTimeout(registers) && !isRestartedEpollWait(registers):
+		// A restart would repeat the part of the timeout that has passed, and so delay a running
+		// handler's timers. An event loop computes the rest exactly after EINTR.
+		_ = stop.Thread.Continue(stop.Signal)
+	default:
+		if state.transfer = startTransfer(stop, registers); state.transfer == nil {
+			_ = stop.Thread.restartCall(registers, stop.Signal, stop.reportedAt)
+		}
 	}
 }
 

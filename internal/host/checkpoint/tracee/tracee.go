@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const SyscallStopSignal = unix.SIGTRAP | 0x80
 type Tracer struct {
 	childPID int
 	deferred []Stop // reported while waiting for another thread
+	// restartBlocks holds each thread's registers at its last result of restartFromBlock.
+	restartBlocks map[int]unix.PtraceRegs
 }
 
 // Stop describes why a thread is in a ptrace stop.
@@ -30,6 +33,8 @@ type Stop struct {
 	Thread *Thread
 	Signal syscall.Signal
 	Event  int // a PTRACE_EVENT constant, or 0
+
+	reportedAt time.Time
 }
 
 func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != SyscallStopSignal }
@@ -37,7 +42,7 @@ func (s Stop) isSignalDelivery() bool { return s.Event == 0 && s.Signal != Sysca
 // Trace calls function with a Tracer, and then detaches from
 // every thread. It never reaps childPID, whose status belongs to its parent.
 func Trace(childPID int, function func(*Tracer) error) error {
-	return osthread.RunDisposable(func() error { return function(&Tracer{childPID: childPID}) })
+	return osthread.RunDisposable(func() error { return function(&Tracer{childPID: childPID, restartBlocks: map[int]unix.PtraceRegs{}}) })
 }
 
 // Seize attaches to the thread tid, with PTRACE_O options, and leaves it running.
@@ -99,6 +104,7 @@ func (t *Tracer) wait(options int) (stop Stop, hasExited bool, err error) {
 		case info.code == codeTrapped:
 			if stop, isStopped := consumeStop(tid); isStopped {
 				stop.Thread.waitForStop = t.waitForStop
+				t.recordRestartBlock(stop.Thread)
 				return stop, false, nil
 			}
 		case tid == t.childPID:

@@ -26,10 +26,9 @@ type transfer struct {
 }
 
 // startTransfer resumes the thread, unless it returns nil. stop.Signal is the signal to deliver, or 0.
-func startTransfer(stop Stop) *transfer {
+func startTransfer(stop Stop, saved unix.PtraceRegs) *transfer {
 	thread := stop.Thread
-	saved, err := thread.GetRegisters()
-	if err != nil || int64(saved.Rax) <= 0 || stop.Signal == unix.SIGPIPE {
+	if int64(saved.Rax) <= 0 || stop.Signal == unix.SIGPIPE {
 		return nil
 	}
 	r, flags := saved, uint64(0)
