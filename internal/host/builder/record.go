@@ -149,7 +149,10 @@ func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *image
 		process.Kill()
 		<-process.Done()
 	}()
-	if err := process.WaitIdle(ctx, b.getFunctionTimeout(), volume.StallTime); err != nil {
+	meter := volume.StartStallMeter(process)
+	err = process.WaitIdle(ctx, b.getFunctionTimeout(), meter.GetTotal)
+	meter.Stop()
+	if err != nil {
 		return fmt.Errorf("restore the new snapshot: %w", err)
 	}
 	return use(process)
@@ -157,12 +160,14 @@ func (b *build) useCopy(ctx context.Context, image *sandbox.Image, volume *image
 
 // runWarmup only reports a handler's error, because a handler that fails still shows which pages it needs.
 func (b *build) runWarmup(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.Volume, index int) error {
+	meter := volume.StartStallMeter(process)
+	defer meter.Stop()
 	result, err := process.Invoke(ctx, runtimeapi.Invocation{
 		ID:          fmt.Sprintf("warmup-%x-%d", b.version.Manifest[:8], index+1),
 		Event:       b.spec.WarmupEvents[index],
 		FunctionARN: runtimeapi.FormatFunctionARN(b.spec.Function),
 		Timeout:     b.getFunctionTimeout(),
-		StallTime:   volume.StallTime,
+		StallTime:   meter.GetTotal,
 	})
 	if err != nil {
 		return fmt.Errorf("run warm-up event %d: %w", index+1, err)

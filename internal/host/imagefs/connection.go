@@ -19,8 +19,6 @@ const (
 	// messageBufferSize is the kernel's minimum, and holds a reply of one page.
 	messageBufferSize = 8192
 	maxIdleWorkers    = 8
-	opcodeRead        = 15
-	opcodeInterrupt   = 36
 	outHeaderSize     = 16
 	// The watchdog replaces a reader that it finds in the same request twice.
 	watchdogInterval = 10 * time.Millisecond
@@ -33,12 +31,11 @@ const (
 // request is waiting, because waking a second worker costs more than such a request. Otherwise it first
 // promotes another worker.
 type connection struct {
-	device   *os.File
-	protocol *fuse.ProtocolServer
-	// isLocal predicts that a read of one page will not wait for the network.
-	isLocal func(inode uint64, offset int64) bool
-	logger  *slog.Logger
-	workers sync.WaitGroup
+	device     *os.File
+	protocol   *fuse.ProtocolServer
+	fileSystem *FileSystem
+	logger     *slog.Logger
+	workers    sync.WaitGroup
 	// promotions is received from by idleCount workers, until closed is closed.
 	promotions, closed chan struct{}
 	idleCount          atomic.Int32
@@ -49,12 +46,12 @@ type connection struct {
 }
 
 // startConnection takes ownership of device, which must be mounted and non-blocking.
-func startConnection(device int, fileSystem fuse.RawFileSystem, isLocal func(uint64, int64) bool, logger *slog.Logger) *connection {
+func startConnection(device int, fileSystem *FileSystem, logger *slog.Logger) *connection {
 	c := &connection{
-		device: os.NewFile(uintptr(device), devicePath), isLocal: isLocal, logger: logger,
+		device: os.NewFile(uintptr(device), devicePath), fileSystem: fileSystem, logger: logger,
 		promotions: make(chan struct{}), closed: make(chan struct{}),
 	}
-	c.protocol = fuse.NewProtocolServer(fileSystem, &fuse.MountOptions{
+	c.protocol = fuse.NewProtocolServer(newServer(fileSystem), &fuse.MountOptions{
 		MaxWrite: manifest.PageSize,
 		// Less than one page turns kernel readahead off.
 		MaxReadAhead: 1,
@@ -113,7 +110,7 @@ func (c *connection) serveAsReader(buffer, reply []byte) (isOpen bool) {
 			c.handleRequest(request, reply)
 			return true
 		}
-		id := binary.LittleEndian.Uint64(request[8:])
+		id := request.getID()
 		c.inlineID.Store(id)
 		if !c.isWatched.Swap(true) {
 			c.workers.Go(c.watchReader)
@@ -126,7 +123,7 @@ func (c *connection) serveAsReader(buffer, reply []byte) (isOpen bool) {
 }
 
 // readRequest returns os.ErrClosed once the device is closed or unmounted.
-func (c *connection) readRequest(buffer []byte) (request []byte, wasQueued bool, err error) {
+func (c *connection) readRequest(buffer []byte) (_ request, wasQueued bool, err error) {
 	length, tryCount := 0, 0
 	raw, _ := c.device.SyscallConn() // fails only for a nil file
 	pollErr := raw.Read(func(descriptor uintptr) bool {
@@ -140,10 +137,8 @@ func (c *connection) readRequest(buffer []byte) (request []byte, wasQueued bool,
 	return buffer[:max(0, length)], tryCount == 1, err
 }
 
-func (c *connection) mayWait(request []byte) bool {
-	// The offsets are those of fuse_in_header's opcode and nodeid, and of fuse_read_in's offset.
-	return binary.LittleEndian.Uint32(request[4:]) == opcodeRead &&
-		!c.isLocal(binary.LittleEndian.Uint64(request[16:]), int64(binary.LittleEndian.Uint64(request[48:])))
+func (c *connection) mayWait(r request) bool {
+	return r.getOpcode() == opcodeRead && !c.fileSystem.isLocal(r.getInode(), r.getReadOffset())
 }
 
 // watchReader covers a wrong prediction, such as a slow disk or a chunk that has just been evicted. It
@@ -164,22 +159,32 @@ func (c *connection) watchReader() {
 	}
 }
 
-func (c *connection) handleRequest(request, reply []byte) {
-	// A signal that made a fault fail would become SIGBUS in the sandbox. An interrupt needs no reply.
-	if binary.LittleEndian.Uint32(request[4:]) == opcodeInterrupt {
+func (c *connection) handleRequest(r request, reply []byte) {
+	switch r.getOpcode() {
+	case opcodeInit:
+		// A signal that made a fault fail would become SIGBUS in the sandbox. After this answer to an interrupt of
+		// any request, the kernel sends no interrupt, and its waits for a reply are uninterruptible, as StallMeter expects.
+		const interruptBit = 1
+		_, _ = c.device.Write(reply[:encodeNotImplemented(reply, r.getID()|interruptBit)])
+	case opcodeInterrupt:
 		return
 	}
-	length, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	defer c.fileSystem.beginRequest(r)()
+	length, status := c.protocol.HandleRequest([][]byte{r}, [][]byte{reply})
 	if !status.Ok() {
 		// go-fuse writes no reply if it could exceed the buffer, which holds every reply of an implemented
 		// operation. Without a reply, the caller could not even be killed.
-		header := fuse.OutHeader{Length: outHeaderSize, Status: -int32(unix.ENOSYS), Unique: binary.LittleEndian.Uint64(request[8:])}
-		length, _ = binary.Encode(reply, binary.LittleEndian, header)
+		length = encodeNotImplemented(reply, r.getID())
 	}
 	if length > 0 {
 		// The write fails only if the request no longer exists.
 		_, _ = c.device.Write(reply[:length])
 	}
+}
+
+func encodeNotImplemented(reply []byte, requestID uint64) (length int) {
+	length, _ = binary.Encode(reply, binary.LittleEndian, fuse.OutHeader{Length: outHeaderSize, Status: -int32(unix.ENOSYS), Unique: requestID})
+	return length
 }
 
 // close waits for the requests in progress.

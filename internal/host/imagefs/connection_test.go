@@ -12,11 +12,11 @@ import (
 )
 
 func TestEveryRequestGetsAReply(t *testing.T) {
-	const opcodeForget, opcodeInit, opcodeNotifyReply, opcodeBatchForget = 2, 26, 41, 42
+	const opcodeForget, opcodeNotifyReply, opcodeBatchForget = 2, 41, 42
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK, 0)
 	require.NoError(t, err)
 	defer unix.Close(descriptors[1])
-	c := startConnection(descriptors[0], newServer(&FileSystem{metrics: newMetrics(nil)}), nil, slog.New(slog.DiscardHandler))
+	c := startConnection(descriptors[0], &FileSystem{metrics: newMetrics(nil)}, slog.New(slog.DiscardHandler))
 	defer c.close()
 	hasReply := func(opcode uint32) bool {
 		return !slices.Contains([]uint32{opcodeForget, opcodeInit, opcodeNotifyReply, opcodeBatchForget, opcodeInterrupt}, opcode)

@@ -84,7 +84,7 @@ func Mount(config Config) (*FileSystem, error) {
 		return nil, err
 	}
 	f.device = device
-	f.connection = startConnection(device, newServer(f), f.isLocal, f.logger)
+	f.connection = startConnection(device, f, f.logger)
 	if f.notifier, err = startNotifier(device); err != nil {
 		return nil, errors.Join(err, unmount(directory), f.connection.close())
 	}

@@ -125,7 +125,7 @@ func (r *installRequest) storeMissingPages(buffer, states []byte) (err error) {
 		}
 		if end > start && err == nil {
 			offset := start * manifest.PageSize
-			err = installerDevice.storePages(r.inode, r.offset+int64(offset), data[offset:min(end*manifest.PageSize, r.length)])
+			err = installerDevice.storePages(r.path, r.inode, r.offset+int64(offset), data[offset:min(end*manifest.PageSize, r.length)])
 		}
 		start = end
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/osthread"
 )
 
@@ -141,9 +142,39 @@ func (n *notifier) stop() {
 	n.threads.Wait()
 }
 
-// storePages puts data in the page cache. It returns ENOENT if the kernel does not have the inode.
-func (d notifyDevice) storePages(inode uint64, offset int64, data []byte) error {
-	return d.writeNotification(fuse.NOTIFY_STORE_CACHE, data, inode, uint64(offset), uint64(len(data)))
+// storePages puts data, which begins at a page boundary of the file at path, in the page cache.
+//
+// It notifies the kernel of whole pages only. Without the fix for CVE-2024-44947, the kernel would leave stale
+// memory in the rest of a file's last page, and padding would extend the file. It reads that page instead.
+func (d notifyDevice) storePages(path string, inode uint64, offset int64, data []byte) (err error) {
+	whole := data[:len(data)-len(data)%manifest.PageSize]
+	store := func() error {
+		return d.writeNotification(fuse.NOTIFY_STORE_CACHE, whole, inode, uint64(offset), uint64(len(whole)))
+	}
+	if len(whole) > 0 {
+		if err = store(); errors.Is(err, unix.ENOENT) {
+			// Only a lookup creates the kernel's inode.
+			_ = unix.Lstat(path, new(unix.Stat_t))
+			err = store()
+		}
+	}
+	if len(whole) < len(data) && err == nil {
+		err = prefetchPage(path, offset+int64(len(whole)))
+	}
+	return err
+}
+
+// prefetchFlag tells the server that a read is not a fault. A sandbox does not own its files, so it cannot set it.
+const prefetchFlag = unix.O_NOATIME
+
+func prefetchPage(path string, offset int64) error {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|prefetchFlag, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	_, err = unix.Pread(descriptor, make([]byte, 1), offset)
+	return err
 }
 
 func (d notifyDevice) invalidateEntry(parentInode uint64, name string) error {

@@ -1,7 +1,6 @@
 package imagefs
 
 import (
-	"errors"
 	"iter"
 	"path/filepath"
 	"unsafe"
@@ -49,11 +48,7 @@ func (v *Volume) storeNeighbours(device notifyDevice, page manifest.Page, data [
 // page that is not there is served by a fault.
 func (v *Volume) storeRun(device notifyDevice, first manifest.Page, data []byte) (pageCount int) {
 	data = data[:v.clipLength(first, len(data))]
-	if len(data) > 0 && errors.Is(device.storePages(v.getInode(first.Node), first.Offset(), data), unix.ENOENT) {
-		// Only a lookup creates the kernel's inode.
-		_ = unix.Lstat(v.getFilePath(first.Node), new(unix.Stat_t))
-		_ = device.storePages(v.getInode(first.Node), first.Offset(), data)
-	}
+	_ = device.storePages(v.getFilePath(first.Node), v.getInode(first.Node), first.Offset(), data)
 	return countPages(len(data))
 }
 

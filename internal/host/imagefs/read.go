@@ -3,15 +3,16 @@ package imagefs
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
 // serveFault answers a read by the kernel.
 func (v *Volume) serveFault(id manifest.NodeID, buffer []byte, offset int64) (int, error) {
-	start := v.stall.begin()
+	start := time.Now()
 	byteCount, err := v.readFile(id, buffer, offset, true)
-	v.fileSystem.metrics.faultSeconds.Observe(v.stall.end().Sub(start).Seconds())
+	v.fileSystem.metrics.faultSeconds.Observe(time.Since(start).Seconds())
 	if err != nil {
 		v.fileSystem.metrics.readErrors.Inc()
 		v.config.OnReadError(err)

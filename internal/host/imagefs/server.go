@@ -32,13 +32,7 @@ func getSerialNumber(id manifest.NodeID) uint64 { return uint64(id) + fuse.FUSE_
 // resolveInode counts a request and returns a nil volume if the inode's volume is closed.
 func (s *server) resolveInode(inode uint64) (*Volume, manifest.NodeID) {
 	s.fileSystem.metrics.requests.Inc()
-	volume := s.fileSystem.findVolume(inode)
-	if volume != nil {
-		// A request for a name or attributes is answered at once, but its round trip is a stall too.
-		volume.stall.begin()
-		volume.stall.end()
-	}
-	return volume, manifest.NodeID(inode)
+	return s.fileSystem.findVolume(inode), manifest.NodeID(inode)
 }
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -138,7 +132,13 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.R
 	if volume == nil {
 		return nil, fuse.EIO
 	}
-	byteCount, err := volume.serveFault(id, buffer[:in.Size], int64(in.Offset))
+	var byteCount int
+	var err error
+	if in.Flags&prefetchFlag != 0 {
+		byteCount, err = volume.readFile(id, buffer[:in.Size], int64(in.Offset), false)
+	} else {
+		byteCount, err = volume.serveFault(id, buffer[:in.Size], int64(in.Offset))
+	}
 	if err != nil {
 		return nil, fuse.EIO
 	}

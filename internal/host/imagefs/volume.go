@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
@@ -49,7 +48,7 @@ type Volume struct {
 	source   *prefetchSource
 	manifest *manifest.Manifest
 	blocks   blockCache
-	stall    stallClock
+	stalls   stallAccounts
 	// prefetchTable calls startTablePrefetch once.
 	prefetchTable func()
 
@@ -112,9 +111,6 @@ func (v *Volume) Directory() string { return filepath.Join(v.fileSystem.director
 
 // Manifest returns the volume's manifest.
 func (v *Volume) Manifest() *manifest.Manifest { return v.manifest }
-
-// StallTime returns the total time for which at least one reader may have been waiting for the server.
-func (v *Volume) StallTime() time.Duration { return v.stall.getTotal() }
 
 // WaitStartable blocks until the first few megabytes of the working sets are in the page cache.
 // A process that started earlier would fault on them one at a time.

@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// minTimeoutExtension keeps a timer from spinning during a long stall.
-const minTimeoutExtension = 10 * time.Millisecond
+// A stall time may be sampled, so it is read stallSampleCount times in each timeout, but at most once in minStallInterval.
+const (
+	stallSampleCount = 100
+	minStallInterval = 10 * time.Millisecond
+)
 
 // startTimeout calls expire once timeout has passed, not counting the growth
 // of stallTime (which may be nil), unless stop is called first.
@@ -15,19 +18,20 @@ func startTimeout(timeout time.Duration, stallTime func() time.Duration, expire 
 		stallTime = func() time.Duration { return 0 }
 	}
 	startedAt, initialStall := time.Now(), stallTime()
+	interval := max(timeout/stallSampleCount, minStallInterval)
 
 	var mu sync.Mutex // guards timer, which is nil once stopped
 	var timer *time.Timer
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(timeout, func() {
+	timer = time.AfterFunc(min(timeout, interval), func() {
 		remaining := timeout - time.Since(startedAt) + stallTime() - initialStall
 		mu.Lock()
 		defer mu.Unlock()
 		switch {
 		case timer == nil:
 		case remaining > 0:
-			timer.Reset(max(remaining, minTimeoutExtension))
+			timer.Reset(min(max(remaining, minStallInterval), interval))
 		default:
 			expire()
 		}

@@ -185,6 +185,17 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	return result, err
 }
 
+// HostUserID returns the user that runs the sandbox's processes, and no others.
+func (s *Sandbox) HostUserID() uint32 { return s.process.HostUserID }
+
+// ListThreadIDs returns the threads of a restored copy and its subprocesses.
+func (s *Sandbox) ListThreadIDs() []int {
+	if ids := s.supervisor.ListThreadIDs(); len(ids) > 0 {
+		return ids
+	}
+	return []int{s.process.PID} // the restore program has not finished
+}
+
 // Kill ends the sandbox and does not wait. An invocation in progress returns an error.
 func (s *Sandbox) Kill() { s.fail(errKilled) }
 

@@ -2,8 +2,10 @@ package versions
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 )
@@ -15,6 +17,11 @@ type Sandbox struct {
 	isUsed bool
 	// launchTime is the duration of the restore, from the time that the version was open.
 	launchTime time.Duration
+
+	stallMutex sync.Mutex
+	// meter measures the invocation in progress, and earlierStall is the total of the others.
+	meter        *imagefs.StallMeter
+	earlierStall time.Duration
 }
 
 // Invoke runs one invocation. Calls must not overlap.
@@ -24,6 +31,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		defer s.enterStartQueue(&invocation)()
 	}
 	s.isUsed = true
+	s.replaceMeter(s.entry.volume.StartStallMeter(s.Sandbox))
+	defer s.replaceMeter(nil)
 	return s.Sandbox.Invoke(ctx, invocation)
 }
 
@@ -42,8 +51,24 @@ func (s *Sandbox) enterStartQueue(invocation *runtimeapi.Invocation) (leave func
 	return leave
 }
 
-// StallTime returns the total time for which any copy of the version has been waiting for a page.
-func (s *Sandbox) StallTime() time.Duration { return s.entry.volume.StallTime() }
+func (s *Sandbox) replaceMeter(meter *imagefs.StallMeter) {
+	s.stallMutex.Lock()
+	defer s.stallMutex.Unlock()
+	if s.meter != nil {
+		s.earlierStall += s.meter.Stop()
+	}
+	s.meter = meter
+}
+
+// StallTime returns the total time that the sandbox's invocations have lost to paging.
+func (s *Sandbox) StallTime() time.Duration {
+	s.stallMutex.Lock()
+	defer s.stallMutex.Unlock()
+	if s.meter == nil {
+		return s.earlierStall
+	}
+	return s.earlierStall + s.meter.GetTotal()
+}
 
 // WaitExit blocks until the process is dead. It must be called exactly once.
 func (s *Sandbox) WaitExit() {
