@@ -513,3 +513,4 @@ components:
               busy_count: {type: integer}
               idle_count: {type: integer}
               has_session: {type: boolean, description: A scheduler has reported this host's counts.}
+              fault: {type: string, description: Why this host cannot start any sandbox. It gets no work meanwhile.}

@@ -72,6 +72,8 @@ type Node struct {
 	IdleCount uint32 `json:"idle_count,omitempty"`
 	// HasSession is set if a scheduler has reported the counts.
 	HasSession bool `json:"has_session,omitempty"`
+	// Fault says why the host cannot start any sandbox. It gets no work meanwhile.
+	Fault string `json:"fault,omitempty"`
 }
 
 // SpaceProblemPrefix begins the problem that reports a shortage of space for results.

@@ -67,6 +67,9 @@ func formatNodeState(node api.Node) string {
 	if node.Draining {
 		states = append(states, "draining")
 	}
+	if node.Fault != "" {
+		states = append(states, "faulty")
+	}
 	return strings.Join(states, ", ")
 }
 

@@ -56,6 +56,9 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 	}
 	s.update(func() {
 		s.rosters = append(s.rosters, roster)
+		for _, member := range roster.DuplicateMembers {
+			s.observation.DuplicateNodes = append(s.observation.DuplicateNodes, member.Name+" at "+member.Address)
+		}
 		s.observation.Functions.Add(report)
 		s.activityReportCount++
 	})
@@ -88,7 +91,7 @@ func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Me
 	s.update(func() {
 		for _, host := range fleet.GetHosts() {
 			if node := s.nodes[host.Name]; node != nil {
-				node.BusyCount, node.IdleCount, node.HasSession = host.BusyCount, host.IdleCount, true
+				node.BusyCount, node.IdleCount, node.Fault, node.HasSession = host.BusyCount, host.IdleCount, host.Fault, true
 				s.hosts[host.Name] = host
 			}
 		}

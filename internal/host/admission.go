@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -20,11 +21,15 @@ func (h *Host) canRun(version *wire.Version) bool {
 	return len(version.GetManifest()) == chunk.HashSize && h.config.CPUFeatures.Missing(cpufeature.Set(version.RequiredCpuFeatures)) == 0
 }
 
+func (h *Host) canStart(version *wire.Version) bool {
+	return h.selfTest.GetFault() == nil && h.canRun(version)
+}
+
 // schedulerInterface implements session.Host.
 type schedulerInterface struct{ *Host }
 
 func (h schedulerInterface) Reserve(reservationID uint64, version *wire.Version) bool {
-	return h.lease.State().Valid && h.canRun(version) && h.slots.Reserve(reservationID, version)
+	return h.lease.State().Valid && h.canStart(version) && h.slots.Reserve(reservationID, version)
 }
 
 func (h schedulerInterface) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }
@@ -65,11 +70,15 @@ func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, 
 func (h schedulerInterface) GetLoad() session.Load {
 	counts := h.slots.GetCounts()
 	startCapacity, isLimited := h.versions.GetStartCapacity()
+	var fault string
+	if err := h.selfTest.GetFault(); err != nil {
+		fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
+	}
 	return session.Load{
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
 		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
-		CacheBytes: uint64(h.config.CacheBytes),
+		CacheBytes: uint64(h.config.CacheBytes), Fault: fault,
 	}
 }
 

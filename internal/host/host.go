@@ -31,6 +31,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/host/selftest"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/host/versions"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -95,6 +96,7 @@ type Host struct {
 	versions   *versions.Cache
 	slots      *slots.Pool[*versions.Sandbox]
 	runs       *runs.Table[*versions.Sandbox]
+	selfTest   *selftest.Tester
 	logs       *logexport.Exporter
 	lease      *membership.Lease
 	sessions   *session.Client
@@ -136,14 +138,19 @@ func New(config Config) (*Host, error) {
 	})
 	h.memory.headroom = cgroup.FindHeadroom()
 	h.updateMemoryBudget()
+	h.selfTest = selftest.New(selftest.Config{
+		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores,
+		OnChange: h.sessions.MarkLoadChanged, Logger: config.Logger, Metrics: config.Metrics,
+	})
 	h.slots = slots.New(slots.Config[*versions.Sandbox]{
 		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
 		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
 	})
 	h.stores = relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
-		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canRun, Complete: h.stores.Complete,
-		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart, Complete: h.stores.Complete,
+		SelfTest: h.selfTest,
+		Clock:    config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
 	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, service{Host: h})
@@ -204,6 +211,7 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { return h.sessions.Run(ctx) })
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
+	group.Go(func() error { h.selfTest.Run(ctx); return nil })
 	group.Go(func() error { h.runs.Run(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()
@@ -212,12 +220,12 @@ func (h *Host) Run(ctx context.Context) error {
 	return errors.Join(err, h.builder.Close(), h.closeMachineResources())
 }
 
-// CheckReady returns an error unless the host holds a valid lease.
+// CheckReady returns an error unless the host holds a valid lease and can start sandboxes.
 func (h *Host) CheckReady() error {
 	if !h.lease.State().Valid {
 		return errors.New("host has no valid lease")
 	}
-	return nil
+	return h.selfTest.GetFault()
 }
 
 // DropCaches discards all idle sandboxes, open versions and cached chunks.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -100,7 +102,7 @@ func (l *Lease) Run(ctx context.Context) error {
 // register repeats the registration until it succeeds. It returns false if ctx ends first.
 func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, ok bool) {
 	request := &wire.RegisterRequest{Member: l.config.Member, Token: rand.Uint64(), InstanceId: l.config.InstanceID}
-	for {
+	for loggedCode := codes.OK; ; {
 		err := callMembership(ctx, l.config.Router, func(ctx context.Context, client wire.MembershipClient) (err error) {
 			response, err = client.Register(ctx, request)
 			return err
@@ -111,7 +113,10 @@ func (l *Lease) register(ctx context.Context) (response *wire.RegisterResponse, 
 		if !SleepWithJitter(ctx, retryDelay) {
 			return nil, false
 		}
-		l.config.Logger.Warn("registration failed; retrying", "role", request.Member.Role, "error", err)
+		if status.Code(err) != loggedCode {
+			loggedCode = status.Code(err)
+			l.config.Logger.Warn("registration failed; retrying", "role", request.Member.Role, "error", err)
+		}
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package membership gives a node its view of the cluster's members and keeps its own lease.
 //
 // The catalog owns the list of members. Each registration starts an epoch, a number that is never
-// used again. A host's epoch ends when its machine reports its exit, when its name registers again, or
-// when its lease has expired. A Lease always reports the lapse before the catalog ends the epoch, so
+// used again. A host's epoch ends when its machine reports its exit or when its lease has expired, and
+// until then no other process can register under its name. A Lease always reports the lapse before the catalog ends the epoch, so
 // a host that obeys it runs nothing once its invocations may be run elsewhere.
 package membership
 

@@ -795,9 +795,11 @@ func (x *CatalogChange) GetIsScheduled() bool {
 }
 
 type CatalogCommand_Register struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *RegisterRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	CellSize      uint32                 `protobuf:"varint,2,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Request  *RegisterRequest       `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	CellSize uint32                 `protobuf:"varint,2,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
+	// Fail if the name and role have a live epoch. Entries of earlier releases lack it, and end that epoch.
+	IsExclusive   bool `protobuf:"varint,3,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +846,13 @@ func (x *CatalogCommand_Register) GetCellSize() uint32 {
 		return x.CellSize
 	}
 	return 0
+}
+
+func (x *CatalogCommand_Register) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
 }
 
 type CatalogCommand_EndEpochs struct {
@@ -1007,7 +1016,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xc9\f\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xec\f\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
@@ -1032,10 +1041,11 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\fcreate_token\x18\x14 \x01(\v2\x0f.burst.v1.TokenH\x00R\vcreateToken\x12#\n" +
 	"\frevoke_token\x18\x15 \x01(\x04H\x00R\vrevokeToken\x12!\n" +
 	"\vforget_node\x18\x19 \x01(\tH\x00R\n" +
-	"forgetNode\x1a\\\n" +
+	"forgetNode\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
-	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x1aL\n" +
+	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
+	"\fis_exclusive\x18\x03 \x01(\bR\visExclusive\x1aL\n" +
 	"\tEndEpochs\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12'\n" +
 	"\x0frecords_members\x18\x02 \x01(\bR\x0erecordsMembers\x1aH\n" +

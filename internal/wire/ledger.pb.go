@@ -1203,6 +1203,8 @@ type CompleteRequest struct {
 	Result *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// Set instead when the platform failed. The sandbox is dead, and the invocation is run again.
 	PlatformError string `protobuf:"bytes,4,opt,name=platform_error,json=platformError,proto3" json:"platform_error,omitempty"`
+	// The handler never received the event, and the host has failed its self-test. That costs no attempt.
+	IsHostFault   bool `protobuf:"varint,5,opt,name=is_host_fault,json=isHostFault,proto3" json:"is_host_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *CompleteRequest) GetPlatformError() string {
 		return x.PlatformError
 	}
 	return ""
+}
+
+func (x *CompleteRequest) GetIsHostFault() bool {
+	if x != nil {
+		return x.IsHostFault
+	}
+	return false
 }
 
 type SetFunctionRequest struct {
@@ -2767,13 +2776,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12>\n" +
-	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"\xa4\x01\n" +
+	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"\xc8\x01\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12(\n" +
 	"\x06result\x18\x03 \x01(\v2\x10.burst.v1.ResultR\x06result\x12%\n" +
-	"\x0eplatform_error\x18\x04 \x01(\tR\rplatformError\"q\n" +
+	"\x0eplatform_error\x18\x04 \x01(\tR\rplatformError\x12\"\n" +
+	"\ris_host_fault\x18\x05 \x01(\bR\visHostFault\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +

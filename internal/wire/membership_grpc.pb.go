@@ -31,7 +31,8 @@ const (
 //
 // Membership is served by the leader of the catalog group.
 type MembershipClient interface {
-	// Register starts a new epoch, and ends the previous one of the same name and role.
+	// Register starts a new epoch. It fails with AlreadyExists until the previous epoch of the same name and
+	// role has ended, because that process may be alive.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Renew extends leases by a whole lease duration, counted from the moment that it was called.
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
@@ -104,7 +105,8 @@ type Membership_WatchClient = grpc.ServerStreamingClient[ViewUpdate]
 //
 // Membership is served by the leader of the catalog group.
 type MembershipServer interface {
-	// Register starts a new epoch, and ends the previous one of the same name and role.
+	// Register starts a new epoch. It fails with AlreadyExists until the previous epoch of the same name and
+	// role has ended, because that process may be alive.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Renew extends leases by a whole lease duration, counted from the moment that it was called.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)

@@ -88,9 +88,11 @@ type PlaceRequest struct {
 	// Epochs of hosts that failed this invocation.
 	AvoidEpochs []uint64 `protobuf:"varint,4,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	// Set by the placer.
-	Cell          string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cell string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Hosts that failed this invocation repeatedly. It waits for any other host of the cell, even a full one.
+	ExcludedAddresses []string `protobuf:"bytes,6,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PlaceRequest) Reset() {
@@ -156,6 +158,13 @@ func (x *PlaceRequest) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *PlaceRequest) GetExcludedAddresses() []string {
+	if x != nil {
+		return x.ExcludedAddresses
+	}
+	return nil
 }
 
 // FunctionDemand is one function's load, summed over all cells.
@@ -847,7 +856,9 @@ type HostLoad struct {
 	// Total size of the chunks that the host owned and had to evict.
 	EvictedOwnedBytes uint64 `protobuf:"varint,8,opt,name=evicted_owned_bytes,json=evictedOwnedBytes,proto3" json:"evicted_owned_bytes,omitempty"`
 	// Capacity of the chunk cache.
-	CacheBytes    uint64 `protobuf:"varint,9,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	CacheBytes uint64 `protobuf:"varint,9,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	// Why the host cannot start any sandbox. Empty if it can.
+	Fault         string `protobuf:"bytes,10,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +954,13 @@ func (x *HostLoad) GetCacheBytes() uint64 {
 		return x.CacheBytes
 	}
 	return 0
+}
+
+func (x *HostLoad) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
 }
 
 // VersionReport replaces what the scheduler knows about one version on one host.
@@ -1685,8 +1703,10 @@ type HostStatus struct {
 	// The host has evicted chunks that it owned within the last five minutes.
 	IsEvictingOwnedChunks bool   `protobuf:"varint,12,opt,name=is_evicting_owned_chunks,json=isEvictingOwnedChunks,proto3" json:"is_evicting_owned_chunks,omitempty"`
 	CacheBytes            uint64 `protobuf:"varint,13,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As in HostLoad.
+	Fault         string `protobuf:"bytes,14,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -1810,6 +1830,13 @@ func (x *HostStatus) GetCacheBytes() uint64 {
 	return 0
 }
 
+func (x *HostStatus) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
 type FleetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*HostStatus          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -1858,13 +1885,14 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\"\xb5\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\"\xe4\x01\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\"\x97\x01\n" +
+	"\x04cell\x18\x05 \x01(\tR\x04cell\x12-\n" +
+	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\"\x97\x01\n" +
 	"\x0eFunctionDemand\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1d\n" +
 	"\n" +
@@ -1930,7 +1958,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xcf\x02\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xe5\x02\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
@@ -1944,7 +1972,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0fresidency_bytes\x18\a \x01(\x04R\x0eresidencyBytes\x12.\n" +
 	"\x13evicted_owned_bytes\x18\b \x01(\x04R\x11evictedOwnedBytes\x12\x1f\n" +
 	"\vcache_bytes\x18\t \x01(\x04R\n" +
-	"cacheBytes\"\xe9\x01\n" +
+	"cacheBytes\x12\x14\n" +
+	"\x05fault\x18\n" +
+	" \x01(\tR\x05fault\"\xe9\x01\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -2000,7 +2030,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
 	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xc6\x03\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xdc\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2021,7 +2051,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x12installed_permille\x18\v \x01(\rR\x11installedPermille\x127\n" +
 	"\x18is_evicting_owned_chunks\x18\f \x01(\bR\x15isEvictingOwnedChunks\x12\x1f\n" +
 	"\vcache_bytes\x18\r \x01(\x04R\n" +
-	"cacheBytes\"9\n" +
+	"cacheBytes\x12\x14\n" +
+	"\x05fault\x18\x0e \x01(\tR\x05fault\"9\n" +
 	"\vFleetStatus\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*N\n" +
 	"\x06Warmth\x12\x0f\n" +

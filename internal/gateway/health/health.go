@@ -29,6 +29,8 @@ type Observation struct {
 	Functions                                activity.Summaries
 	// OverflowingCells is the result of ListOverflowingCells.
 	OverflowingCells []string
+	// DuplicateNodes describes the processes that wait for the name of another live one.
+	DuplicateNodes []string
 	// These count the decisions of all gateways in the last minute.
 	AcceptedCount, RefusedCount, UnconfirmedCount uint64
 }
@@ -90,7 +92,7 @@ func (a *assessment) addFinding(severity, format string, arguments ...any) {
 func (a *assessment) listServing(role string) []api.Node {
 	return slices.DeleteFunc(slices.Clone(a.Nodes), func(node api.Node) bool {
 		return node.Down || !slices.Contains(node.Roles, role) ||
-			role == api.RoleHost && (node.Draining || !node.HasSession) || role == api.RoleGateway && node.Draining
+			role == api.RoleHost && (node.Draining || !node.HasSession || node.Fault != "") || role == api.RoleGateway && node.Draining
 	})
 }
 
@@ -150,16 +152,23 @@ func (a *assessment) checkFunctions() {
 }
 
 func (a *assessment) checkNodes() {
-	namesByState := map[string][]string{}
+	namesByState, fault := map[string][]string{}, ""
 	for _, node := range slices.Concat(a.Nodes, a.AbsentNodes) {
 		switch {
 		case node.Down:
 			namesByState["down"] = append(namesByState["down"], node.Name)
+		case node.Fault != "":
+			fault = cmp.Or(fault, fmt.Sprintf("cannot start sandboxes (%s: %.300s)", node.Name, node.Fault))
+			namesByState[fault] = append(namesByState[fault], node.Name)
 		case node.Draining:
 			namesByState["draining"] = append(namesByState["draining"], node.Name)
 		case slices.Contains(node.Roles, api.RoleHost) && !node.HasSession:
 			namesByState["not reported by a scheduler"] = append(namesByState["not reported by a scheduler"], node.Name)
 		}
+	}
+	for _, description := range slices.Compact(slices.Sorted(slices.Values(a.DuplicateNodes))) {
+		const state = "not registered, because a running node has the same name"
+		namesByState[state] = append(namesByState[state], description)
 	}
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
 		a.addFinding(api.StateDegraded, "%s: %s", state, joinNames(namesByState[state]))

@@ -50,9 +50,11 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	output := t.config.Logs.OpenStream(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, output.Append)
 	output.Close(result.FunctionError, err)
+	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
+	isHostFault := err != nil && r.startedUnixNs.Load() == 0 && t.config.SelfTest.Test(ctx, request.Version) != nil
 	t.config.Slots.Free(slot, err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
 
-	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch}
+	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, IsHostFault: isHostFault}
 	if err != nil {
 		t.outcomes.WithLabelValues("platform_error").Inc()
 		if ctx.Err() == nil {
@@ -94,6 +96,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
 			r.closeDelivered()
+			t.config.SelfTest.RecordStart(request.Version)
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
 	}

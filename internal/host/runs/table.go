@@ -44,6 +44,13 @@ type Sandbox interface {
 	StallTime() time.Duration
 }
 
+// SelfTest is implemented by *selftest.Tester.
+type SelfTest interface {
+	RecordStart(*wire.Version)
+	// Test returns an error if the host cannot start any sandbox.
+	Test(ctx context.Context, failed *wire.Version) error
+}
+
 // Config configures a Table.
 type Config[S Sandbox] struct {
 	// Name is the host's node name.
@@ -52,7 +59,8 @@ type Config[S Sandbox] struct {
 	// GetLease reads the clock, so after a pause it shows a lapse before SetLease does.
 	GetLease func() membership.State
 	// CanRun reports whether the version is well formed and suits this host.
-	CanRun func(*wire.Version) bool
+	CanRun   func(*wire.Version) bool
+	SelfTest SelfTest
 	// Complete returns nil once the outcome is committed or superseded.
 	Complete func(context.Context, *wire.CompleteRequest) error
 	Clock    *clock.Clock

@@ -97,6 +97,9 @@ func (f *fixture) complete(_ context.Context, outcome *wire.CompleteRequest) err
 	return nil
 }
 
+func (f *fixture) RecordStart(*wire.Version)                 {}
+func (f *fixture) Test(context.Context, *wire.Version) error { return nil }
+
 func finishRuns() {
 	time.Sleep(handlerTime + time.Second)
 	synctest.Wait()
@@ -126,6 +129,7 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 			Name: "host-1", Slots: f.pool, Complete: f.complete, Logger: slog.New(slog.DiscardHandler),
 			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
 			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
+			SelfTest:     f,
 			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		f.setLease(membership.State{Epoch: epoch, Valid: true})

@@ -28,7 +28,7 @@ type aheadPool struct {
 // takeAheadLocked returns the oldest usable reservation that was made ahead for request, or nil.
 func (p *Placer) takeAheadLocked(request *wire.PlaceRequest) *wire.Placement {
 	pool := p.pools[string(request.Version.Manifest)]
-	if pool == nil {
+	if pool == nil || len(request.ExcludedAddresses) > 0 {
 		return nil
 	}
 	view := p.config.Members.View()

@@ -140,11 +140,12 @@ func (s *session) cancelLocked(placement *wire.Placement, reservationID uint64) 
 
 func (l *link) sendRequestLocked(c *call) {
 	request := &wire.PlaceRequest{
-		Version:       c.request.Version,
-		ReservationId: c.request.ReservationId,
-		Accepted:      c.request.Accepted,
-		AvoidEpochs:   c.request.AvoidEpochs,
-		Cell:          l.cell,
+		Version:           c.request.Version,
+		ReservationId:     c.request.ReservationId,
+		Accepted:          c.request.Accepted,
+		AvoidEpochs:       c.request.AvoidEpochs,
+		ExcludedAddresses: c.request.ExcludedAddresses,
+		Cell:              l.cell,
 	}
 	l.session.requests[request.ReservationId] = sentRequest{call: c, link: l, sentAt: time.Now()}
 	l.estimate.RecordRequest()

@@ -92,6 +92,8 @@ type Host struct {
 
 	busyCount, restoringCount int
 	exhausted                 bool
+	// fault says why the host cannot start any sandbox.
+	fault string
 	// startCapacity is the number of further reservations that the host has the CPU for, or zero for any.
 	startCapacity int
 	// ackedAt is when the host last granted a reservation, unless it has rejected one since.
@@ -154,7 +156,7 @@ func (h *holding) freeIdleCount() int { return max(0, h.idleCount-h.reservingCou
 func (h *Host) usedSlots() int { return h.busyCount + len(h.unacknowledged) }
 
 func (h *Host) usableSlots() int {
-	if h.draining {
+	if h.draining || h.fault != "" {
 		return 0
 	}
 	return int(h.member.Slots)
@@ -267,7 +269,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 	c.updateHost(h, func() {
 		h.busyCount = int(report.Load.GetBusyCount())
 		h.restoringCount = int(report.Load.GetRestoringCount())
-		h.exhausted = report.Load.GetExhausted()
+		h.exhausted, h.fault = report.Load.GetExhausted(), report.Load.GetFault()
 		h.startCapacity = int(report.Load.GetStartCapacity())
 		h.peerBytes, h.cacheBytes = report.Load.GetPeerBytes(), report.Load.GetCacheBytes()
 	})
@@ -371,6 +373,7 @@ func (c *Cell) DescribeHosts(manifest []byte, now time.Time) []*wire.HostStatus 
 			Draining:   h.draining,
 			PeerBytes:  h.peerBytes,
 			CacheBytes: h.cacheBytes,
+			Fault:      h.fault,
 
 			IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
 		}

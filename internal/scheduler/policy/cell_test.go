@@ -355,3 +355,17 @@ func TestLastUncongestedHostIsNotFlooded(t *testing.T) {
 		require.Equal(t, expectedCount, len(f.hosts[1].received)+len(f.hosts[2].received))
 	}
 }
+
+func TestExcludedHostIsUsedOnlyIfTheCellHasNoOther(t *testing.T) {
+	f := newFixture(2, 1)
+	version := &wire.Version{Function: "f", Manifest: make([]byte, 32)}
+	full := f.hosts[f.place(version).Placement.HostEpoch-1]
+	excluded := f.hosts[2-full.epoch]
+	f.submit(&wire.PlaceRequest{Version: version, Accepted: true, ExcludedAddresses: []string{excluded.session.member.Address}})
+	excluded.report(nil)
+	require.Empty(t, excluded.received)
+
+	f.cell.RemoveHost(full.session, f.now)
+	excluded.report(nil)
+	require.Len(t, excluded.received, 1)
+}

@@ -49,10 +49,14 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 	var best *Host
 	var bestEstimate time.Duration
 	set := c.sets[p.version.function]
+	excludedAddresses := c.listExcludedAddresses(p.request)
 	c.scanStart++
 	for offset := range c.hosts {
 		h := c.hosts[(c.scanStart+offset)%len(c.hosts)]
 		if !h.canStart(p.request.Version) || slices.Contains(p.tried, h) || !p.request.Accepted && c.isTakingOverflow(h) {
+			continue
+		}
+		if slices.Contains(excludedAddresses, h.member.Address) {
 			continue
 		}
 		estimate := c.estimateDelay(h, p, set, now)
@@ -67,6 +71,16 @@ func (c *Cell) chooseHost(p *placement, now time.Time) *Host {
 		}
 	}
 	return best
+}
+
+// listExcludedAddresses returns the request's exclusions, or none if they leave it no host to wait for.
+func (c *Cell) listExcludedAddresses(request *wire.PlaceRequest) []string {
+	if len(request.ExcludedAddresses) == 0 || !slices.ContainsFunc(c.hosts, func(h *Host) bool {
+		return h.usableSlots() > 0 && HasCPUFeatures(h.member.CpuFeatures, request.Version) && !slices.Contains(request.ExcludedAddresses, h.member.Address)
+	}) {
+		return nil
+	}
+	return request.ExcludedAddresses
 }
 
 // isTakingOverflow reports whether most hosts are short of CPU and h has maxOverflowCount restores

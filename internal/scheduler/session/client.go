@@ -37,6 +37,8 @@ type Load struct {
 	EvictedOwnedBytes uint64
 	// CacheBytes is the capacity of the chunk cache.
 	CacheBytes uint64
+	// Fault says why the host cannot start any sandbox.
+	Fault string
 }
 
 // VersionState is what a host holds of one version. The zero value means nothing.

@@ -132,6 +132,7 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 			ResidencyBytes:    load.ResidencyBytes,
 			EvictedOwnedBytes: load.EvictedOwnedBytes,
 			CacheBytes:        load.CacheBytes,
+			Fault:             load.Fault,
 			Exhausted:         load.Exhausted || !s.client.getLease().Valid,
 		},
 		Acks:            pending.acks,

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -43,6 +44,16 @@ type leaseTable struct {
 	// Ending epochs then would add reruns to the load that made the renewals late.
 	lastLateEpoch              uint64
 	lastLateAt, congestedUntil time.Time
+	// contenders is keyed by the epoch whose name they wait for.
+	contenders map[uint64]*contender
+}
+
+// contender is a process that waits for the name of a live epoch. That is the successor of a dead process,
+// unless the epoch is renewed afterwards.
+type contender struct {
+	member      *wire.Member
+	refusedAt   time.Time
+	isDuplicate bool
 }
 
 func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
@@ -50,6 +61,7 @@ func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
 		duration:    duration,
 		deadlines:   make(map[uint64]time.Time),
 		expired:     make(map[uint64]struct{}),
+		contenders:  make(map[uint64]*contender),
 		checkedAt:   now,
 		lastRenewal: now,
 	}
@@ -73,8 +85,33 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 		} else {
 			t.deadlines[epoch] = t.getDeadline(now)
 		}
+		if waiting := t.contenders[epoch]; waiting != nil {
+			waiting.isDuplicate = true
+		}
 	}
 	return ended
+}
+
+// recordContender notes a refused registration. Like a renewal, it shows that members can reach this leader.
+func (t *leaseTable) recordContender(holderEpoch uint64, member *wire.Member, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.contenders[holderEpoch] == nil {
+		t.contenders[holderEpoch] = new(contender)
+	}
+	t.contenders[holderEpoch].member, t.contenders[holderEpoch].refusedAt, t.lastRenewal = member, now, now
+}
+
+// listDuplicates returns the processes that are waiting for the name of another live process.
+func (t *leaseTable) listDuplicates() (members []*wire.Member) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, waiting := range t.contenders {
+		if waiting.isDuplicate {
+			members = append(members, waiting.member)
+		}
+	}
+	return members
 }
 
 func (t *leaseTable) recordLateRenewalLocked(epoch uint64, now time.Time) {
@@ -94,6 +131,7 @@ func (t *leaseTable) takeExpired(members []*wire.Member, now time.Time) (expired
 		t.graceUntil = now.Add(t.duration / 2)
 	}
 	t.checkedAt = now
+	maps.DeleteFunc(t.contenders, func(_ uint64, waiting *contender) bool { return now.Sub(waiting.refusedAt) > t.duration })
 	cutoff := now
 	if now.Before(t.congestedUntil) {
 		cutoff = now.Add(-congestedExtraLeases * t.duration)
@@ -118,6 +156,7 @@ func (t *leaseTable) forgetEnded(isLive func(uint64) bool) {
 		if !isLive(epoch) {
 			delete(t.deadlines, epoch)
 			delete(t.expired, epoch)
+			delete(t.contenders, epoch)
 		}
 	}
 }

@@ -19,17 +19,15 @@ const maxDeltaRevisions = 8192
 func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Register) outcome {
 	request := command.Request
 	member := request.Member
-	var superseded []uint64
-	for epoch, existing := range s.members.rows {
-		if existing.Member.Name != member.Name || existing.Member.Role != member.Role {
-			continue
+	if holder := s.findNameHolderLocked(member); holder != nil {
+		switch {
+		case holder.Token == request.Token:
+			return outcome{member: holder.Member}
+		case command.IsExclusive:
+			return outcome{err: newNameInUseError(holder.Member)}
 		}
-		if existing.Token == request.Token {
-			return outcome{member: existing.Member}
-		}
-		superseded = append(superseded, epoch)
+		s.endEpochs(store, []uint64{holder.Member.Epoch})
 	}
-	s.endEpochs(store, superseded)
 
 	node := s.nodes.copyRow(member.Name)
 	if member.Role == wire.Role_ROLE_HOST && member.Cell == "" {
@@ -44,6 +42,26 @@ func (s *state) register(store kv.ReadWriter, command *wire.CatalogCommand_Regis
 	s.members.set(store, member.Epoch, request)
 	s.recordMemberChange(member.Epoch)
 	return outcome{member: member}
+}
+
+// findNameHolder returns the live registration with the name and role of member, or nil.
+func (s *state) findNameHolder(member *wire.Member) *wire.RegisterRequest {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.findNameHolderLocked(member)
+}
+
+func (s *state) findNameHolderLocked(member *wire.Member) *wire.RegisterRequest {
+	for _, row := range s.members.rows {
+		if row.Member.Name == member.Name && row.Member.Role == member.Role {
+			return row
+		}
+	}
+	return nil
+}
+
+func newNameInUseError(holder *wire.Member) error {
+	return status.Errorf(codes.AlreadyExists, "the name %q belongs to the process at %s until it exits or its lease expires", holder.Name, holder.Address)
 }
 
 // findOpenCell returns the first numbered cell with fewer than cellSize live hosts. Counting only live

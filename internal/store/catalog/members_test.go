@@ -12,6 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,10 +23,33 @@ func TestCellsFillInOrderAndAreStableByName(t *testing.T) {
 	require.Equal(t, "cell-1", f.startHost("c").lease.State().Cell)
 	require.Equal(t, "rack-7", f.startMember("d", &wire.Member{Role: wire.Role_ROLE_HOST, Cell: "rack-7"}).lease.State().Cell)
 
+	first.stop()
+	require.NoError(t, membership.ReportExit(t.Context(), f.router, first.instanceID))
 	second := f.startHost("a")
 	require.Equal(t, "cell-0", second.lease.State().Cell)
-	require.True(t, f.members.View().IsEpochEnded(first.epoch), "a new registration ends the previous epoch of its name")
 	require.Len(t, f.members.View().Hosts(), 4)
+}
+
+func TestSecondProcessWaitsUntilItsNameIsFree(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_ROLE_HOST, wire.Role_ROLE_SCHEDULER, wire.Role_ROLE_GATEWAY} {
+		t.Run(role.String(), func(t *testing.T) {
+			f := startFixture(t, 5*time.Second)
+			first := f.startMember("a", &wire.Member{Role: role})
+			endpoint, stores := f.NewClient("a")
+			second := membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: stores, Member: &wire.Member{Role: role}})
+			transporttest.Start(t, second.Run)
+			f.waitUntil(func() bool {
+				roster, _ := router.CallMethod(t.Context(), f.router, router.CatalogGroup, wire.NewRosterClient, wire.RosterClient.GetRoster, &wire.RosterRequest{})
+				return len(roster.GetDuplicateMembers()) == 1
+			})
+			require.Zero(t, second.State().Epoch)
+			require.Equal(t, first.epoch, first.lease.State().Epoch)
+
+			first.endpoint.SetIsolated(true)
+			f.waitUntil(func() bool { return second.State().Valid })
+			require.False(t, first.lease.State().Valid)
+		})
+	}
 }
 
 func TestCrashEndsTheEpochWithoutWaitingForTheLease(t *testing.T) {
@@ -94,6 +118,7 @@ func TestDrainingOutlastsRestartsOfNodeAndStores(t *testing.T) {
 	mustCall(f, wire.CatalogClient.SetDraining, &wire.SetDrainingRequest{Name: "a", Draining: true})
 	f.waitUntil(func() bool { return f.members.View().Member("a").Draining })
 	host.stop()
+	require.NoError(t, membership.ReportExit(t.Context(), f.router, host.instanceID))
 	for index := range f.Addresses() {
 		f.Kill(index)
 	}

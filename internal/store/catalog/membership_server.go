@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -35,8 +36,17 @@ func (s membershipServer) Register(ctx context.Context, request *wire.RegisterRe
 	if member.GetName() == "" || member.Address == "" || member.Role == wire.Role_ROLE_UNSPECIFIED {
 		return nil, status.Errorf(codes.InvalidArgument, "register member {%v}: name, address and role are required", member)
 	}
-	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(s.config.CellSize)}
-	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Register_{Register: command}})
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	// Apply checks this again. Checking it here keeps a duplicate's retries out of the log.
+	if holder := s.state.findNameHolder(member); holder != nil && holder.Token != request.Token {
+		l.leases.recordContender(holder.Member.Epoch, member, time.Now())
+		return nil, cmp.Or(l.group.ConfirmLeader(ctx), newNameInUseError(holder.Member))
+	}
+	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(s.config.CellSize), IsExclusive: true}
+	result, err := l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Register_{Register: command}})
 	if err != nil {
 		return nil, err
 	}

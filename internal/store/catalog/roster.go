@@ -55,9 +55,13 @@ type rosterServer struct {
 }
 
 func (s rosterServer) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire.RosterReport, error) {
+	report := &wire.RosterReport{DeployedUnixMs: map[string]int64{}}
+	if l := s.leader.Load(); l != nil { // The lease table's lock is taken before the state's.
+		report.IsLeader, report.DuplicateMembers = true, l.leases.listDuplicates()
+	}
 	s.state.mu.RLock()
 	defer s.state.mu.RUnlock()
-	report := &wire.RosterReport{Revision: s.state.counters.Revision, IsLeader: s.leader.Load() != nil, DeployedUnixMs: map[string]int64{}}
+	report.Revision = s.state.counters.Revision
 	isLive := s.state.listLiveNamesLocked()
 	for name, node := range s.state.nodes.rows {
 		if !isLive[name] {

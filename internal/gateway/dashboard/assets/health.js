@@ -11,7 +11,7 @@ export const listNodes = (status) => [...status.nodes, ...(status.absent_nodes ?
 
 // getNodeState returns "down", "draining", "unknown" or "up".
 export function getNodeState(node) {
-  if (node.down) {
+  if (node.down || node.fault) {
     return "down";
   }
   if (node.draining) {
@@ -21,6 +21,9 @@ export function getNodeState(node) {
 }
 
 export function describeNodeState(node) {
+  if (node.fault) {
+    return "cannot start sandboxes";
+  }
   const down = node.down_since ? `down since ${formatTime(new Date(node.down_since))}` : "down";
   const descriptions = { down: node.draining ? `drained, ${down}` : down, draining: "draining", unknown: "not reported by a scheduler", up: "up" };
   return descriptions[getNodeState(node)];

@@ -31,6 +31,9 @@ type runState struct {
 	mayHaveRun bool
 	// avoidEpoch is the host that last failed the invocation.
 	avoidEpoch uint64
+	// failedAddresses lists the hosts that have cost the invocation an attempt, and excludedAddresses those
+	// that have cost it two. An address outlasts the epochs of a host that keeps crashing.
+	failedAddresses, excludedAddresses []string
 	// startedUnixNs is the first delivery to a handler that a host has reported.
 	startedUnixNs int64
 	// isStartUnobserved is set from an acceptance in this term until the start latency is recorded.
@@ -134,6 +137,7 @@ func (c *Coordinator) handleEpochEnd(inv *invocation) {
 		return
 	}
 	c.noteFailure(inv, "epoch_ended")
+	inv.run.recordFailedAttempt(inv.record.Slot.Address)
 	inv.run.mayHaveRun = true
 	c.leaveAssignment(inv)
 }
@@ -144,6 +148,15 @@ func (c *Coordinator) noteFailure(inv *invocation, cause string) {
 	if inv.run.failureTime.IsZero() {
 		inv.run.failureTime = c.env.Now()
 	}
+}
+
+// recordFailedAttempt excludes a host at its second failure, so that one which fails invocations but passes
+// its self-test cannot take every attempt while the others are merely full.
+func (r *runState) recordFailedAttempt(address string) {
+	if slices.Contains(r.failedAddresses, address) {
+		r.excludedAddresses = append(r.excludedAddresses, address)
+	}
+	r.failedAddresses = append(r.failedAddresses, address)
 }
 
 // leaveAssignment starts the search for another slot.
@@ -187,7 +200,7 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		inv.awaitPlacement(done)
 		return
 	}
-	request := &wire.PlaceRequest{Version: record.Version, Accepted: true}
+	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, ExcludedAddresses: inv.run.excludedAddresses}
 	if inv.run.avoidEpoch != 0 {
 		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}
 	}
@@ -213,11 +226,15 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	case request.Result != nil:
 		delete(c.resultSizes, inv.key.Function)
 		command = buildComplete(request.Run, request.Result)
+	case request.IsHostFault:
+		c.noteFailure(inv, "host_fault")
+		command = c.buildMove(inv, nil, false)
 	case inv.record.Attempt >= c.config.MaxAttempts:
 		command = c.buildFinalError(inv.record, request.PlatformError)
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.
 		c.noteFailure(inv, "platform_error")
+		inv.run.recordFailedAttempt(inv.record.Slot.Address)
 		command = c.buildMove(inv, nil, true)
 	}
 	c.env.Propose(command, func(outcome ledger.Outcome) {

@@ -120,6 +120,20 @@ func TestLastFailedAttemptIsSavedAsPlatformError(t *testing.T) {
 	require.Len(t, w.checker.histories[request.key].runs, 3)
 }
 
+func TestCrashingHostCannotTakeEveryAttemptWhileAnotherIsFull(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 2, slotCount: 1}, 0, time.Minute)
+	requests := w.submitEvents(2, smallEvent)
+	for range 10 {
+		w.advanceTime(time.Second)
+		w.crashHost(0, 0, 0)
+	}
+	w.advanceTime(3 * time.Minute)
+	for _, request := range requests {
+		require.Equal(t, statusCompleted, request.getLastReply().GetStatus())
+		require.Empty(t, request.getLastReply().Result.FunctionError)
+	}
+}
+
 // Each client sends its next invocation, usually to another shard, as soon as it has a result.
 func TestClientsWithinCapAreNeverRefused(t *testing.T) {
 	for _, maxConcurrency := range []int{1, 4, 100} {
