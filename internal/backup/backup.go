@@ -18,9 +18,9 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/change"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

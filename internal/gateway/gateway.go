@@ -21,7 +21,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/health"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )

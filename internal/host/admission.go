@@ -9,8 +9,8 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/schedulerclient"
 	"github.com/burst-runtime/burst/internal/host/versions"
-	"github.com/burst-runtime/burst/internal/scheduler/session"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -25,7 +25,7 @@ func (h *Host) canStart(version *wire.Version) bool {
 	return h.selfTest.GetFault() == nil && h.canRun(version)
 }
 
-// schedulerInterface implements session.Host.
+// schedulerInterface implements schedulerclient.Host.
 type schedulerInterface struct{ *Host }
 
 func (h schedulerInterface) Reserve(reservationID uint64, version *wire.Version) bool {
@@ -41,7 +41,7 @@ func (h schedulerInterface) Prefetch(ctx context.Context, version *wire.Version)
 	return h.versions.Prefetch(ctx, version)
 }
 
-func (h schedulerInterface) Advise(version *wire.Version, advice session.Advice) {
+func (h schedulerInterface) Advise(version *wire.Version, advice schedulerclient.Advice) {
 	if !h.canRun(version) {
 		return
 	}
@@ -67,14 +67,14 @@ func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, 
 	return readyCount, err
 }
 
-func (h schedulerInterface) GetLoad() session.Load {
+func (h schedulerInterface) GetLoad() schedulerclient.Load {
 	counts := h.slots.GetCounts()
 	startCapacity, isLimited := h.versions.GetStartCapacity()
 	var fault string
 	if err := h.selfTest.GetFault(); err != nil {
 		fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	}
-	return session.Load{
+	return schedulerclient.Load{
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
 		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
@@ -82,10 +82,10 @@ func (h schedulerInterface) GetLoad() session.Load {
 	}
 }
 
-func (h schedulerInterface) GetVersionState(manifest chunk.Hash) session.VersionState {
+func (h schedulerInterface) GetVersionState(manifest chunk.Hash) schedulerclient.VersionState {
 	counts, state := h.slots.GetVersionCounts(manifest), h.versions.GetState(manifest)
 	residency := h.versions.GetResidency(manifest)
-	return session.VersionState{
+	return schedulerclient.VersionState{
 		BusyCount: counts.Busy(), IdleCount: counts.Idle,
 		Cached: state == versions.StateCached, Loading: state == versions.StateLoading,
 		StoredPermille: residency.StoredPermille, InstalledPermille: residency.InstalledPermille,

@@ -31,13 +31,13 @@ import (
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
+	"github.com/burst-runtime/burst/internal/host/schedulerclient"
 	"github.com/burst-runtime/burst/internal/host/selftest"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/host/versions"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
-	"github.com/burst-runtime/burst/internal/scheduler/session"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -99,7 +99,7 @@ type Host struct {
 	selfTest   *selftest.Tester
 	logs       *logexport.Exporter
 	lease      *membership.Lease
-	sessions   *session.Client
+	sessions   *schedulerclient.Client
 	stores     *relay.Client
 	// processors is nil unless the host owns the process.
 	processors *parallelism.Controller
@@ -120,7 +120,7 @@ func New(config Config) (*Host, error) {
 	if err := h.openMachineResources(); err != nil {
 		return nil, fmt.Errorf("start host: %w", errors.Join(err, h.closeMachineResources()))
 	}
-	h.sessions = session.New(session.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
+	h.sessions = schedulerclient.New(schedulerclient.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
 	h.lease = membership.NewLease(membership.LeaseConfig{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
 		InstanceID: config.InstanceID,

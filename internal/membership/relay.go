@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )

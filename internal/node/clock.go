@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -22,7 +22,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/link"
 	"github.com/burst-runtime/burst/internal/transport/pki"

@@ -10,13 +10,13 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/host"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
-	"github.com/burst-runtime/burst/internal/scheduler/placer"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
+	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

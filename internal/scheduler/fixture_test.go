@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/schedulerclient"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
-	"github.com/burst-runtime/burst/internal/scheduler/placer"
-	"github.com/burst-runtime/burst/internal/scheduler/session"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -39,15 +39,15 @@ type node struct {
 	stop     func()
 }
 
-// fakeHost implements session.Host for testVersion, with slots but no sandboxes.
+// fakeHost implements schedulerclient.Host for testVersion, with slots but no sandboxes.
 type fakeHost struct {
 	*node
-	client *session.Client
+	client *schedulerclient.Client
 
 	mu           sync.Mutex
 	reservations map[uint64]bool // true once released
 	settled      map[uint64]bool // released or cancelled
-	state        session.VersionState
+	state        schedulerclient.VersionState
 }
 
 func (h *fakeHost) Reserve(reservationID uint64, _ *wire.Version) bool {
@@ -72,7 +72,7 @@ func (h *fakeHost) reserveLocked(reservationID uint64) bool {
 		return found
 	}
 	h.reservations[reservationID] = false
-	h.state = session.VersionState{BusyCount: len(h.reservations), IdleCount: max(0, h.state.IdleCount-1), Cached: true}
+	h.state = schedulerclient.VersionState{BusyCount: len(h.reservations), IdleCount: max(0, h.state.IdleCount-1), Cached: true}
 	return true
 }
 
@@ -91,7 +91,7 @@ func (h *fakeHost) Prefetch(context.Context, *wire.Version) error {
 	return nil
 }
 
-func (*fakeHost) Advise(*wire.Version, session.Advice) {}
+func (*fakeHost) Advise(*wire.Version, schedulerclient.Advice) {}
 
 func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) (int, error) {
 	h.update(func() { h.state.IdleCount = sandboxCount })
@@ -105,11 +105,11 @@ func (h *fakeHost) update(change func()) {
 	h.client.MarkChanged(testManifest)
 }
 
-func (h *fakeHost) GetLoad() session.Load {
-	return session.Load{BusyCount: h.GetVersionState(testManifest).BusyCount}
+func (h *fakeHost) GetLoad() schedulerclient.Load {
+	return schedulerclient.Load{BusyCount: h.GetVersionState(testManifest).BusyCount}
 }
 
-func (h *fakeHost) GetVersionState(chunk.Hash) session.VersionState {
+func (h *fakeHost) GetVersionState(chunk.Hash) schedulerclient.VersionState {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.state
@@ -162,7 +162,7 @@ func startCluster(t *testing.T, size clusterSize) *cluster {
 			Cell:  fmt.Sprintf("cell-%d", index/size.hostsPerCell),
 			Slots: uint32(size.slotsPerHost),
 		})}
-		h.client = session.New(session.Config{Endpoint: h.endpoint, Members: c.members, Host: h})
+		h.client = schedulerclient.New(schedulerclient.Config{Endpoint: h.endpoint, Members: c.members, Host: h})
 		h.client.SetLease(membership.State{Epoch: h.member.Epoch, Cell: h.member.Cell, Valid: true})
 		h.stop = transporttest.Start(t, h.endpoint.Serve, h.client.Run)
 		c.hosts[h.member.Name] = h

@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )

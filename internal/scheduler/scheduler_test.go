@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/scheduler/placer"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -28,7 +28,7 @@ const (
 
 // caller is one sequential client. Its choices depend only on its seed.
 type caller struct {
-	*session
+	*runState
 	name        string
 	random      *rand.Rand
 	keys        *rand.Zipf
@@ -37,9 +37,9 @@ type caller struct {
 	exchangesMu sync.Mutex
 }
 
-func newCaller(s *session, index int) *caller {
+func newCaller(s *runState, index int) *caller {
 	random := rand.New(rand.NewPCG(s.options.Seed, uint64(index)+1))
-	return &caller{session: s, name: fmt.Sprintf("%s-%d", s.runName, index), random: random, keys: workload.NewKeyGenerator(random)}
+	return &caller{runState: s, name: fmt.Sprintf("%s-%d", s.runName, index), random: random, keys: workload.NewKeyGenerator(random)}
 }
 
 // selectFunction draws again after a capped function, so that its refusals are a small part of the load.

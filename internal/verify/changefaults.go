@@ -50,7 +50,7 @@ func listChangeActions() []string {
 // changeTrial makes one change through a faulty proxy, has a later change acknowledged, lets the
 // proxy deliver the earlier one, and reads the state. It uses a function of its own.
 type changeTrial struct {
-	*session
+	*runState
 	fault    *plannedFault
 	mode     string
 	proxy    *changeProxy
@@ -60,12 +60,12 @@ type changeTrial struct {
 	outcome  history.ChangeOutcome
 }
 
-func (s *session) injectChangeFault(ctx context.Context, fault *plannedFault) (err error) {
+func (s *runState) injectChangeFault(ctx context.Context, fault *plannedFault) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, deployTimeout)
 	defer cancel()
 	mode, name, _ := strings.Cut(fault.Action, "-")
 	t := &changeTrial{
-		session: s, fault: fault, mode: mode, proxy: newChangeProxy(ctx),
+		runState: s, fault: fault, mode: mode, proxy: newChangeProxy(ctx),
 		function: fmt.Sprintf("verify-%s-change-%d", s.runName, fault.Began.Milliseconds()),
 	}
 	config := s.options.ClientConfig

@@ -40,7 +40,7 @@ func listFunctions(runName string, stateMB int, witnessAddress string) []workloa
 
 // deployLoop replaces the functions in turn, each time with new state.
 type deployLoop struct {
-	*session
+	*runState
 	deployer *workload.Deployer
 	deploys  []history.Deploy
 	// caller invokes right after each acknowledgement, when a stale version is most likely.
@@ -48,12 +48,12 @@ type deployLoop struct {
 }
 
 // newDeployLoop deploys the first version of each function.
-func newDeployLoop(ctx context.Context, s *session) (*deployLoop, error) {
+func newDeployLoop(ctx context.Context, s *runState) (*deployLoop, error) {
 	deployer, err := workload.NewDeployer(s.cluster)
 	if err != nil {
 		return nil, err
 	}
-	loop := &deployLoop{session: s, deployer: deployer, caller: newCaller(s, s.options.ClientCount)}
+	loop := &deployLoop{runState: s, deployer: deployer, caller: newCaller(s, s.options.ClientCount)}
 	for range s.functions {
 		if err := loop.deployNext(ctx); err != nil {
 			deployer.Close()

@@ -100,7 +100,7 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 }
 
 // injectFaults runs the plan, one fault at a time, and stops at the first that the cluster does not recover from.
-func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []history.Fault {
+func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []history.Fault {
 	var faults []history.Fault
 	for index, fault := range plan {
 		interval := faultInterval
@@ -131,7 +131,7 @@ func (s *session) injectFaults(ctx context.Context, plan []plannedFault) []histo
 type step func(ctx context.Context, node string) error
 
 // injectFault applies a fault and undoes it.
-func (s *session) injectFault(ctx context.Context, fault *plannedFault) error {
+func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
 	if fault.Role == history.RoleAdmin {
 		return s.injectChangeFault(ctx, fault)
 	}
@@ -158,7 +158,7 @@ func runSteps(ctx context.Context, nodes []string, steps ...step) error {
 	return nil
 }
 
-func (s *session) listSteps(fault *plannedFault) []step {
+func (s *runState) listSteps(fault *plannedFault) []step {
 	cluster := s.options.Cluster
 	wait := func(ctx context.Context, _ string) error {
 		probe.Sleep(ctx, fault.duration)
@@ -191,29 +191,29 @@ func (s *session) listSteps(fault *plannedFault) []step {
 	}
 }
 
-func (s *session) waitForNodeRecovery(ctx context.Context, _ string) error {
+func (s *runState) waitForNodeRecovery(ctx context.Context, _ string) error {
 	return s.waitForRecovery(ctx)
 }
 
-func (s *session) getSavedDiskPath(node string) string {
+func (s *runState) getSavedDiskPath(node string) string {
 	return s.options.Cluster.DataDirectory(node) + ".saved"
 }
 
 // saveDisk uses cp because it keeps holes, modes and links.
-func (s *session) saveDisk(ctx context.Context, node string) error {
+func (s *runState) saveDisk(ctx context.Context, node string) error {
 	if output, err := exec.CommandContext(ctx, "cp", "-aT", s.options.Cluster.DataDirectory(node), s.getSavedDiskPath(node)).CombinedOutput(); err != nil {
 		return fmt.Errorf("copy the data directory of %s: %w: %s", node, err, output)
 	}
 	return nil
 }
 
-func (s *session) restoreDisk(_ context.Context, node string) error {
+func (s *runState) restoreDisk(_ context.Context, node string) error {
 	directory := s.options.Cluster.DataDirectory(node)
 	return errors.Join(os.RemoveAll(directory), os.Rename(s.getSavedDiskPath(node), directory))
 }
 
 // waitForRecovery returns when every node is a member and the cluster can lose another one.
-func (s *session) waitForRecovery(ctx context.Context) error {
+func (s *runState) waitForRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for {

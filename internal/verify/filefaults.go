@@ -78,7 +78,7 @@ func listFileActions() (actions []string) {
 
 // listFileFaultSteps damages one file of a stopped store, and afterwards reads the results that were
 // saved before, once the store leads its shards again.
-func (s *session) listFileFaultSteps(fault *plannedFault) []step {
+func (s *runState) listFileFaultSteps(fault *plannedFault) []step {
 	cluster := s.options.Cluster
 	damage, kindName, _ := strings.Cut(fault.Action, "-")
 	kind := fileKinds[slices.IndexFunc(fileKinds, func(kind fileKind) bool { return kind.name == kindName })]

@@ -21,7 +21,7 @@ func planUpgrade(seed uint64, nodes []localcluster.Node) (plan []plannedFault) {
 }
 
 // listUpgradeSteps follows docs/operations.md, but stops a drained node without waiting for its work.
-func (s *session) listUpgradeSteps(fault *plannedFault) []step {
+func (s *runState) listUpgradeSteps(fault *plannedFault) []step {
 	cluster := s.options.Cluster
 	restart := func(ctx context.Context, node string) error {
 		return cluster.RestartWithBinary(ctx, node, s.options.UpgradeBinary)
@@ -38,7 +38,7 @@ func (s *session) listUpgradeSteps(fault *plannedFault) []step {
 
 // waitForDeploy returns when the deploy loop has finished another deploy, so that each mix of
 // versions serves one.
-func (s *session) waitForDeploy(ctx context.Context, _ string) error {
+func (s *runState) waitForDeploy(ctx context.Context, _ string) error {
 	count := s.finishedDeployCount.Load()
 	for s.options.DeployInterval > 0 && s.finishedDeployCount.Load() == count && probe.Sleep(ctx, retryDelay) {
 	}

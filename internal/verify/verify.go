@@ -56,8 +56,8 @@ func (o Options) Validate() error {
 	return nil
 }
 
-// session is the state that the clients, the deploy loop and the fault injector share.
-type session struct {
+// runState is the state that the clients, the deploy loop and the fault injector share.
+type runState struct {
 	options Options
 	// runName makes function names and invocation IDs unique on a cluster that outlives the run.
 	runName   string
@@ -73,14 +73,14 @@ type session struct {
 	hasFinalTimeout     atomic.Bool
 }
 
-func (s *session) getElapsed() time.Duration { return time.Since(s.origin) }
+func (s *runState) getElapsed() time.Duration { return time.Since(s.origin) }
 
 // Run returns the history of one run. An error means that the run could not take place.
 func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 	if options.UpgradeBinary != "" && options.Cluster == nil {
 		return nil, errors.New("--upgrade needs a local cluster; unset BURST_ENDPOINT or pass --dir")
 	}
-	s := &session{options: options, origin: time.Now()}
+	s := &runState{options: options, origin: time.Now()}
 	s.runName = strconv.FormatInt(s.origin.UnixMilli(), 36)
 	if s.cluster, err = client.New(options.ClientConfig); err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 	return record, nil
 }
 
-func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
+func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
 	s.functions = listFunctions(s.runName, s.options.StateMB, witnessAddress)
 	limits, err := s.listLimits(ctx)
 	if err != nil {
@@ -155,7 +155,7 @@ func (s *session) recordHistory(ctx context.Context, witnessAddress string) (*hi
 	return record, ctx.Err()
 }
 
-func (s *session) listLimits(ctx context.Context) (history.Limits, error) {
+func (s *runState) listLimits(ctx context.Context) (history.Limits, error) {
 	limits := history.Limits{ByHost: map[string]int{}, ByFunction: map[string]int{}}
 	for _, function := range s.functions {
 		limits.ByFunction[function.Name] = function.MaxConcurrency
@@ -171,7 +171,7 @@ func (s *session) listLimits(ctx context.Context) (history.Limits, error) {
 }
 
 // runUntilDone injects the faults and then waits for the minimum duration and invocation count.
-func (s *session) runUntilDone(ctx context.Context) (faults []history.Fault) {
+func (s *runState) runUntilDone(ctx context.Context) (faults []history.Fault) {
 	end := time.Now().Add(s.options.MinDuration)
 	if cluster := s.options.Cluster; cluster != nil {
 		plan := planFaults(s.options.Seed, s.options.FaultCount, s.options.FaultKinds, cluster.ListNodes())

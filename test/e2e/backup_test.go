@@ -17,7 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/node"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/examples"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/localcluster"
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
 	"github.com/burst-runtime/burst/internal/verify/history"
 )
 

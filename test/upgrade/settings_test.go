@@ -11,7 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/examples"
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 func TestURLsTokensAndUpdatesNameTheirUpgradeStep(t *testing.T) {

@@ -58,7 +58,7 @@ func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 2*minBatchCount, 100)
 	synctest.Test(t, func(t *testing.T) {
 		var requests []Request
-		current := (&Server{Handle: func(handled []Request) { requests = handled }}).newSession(true)
+		current := (&Server{Handle: func(handled []Request) { requests = handled }}).newServerConn(true)
 		counts := make(chan int, len(chunks.Hashes))
 		current.sendNext = func() { counts <- len(current.loadReplies(nil, maxBatchBytes)) }
 		require.NoError(t, current.handleMessage(&wire.ChunkRequests{
@@ -75,7 +75,7 @@ func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
 
 func TestFillRepliesGoLastAndInTheirOwnMessage(t *testing.T) {
 	chunks, version := chunktest.GenerateSet(1, 3, 100), make([]byte, chunk.HashSize)
-	current, messages := (&Server{Handle: serveChunks(chunks)}).newSession(true), make(recorder, 2)
+	current, messages := (&Server{Handle: serveChunks(chunks)}).newServerConn(true), make(recorder, 2)
 	current.sendNext = func() { messages <- current.loadReplies(nil, maxBatchBytes) }
 	require.NoError(t, current.handleMessage(&wire.ChunkRequests{Requests: []*wire.ChunkRequest{
 		{Version: version, Hashes: chunk.JoinHashes(chunks.Hashes[:2]), Fill: true}, {Version: version, Hashes: chunks.Hashes[2][:]},

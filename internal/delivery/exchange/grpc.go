@@ -55,7 +55,7 @@ func (s grpcClientStream) receive() (*wire.ChunkReplies, transport.RoundTrip, er
 type grpcReader struct {
 	endpoint    *transport.Endpoint
 	stream      ServerStream
-	fault, bulk *session
+	fault, bulk *serverConn
 
 	sendMu   sync.Mutex
 	isClosed bool
@@ -69,7 +69,7 @@ type grpcReader struct {
 func (s *Server) ServeGRPC(stream ServerStream) error {
 	reader := &grpcReader{endpoint: s.endpoint, stream: stream}
 	reader.creditGranted.L = &reader.creditMu
-	reader.fault, reader.bulk = s.newSession(false), s.newSession(true)
+	reader.fault, reader.bulk = s.newServerConn(false), s.newServerConn(true)
 	reader.fault.sendNext = func() { reader.send(transport.ClassFault, reader.fault.loadReplies(nil, 0)) }
 	reader.bulk.sendNext = reader.sendNextBulk
 	defer reader.close()

@@ -61,7 +61,7 @@ type Request struct {
 	IsFill   bool
 	Report   *wire.ReaderReport
 
-	session *session
+	session *serverConn
 }
 
 // Load produces a reply when its turn to be sent has come. It returns nil to postpone the reply until
@@ -83,7 +83,7 @@ func (s *Server) Register(endpoint *transport.Endpoint, service Service) {
 
 // serveFrames ignores the errors of Send, after which Receive fails too.
 func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
-	current := s.newSession(isBulk)
+	current := s.newServerConn(isBulk)
 	defer current.close()
 	current.isInline = s.HasFastLoads && !isBulk
 	current.sendNext = func() {
@@ -116,7 +116,7 @@ func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 	}
 }
 
-func (s *Server) loadMessage(from *session, buffer []byte) *wire.ChunkReplies {
+func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies {
 	message := &wire.ChunkReplies{}
 	if !from.isBulk || s.LoadConcurrency > 1 {
 		message.Replies = from.loadReplies(buffer, 0)

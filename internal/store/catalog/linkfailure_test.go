@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/scheduler/placer"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -22,13 +22,13 @@ import (
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 const (

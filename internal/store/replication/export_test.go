@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
-	"github.com/burst-runtime/burst/internal/store/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/burst-runtime/burst/internal/store/router"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package replication
 import (
 	"fmt"
 
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/clusterversion"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )

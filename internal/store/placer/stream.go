@@ -16,8 +16,8 @@ import (
 
 const reconnectDelay = 50 * time.Millisecond
 
-// session is the placer's half of its stream to one scheduler, across reconnections.
-type session struct {
+// schedulerStream is the placer's half of its stream to one scheduler, across reconnections.
+type schedulerStream struct {
 	placer  *Placer
 	address string
 	links   map[string]*link // by cell
@@ -32,7 +32,7 @@ type session struct {
 
 // link is one cell as one scheduler sees it. Its estimate has no hosts while the stream is down.
 type link struct {
-	session  *session
+	session  *schedulerStream
 	cell     string
 	estimate policy.CellEstimate
 }
@@ -43,8 +43,8 @@ type sentRequest struct {
 	sentAt time.Time
 }
 
-func newSession(placer *Placer, address string) *session {
-	return &session{
+func newSchedulerStream(placer *Placer, address string) *schedulerStream {
+	return &schedulerStream{
 		placer:   placer,
 		address:  address,
 		links:    make(map[string]*link),
@@ -53,7 +53,7 @@ func newSession(placer *Placer, address string) *session {
 	}
 }
 
-func (s *session) getLinkLocked(cell string) *link {
+func (s *schedulerStream) getLinkLocked(cell string) *link {
 	if s.links[cell] == nil {
 		s.links[cell] = &link{session: s, cell: cell}
 	}
@@ -61,7 +61,7 @@ func (s *session) getLinkLocked(cell string) *link {
 }
 
 // run opens the stream again whenever it breaks, until ctx ends.
-func (s *session) run(ctx context.Context) {
+func (s *schedulerStream) run(ctx context.Context) {
 	for {
 		err := s.serveStream(ctx)
 		s.reset()
@@ -72,7 +72,7 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
-func (s *session) serveStream(ctx context.Context) error {
+func (s *schedulerStream) serveStream(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	conn := s.placer.config.Endpoint.Conn(s.address, transport.ClassControl)
 	group.Go(func() error {
@@ -92,7 +92,7 @@ func (s *session) serveStream(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *session) applyUpdate(update *wire.PlacerUpdate) {
+func (s *schedulerStream) applyUpdate(update *wire.PlacerUpdate) {
 	s.placer.mu.Lock()
 	defer s.placer.mu.Unlock()
 	s.heardAt, s.silent = time.Now(), false
@@ -120,7 +120,7 @@ func (s *session) applyUpdate(update *wire.PlacerUpdate) {
 }
 
 // reset forgets what the broken stream said, and moves its unanswered requests elsewhere.
-func (s *session) reset() {
+func (s *schedulerStream) reset() {
 	s.placer.mu.Lock()
 	defer s.placer.mu.Unlock()
 	s.outbox = outbox.New[wire.PlacerMessage]()
@@ -133,7 +133,7 @@ func (s *session) reset() {
 	}
 }
 
-func (s *session) cancelLocked(placement *wire.Placement, reservationID uint64) {
+func (s *schedulerStream) cancelLocked(placement *wire.Placement, reservationID uint64) {
 	cancellation := &wire.Cancellation{Cell: placement.Cell, ReservationId: reservationID, HostEpoch: placement.HostEpoch}
 	s.outbox.Add(func(pending *wire.PlacerMessage) { pending.Cancellations = append(pending.Cancellations, cancellation) })
 }

@@ -55,7 +55,7 @@ type Placer struct {
 
 	// mu guards the fields below, and every session and call. It is taken before an outbox's lock.
 	mu       sync.Mutex
-	sessions map[string]*session // by scheduler address
+	sessions map[string]*schedulerStream // by scheduler address
 	routes   []route
 	fleet    *policy.Fleet
 	hedger   policy.Hedger
@@ -82,7 +82,7 @@ func New(config Config) (*Placer, error) {
 		config:       config,
 		loadsChanged: make(chan struct{}, 1),
 		hedger:       policy.NewHedger(minHedgeDelay),
-		sessions:     make(map[string]*session),
+		sessions:     make(map[string]*schedulerStream),
 		pools:        make(map[string]*aheadPool),
 		fleet:        policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -101,14 +101,14 @@ func New(config Config) (*Placer, error) {
 
 // Run keeps a session to every scheduler until ctx ends.
 func (p *Placer) Run(ctx context.Context) error {
-	var workers membership.Workers[*session]
+	var workers membership.Workers[*schedulerStream]
 	defer workers.Stop()
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { p.expireAhead(ctx) })
 	loops.Go(func() { p.reportDemand(ctx) })
 	p.config.Members.Follow(ctx, func(view *membership.View) {
-		expected := make(map[*session]func(context.Context))
+		expected := make(map[*schedulerStream]func(context.Context))
 		for _, s := range p.applyView(view) {
 			expected[s] = s.run
 		}
@@ -118,14 +118,14 @@ func (p *Placer) Run(ctx context.Context) error {
 }
 
 // applyView rebuilds the routes and returns the sessions that they use.
-func (p *Placer) applyView(view *membership.View) map[string]*session {
+func (p *Placer) applyView(view *membership.View) map[string]*schedulerStream {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	sessions := make(map[string]*session)
+	sessions := make(map[string]*schedulerStream)
 	for _, scheduler := range view.Schedulers() {
 		sessions[scheduler.Address] = p.sessions[scheduler.Address]
 		if sessions[scheduler.Address] == nil {
-			sessions[scheduler.Address] = newSession(p, scheduler.Address)
+			sessions[scheduler.Address] = newSchedulerStream(p, scheduler.Address)
 		}
 	}
 	p.sessions, p.routes = sessions, nil

@@ -1,9 +1,9 @@
-// Package session is the host's half of its sessions with the two schedulers of its cell.
+// Package schedulerclient is the host's half of its sessions with the two schedulers of its cell.
 //
 // The client executes the schedulers' commands through the Host interface and reports the host's
 // state as deltas. The host only marks a version as changed; the client reads the state when it
 // sends. It calls no Host method from MarkChanged or SetLease, so both may be called under any lock.
-package session
+package schedulerclient
 
 import (
 	"cmp"
@@ -99,13 +99,13 @@ type Client struct {
 
 	mu       sync.Mutex
 	lease    membership.State
-	sessions map[*session]struct{}
+	sessions map[*schedulerStream]struct{}
 }
 
 // New returns a client that opens its sessions once SetLease has named an epoch.
 func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Client{config: config, leaseChanged: make(chan struct{}, 1), sessions: make(map[*session]struct{})}
+	return &Client{config: config, leaseChanged: make(chan struct{}, 1), sessions: make(map[*schedulerStream]struct{})}
 }
 
 // SetLease passes on each state of the host's lease. Without a valid lease the host is reported as
@@ -125,7 +125,7 @@ func (c *Client) SetLease(state membership.State) {
 // changed, other than inside Reserve. When a run ends, call it before sending the result.
 func (c *Client) MarkChanged(manifest chunk.Hash) { c.markChangedExcept(nil, manifest) }
 
-func (c *Client) markChangedExcept(excluded *session, manifest chunk.Hash) {
+func (c *Client) markChangedExcept(excluded *schedulerStream, manifest chunk.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for session := range c.sessions {
@@ -183,7 +183,7 @@ func (c *Client) Run(ctx context.Context) error {
 // keepSession opens a session to scheduler again whenever it breaks, until ctx ends.
 func (c *Client) keepSession(ctx context.Context, self, scheduler *wire.Member) {
 	for {
-		session := newSession(c, self, scheduler)
+		session := newSchedulerStream(c, self, scheduler)
 		c.mu.Lock()
 		c.sessions[session] = struct{}{}
 		c.mu.Unlock()

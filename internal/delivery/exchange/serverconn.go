@@ -24,8 +24,8 @@ const (
 	fillLingerDelay = 20 * time.Millisecond
 )
 
-// session is the server's state of one connection.
-type session struct {
+// serverConn is the server's state of one connection.
+type serverConn struct {
 	server           *Server
 	isBulk, isInline bool
 	// sendNext sends the replies of one call of loadReplies.
@@ -55,12 +55,12 @@ type pendingRequest struct {
 	isLoading bool
 }
 
-func (s *Server) newSession(isBulk bool) *session {
+func (s *Server) newServerConn(isBulk bool) *serverConn {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &session{server: s, isBulk: isBulk, ctx: ctx, cancel: cancel, pending: map[chunk.Hash]*pendingRequest{}}
+	return &serverConn{server: s, isBulk: isBulk, ctx: ctx, cancel: cancel, pending: map[chunk.Hash]*pendingRequest{}}
 }
 
-func (s *session) close() {
+func (s *serverConn) close() {
 	s.cancel()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,7 +85,7 @@ func (r Request) Enqueue(load Load) {
 	}
 }
 
-func (s *session) setUrgentCountLocked(count int) {
+func (s *serverConn) setUrgentCountLocked(count int) {
 	s.urgentCount = count
 	s.isUrgent.Store(count > 0)
 }
@@ -98,7 +98,7 @@ func (r Request) IsPending() bool {
 	return s.pending[r.Hash] != nil
 }
 
-func (s *session) handleMessage(message *wire.ChunkRequests) error {
+func (s *serverConn) handleMessage(message *wire.ChunkRequests) error {
 	if message.Reader != "" {
 		s.reader = message.Reader
 	}
@@ -122,7 +122,7 @@ func (s *session) handleMessage(message *wire.ChunkRequests) error {
 }
 
 // applyMessage updates the pending requests and returns the new ones.
-func (s *session) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
+func (s *serverConn) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
 	cancelled, err := chunk.SplitHashes(message.CancelledHashes)
 	if err != nil {
 		return nil, err
@@ -157,7 +157,7 @@ func (s *session) applyMessage(message *wire.ChunkRequests) ([]Request, error) {
 }
 
 // withdrawRequest removes a request unless its reply is being loaded or has been sent.
-func (s *session) withdrawRequest(hash chunk.Hash) (Request, bool) {
+func (s *serverConn) withdrawRequest(hash chunk.Hash) (Request, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	pending := s.pending[hash]
@@ -169,7 +169,7 @@ func (s *session) withdrawRequest(hash chunk.Hash) (Request, bool) {
 }
 
 // startSendersLocked starts goroutines on demand, so that an idle connection has none but its receiver.
-func (s *session) startSendersLocked() {
+func (s *serverConn) startSendersLocked() {
 	for !s.isHandling && s.senderCount < min(len(s.ready), max(s.server.LoadConcurrency, 1)) && s.isMessageDueLocked() {
 		s.senderCount++
 		go s.sendReady()
@@ -177,7 +177,7 @@ func (s *session) startSendersLocked() {
 }
 
 // isMessageDueLocked starts the linger timer if the ready replies should wait for more.
-func (s *session) isMessageDueLocked() bool {
+func (s *serverConn) isMessageDueLocked() bool {
 	switch {
 	case len(s.ready) == 0:
 		return false
@@ -195,13 +195,13 @@ func (s *session) isMessageDueLocked() bool {
 	return !now.Before(s.lingerDeadline)
 }
 
-func (s *session) startSenders() {
+func (s *serverConn) startSenders() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.startSendersLocked()
 }
 
-func (s *session) sendReady() {
+func (s *serverConn) sendReady() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.isMessageDueLocked() {
@@ -214,7 +214,7 @@ func (s *session) sendReady() {
 
 // loadReplies loads ready replies until they hold more than byteLimit bytes, or one if that is zero.
 // Fill replies do not join a message that has others, which they would delay.
-func (s *session) loadReplies(buffer []byte, byteLimit int) (replies []*wire.ChunkReply) {
+func (s *serverConn) loadReplies(buffer []byte, byteLimit int) (replies []*wire.ChunkReply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isUrgent := s.urgentCount > 0

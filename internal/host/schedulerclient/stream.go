@@ -1,4 +1,4 @@
-package session
+package schedulerclient
 
 import (
 	"context"
@@ -39,8 +39,8 @@ func (p *pendingReport) addVersion(manifest chunk.Hash) {
 	p.changed[manifest] = struct{}{}
 }
 
-// session is one stream to one scheduler.
-type session struct {
+// schedulerStream is one stream to one scheduler.
+type schedulerStream struct {
 	client          *Client
 	self, scheduler *wire.Member
 	outbox          *outbox.Outbox[pendingReport]
@@ -49,8 +49,8 @@ type session struct {
 	lastReservationAt atomic.Pointer[time.Time]
 }
 
-func newSession(client *Client, self, scheduler *wire.Member) *session {
-	return &session{
+func newSchedulerStream(client *Client, self, scheduler *wire.Member) *schedulerStream {
+	return &schedulerStream{
 		client:    client,
 		self:      self,
 		scheduler: scheduler,
@@ -59,16 +59,16 @@ func newSession(client *Client, self, scheduler *wire.Member) *session {
 	}
 }
 
-func (s *session) markChanged(manifest chunk.Hash) {
+func (s *schedulerStream) markChanged(manifest chunk.Hash) {
 	s.outbox.Add(func(pending *pendingReport) { pending.addVersion(manifest) })
 }
 
-func (s *session) markLoadChanged() {
+func (s *schedulerStream) markLoadChanged() {
 	s.outbox.Add(func(*pendingReport) {})
 }
 
 // run serves the session until it breaks or ctx ends.
-func (s *session) run(ctx context.Context) error {
+func (s *schedulerStream) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	conn := s.client.config.Endpoint.Conn(s.scheduler.Address, transport.ClassControl)
 	group.Go(func() error {
@@ -88,7 +88,7 @@ func (s *session) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *session) sendReports(ctx context.Context, stream wire.Scheduler_OpenHostSessionClient) error {
+func (s *schedulerStream) sendReports(ctx context.Context, stream wire.Scheduler_OpenHostSessionClient) error {
 	var everything pendingReport
 	for _, manifest := range s.client.config.Host.ListVersions() {
 		everything.addVersion(manifest)
@@ -111,7 +111,7 @@ func (s *session) sendReports(ctx context.Context, stream wire.Scheduler_OpenHos
 	})
 }
 
-func (s *session) isSchedulerActive() bool {
+func (s *schedulerStream) isSchedulerActive() bool {
 	if at := s.lastReservationAt.Load(); at != nil && time.Since(*at) < activePeriod {
 		return true
 	}
@@ -119,7 +119,7 @@ func (s *session) isSchedulerActive() bool {
 	return len(schedulers) > 0 && schedulers[0].Epoch == s.scheduler.Epoch
 }
 
-func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
+func (s *schedulerStream) buildReport(pending *pendingReport) *wire.HostReport {
 	host := s.client.config.Host
 	load := host.GetLoad()
 	report := &wire.HostReport{
@@ -153,7 +153,7 @@ func (s *session) buildReport(pending *pendingReport) *wire.HostReport {
 	return report
 }
 
-func (s *session) executeCommands(ctx context.Context, group *errgroup.Group, commands *wire.HostCommands) {
+func (s *schedulerStream) executeCommands(ctx context.Context, group *errgroup.Group, commands *wire.HostCommands) {
 	for _, reservation := range commands.Reservations {
 		s.reserve(reservation)
 	}
@@ -172,7 +172,7 @@ func (s *session) executeCommands(ctx context.Context, group *errgroup.Group, co
 	}
 }
 
-func (s *session) reserve(reservation *wire.Reservation) {
+func (s *schedulerStream) reserve(reservation *wire.Reservation) {
 	s.lastReservationAt.Store(new(time.Now()))
 	manifest, err := chunk.HashFromBytes(reservation.Version.GetManifest())
 	ack := &wire.ReservationAck{
@@ -189,7 +189,7 @@ func (s *session) reserve(reservation *wire.Reservation) {
 	s.client.markChangedExcept(s, manifest)
 }
 
-func (s *session) prefetch(ctx context.Context, prefetch *wire.Prefetch) {
+func (s *schedulerStream) prefetch(ctx context.Context, prefetch *wire.Prefetch) {
 	host := s.client.config.Host
 	manifest, err := chunk.HashFromBytes(prefetch.Version.GetManifest())
 	if err == nil {

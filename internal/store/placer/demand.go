@@ -38,7 +38,7 @@ func (p *Placer) sendDemand() time.Duration {
 	if demand == nil {
 		return delay
 	}
-	cells := make(map[*session][]string)
+	cells := make(map[*schedulerStream][]string)
 	for index := range p.routes {
 		if chosen := p.routes[index].chooseLink(nil); chosen != nil {
 			cells[chosen.session] = append(cells[chosen.session], chosen.cell)
