@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +64,26 @@ func TestCommandsAreAppliedInSubmitOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, i+1, appliedCount)
 	}
+}
+
+func TestBatchesGetTheirOwnResultsInOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	group, _ := c.waitForGroup(1)
+	const batchCount = 50
+	outcomes := make(chan []any, batchCount)
+	for size := 1; size <= batchCount; size++ {
+		commands := slices.Repeat([][]byte{makeRequest(1, operationWrite, 1, make([]byte, 1000))}, size)
+		require.NoError(t, group.SubmitBatch(commands, func(results []any, _ error) { outcomes <- results }))
+	}
+	appliedCount := 0
+	for size := 1; size <= batchCount; size++ {
+		results := <-outcomes
+		require.Len(t, results, size)
+		appliedCount += size
+		require.Equal(t, appliedCount, results[size-1])
+	}
+	require.Zero(t, group.GetCommitDelay())
 }
 
 func TestReaderIsScopedToItsGroup(t *testing.T) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,12 +18,17 @@ import (
 const (
 	// maxUncommittedBytes bounds the commands of one group that are submitted but not applied.
 	maxUncommittedBytes = 64 << 20
+	// MaxSubmitBytes bounds the commands of one call, with a length prefix for each.
+	MaxSubmitBytes = maxUncommittedBytes / 2
 	// maxBatchBytes is the size at which an entry takes no further command.
 	maxBatchBytes = 256 << 10
 )
 
 // Group is one leadership of a group: its methods fail once that term has ended. It is safe for
 // concurrent use.
+//
+// Callbacks run on the store's own goroutines, so they must not block. They may call the methods of the Group
+// that take no context.
 type Group struct {
 	replica    *replica
 	term       uint64
@@ -31,100 +37,160 @@ type Group struct {
 
 	mutex   sync.Mutex
 	isEnded bool
-	// queue holds the batches that are not in the log yet. Only the last one takes commands.
-	queue            []*commandBatch
+	// batches holds the unfinished batches in order. The last queuedCount are not in the log yet, and only the
+	// last of those takes commands.
+	batches          []*commandBatch
+	queuedCount      int
 	uncommittedBytes int
-	// nextConfirmation is shared by the ConfirmLeader calls that the next ReadIndex will serve.
-	nextConfirmation *future
+	// lastCommitDelay is the time that the last finished batch took.
+	lastCommitDelay time.Duration
+	// nextConfirmation holds the callbacks that the next ReadIndex will serve.
+	nextConfirmation confirmation
 }
 
-// future is an outcome that many goroutines wait for.
-type future struct {
-	done chan struct{}
-	err  error
-}
+// confirmation is the callbacks that share one ReadIndex.
+type confirmation []func(error)
 
-func newFuture() *future { return &future{done: make(chan struct{})} }
-
-func (f *future) resolve(err error) {
-	f.err = err
-	close(f.done)
-}
-
-func (f *future) wait(ctx context.Context) error {
-	select {
-	case <-f.done:
-		return f.err
-	case <-ctx.Done():
-		return ctx.Err()
+func (c confirmation) resolve(err error) {
+	for _, done := range c {
+		done(err)
 	}
 }
 
 // commandBatch is the commands of one log entry, each prefixed with its length.
 type commandBatch struct {
-	*future
 	group        *Group
 	data         []byte
 	commandCount int
+	submissions  []submission
 	startTime    time.Time
 	results      []any
 }
 
+// submission is one call of SubmitBatch.
+type submission struct {
+	commandCount int
+	done         func(results []any, err error)
+}
+
 func (b *commandBatch) finish(err error) {
-	b.group.mutex.Lock()
-	b.group.uncommittedBytes -= len(b.data)
-	b.group.mutex.Unlock()
-	b.data = nil
-	b.resolve(err)
+	g, delay := b.group, time.Since(b.startTime)
+	g.mutex.Lock()
+	g.uncommittedBytes -= len(b.data)
+	index := slices.Index(g.batches, b)
+	g.batches, g.lastCommitDelay = slices.Delete(g.batches, index, index+1), delay
+	g.mutex.Unlock()
 	if err == nil {
-		metrics := b.group.replica.engine.metrics
-		metrics.commands.Add(float64(b.commandCount))
-		metrics.commitDuration.Observe(time.Since(b.startTime).Seconds())
+		g.replica.engine.metrics.commands.Add(float64(b.commandCount))
+		g.replica.engine.metrics.commitDuration.Observe(delay.Seconds())
+	}
+	for _, s := range b.submissions {
+		var results []any
+		if err == nil {
+			results, b.results = b.results[:s.commandCount:s.commandCount], b.results[s.commandCount:]
+		}
+		s.done(results, err)
 	}
 }
 
-// Proposal is a submitted command.
-type Proposal struct {
-	batch *commandBatch
-	index int
-	// err is set when the command was rejected at once.
-	err error
-}
-
-// Wait returns the result of Apply, once its writes are visible to Read. If ctx ends first, the
-// command may still be applied.
-func (p *Proposal) Wait(ctx context.Context) (any, error) {
-	if p.err != nil {
-		return nil, p.err
+// SubmitBatch queues copies of commands without blocking. They share a log entry, so all are applied or none,
+// and in the order of the calls.
+//
+// Unless SubmitBatch returns an error, done is called once: with the result of Apply for each command, once its
+// writes are visible to Read, or with the error that ended the leadership. Results arrive in the order of the calls.
+func (g *Group) SubmitBatch(commands [][]byte, done func(results []any, err error)) error {
+	byteCount := 0
+	for _, command := range commands {
+		byteCount += protowire.SizeBytes(len(command))
 	}
-	if err := p.batch.wait(ctx); err != nil {
-		return nil, err
-	}
-	return p.batch.results[p.index], nil
-}
-
-// Submit queues a copy of command without blocking. Commands are applied in the order of the calls.
-func (g *Group) Submit(command []byte) *Proposal {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
 	case g.isEnded:
-		return &Proposal{err: g.makeNotLeaderError()}
-	case len(command) > maxUncommittedBytes/2:
-		return &Proposal{err: status.Errorf(codes.InvalidArgument, "command of %d bytes exceeds the limit of %d", len(command), maxUncommittedBytes/2)}
-	case g.uncommittedBytes+len(command) > maxUncommittedBytes:
+		return g.makeNotLeaderError()
+	case byteCount == 0 || byteCount > MaxSubmitBytes:
+		return status.Errorf(codes.InvalidArgument, "%d commands have %d bytes, expected 1 to %d", len(commands), byteCount, MaxSubmitBytes)
+	case g.uncommittedBytes+byteCount > maxUncommittedBytes:
 		g.replica.engine.metrics.overloads.Inc()
-		return &Proposal{err: ErrOverloaded}
+		return ErrOverloaded
 	}
-	if len(g.queue) == 0 || len(g.queue[len(g.queue)-1].data)+len(command) > maxBatchBytes {
-		g.queue = append(g.queue, &commandBatch{future: newFuture(), group: g, startTime: time.Now()})
+	if g.queuedCount == 0 || len(g.batches[len(g.batches)-1].data)+byteCount > maxBatchBytes {
+		g.batches = append(g.batches, &commandBatch{group: g, startTime: time.Now()})
+		g.queuedCount++
 		g.replica.wake()
 	}
-	batch := g.queue[len(g.queue)-1]
-	batch.data = protowire.AppendBytes(batch.data, command)
-	batch.commandCount++
-	g.uncommittedBytes += protowire.SizeBytes(len(command))
-	return &Proposal{batch: batch, index: batch.commandCount - 1}
+	batch := g.batches[len(g.batches)-1]
+	batch.data = slices.Grow(batch.data, byteCount)
+	for _, command := range commands {
+		batch.data = protowire.AppendBytes(batch.data, command)
+	}
+	batch.commandCount += len(commands)
+	batch.submissions = append(batch.submissions, submission{len(commands), done})
+	g.uncommittedBytes += byteCount
+	return nil
+}
+
+// RequestConfirmation does not block. Unless it returns an error, done is called once: with nil when a quorum has
+// confirmed this leadership, after the call began, and everything committed before the call is applied.
+// Concurrent calls share one round trip.
+func (g *Group) RequestConfirmation(done func(error)) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isEnded {
+		return g.makeNotLeaderError()
+	}
+	if g.nextConfirmation = append(g.nextConfirmation, done); len(g.nextConfirmation) == 1 {
+		g.replica.wake()
+	}
+	return nil
+}
+
+// GetCommitDelay estimates how long a command submitted now will take: the age of the oldest unfinished one, or
+// the time that the last one took if that is longer. It is zero while none is unfinished.
+func (g *Group) GetCommitDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.batches) == 0 {
+		return 0
+	}
+	return max(time.Since(g.batches[0].startTime), g.lastCommitDelay)
+}
+
+// Proposal is the outcome of one command, for a caller that blocks.
+type Proposal struct {
+	done   chan struct{}
+	result any
+	err    error
+}
+
+func (p *Proposal) resolve(err error) {
+	p.err = err
+	close(p.done)
+}
+
+// Wait returns the result of Apply. If ctx ends first, the command may still be applied.
+func (p *Proposal) Wait(ctx context.Context) (any, error) {
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Submit is SubmitBatch for one command.
+func (g *Group) Submit(command []byte) *Proposal {
+	p := &Proposal{done: make(chan struct{})}
+	err := g.SubmitBatch([][]byte{command}, func(results []any, err error) {
+		if err == nil {
+			p.result = results[0]
+		}
+		p.resolve(err)
+	})
+	if err != nil {
+		p.resolve(err)
+	}
+	return p
 }
 
 // Propose is Submit followed by Wait.
@@ -132,21 +198,14 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	return g.Submit(command).Wait(ctx)
 }
 
-// ConfirmLeader returns once a quorum has confirmed this leadership, after the call began, and
-// everything committed before the call is applied. Concurrent calls share one round trip.
+// ConfirmLeader is the blocking form of RequestConfirmation.
 func (g *Group) ConfirmLeader(ctx context.Context) error {
-	g.mutex.Lock()
-	if g.isEnded {
-		g.mutex.Unlock()
-		return g.makeNotLeaderError()
+	p := &Proposal{done: make(chan struct{})}
+	if err := g.RequestConfirmation(p.resolve); err != nil {
+		return err
 	}
-	if g.nextConfirmation == nil {
-		g.nextConfirmation = newFuture()
-		g.replica.wake()
-	}
-	confirmation := g.nextConfirmation
-	g.mutex.Unlock()
-	return confirmation.wait(ctx)
+	_, err := p.Wait(ctx)
+	return err
 }
 
 // Read runs read on the applied state, concurrently with Apply: each Get and each Scan sees the state
@@ -169,16 +228,15 @@ func (g *Group) makeNotLeaderError() error { return router.NotLeaderError(g.repl
 func (g *Group) takeBatch() *commandBatch {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.queue) == 0 {
+	if g.queuedCount == 0 {
 		return nil
 	}
-	batch := g.queue[0]
-	g.queue[0], g.queue = nil, g.queue[1:]
-	return batch
+	g.queuedCount--
+	return g.batches[len(g.batches)-g.queuedCount-1]
 }
 
 // takeConfirmation removes and returns the waiting confirmation, or nil.
-func (g *Group) takeConfirmation() *future {
+func (g *Group) takeConfirmation() confirmation {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	confirmation := g.nextConfirmation
@@ -195,7 +253,5 @@ func (g *Group) end() {
 	for batch := g.takeBatch(); batch != nil; batch = g.takeBatch() {
 		batch.finish(g.makeNotLeaderError())
 	}
-	if confirmation := g.takeConfirmation(); confirmation != nil {
-		confirmation.resolve(g.makeNotLeaderError())
-	}
+	g.takeConfirmation().resolve(g.makeNotLeaderError())
 }

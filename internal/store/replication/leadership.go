@@ -18,7 +18,7 @@ type leadership struct {
 	// proposed holds the batches that are in the log but not committed, in log order.
 	proposed []*commandBatch
 	// confirming waits for the one ReadIndex in flight.
-	confirming *future
+	confirming confirmation
 	// confirmed waits for apply, in index order.
 	confirmed []confirmedRead
 	// transferTarget is the store that is about to take over. Proposals are held meanwhile.
@@ -29,8 +29,8 @@ type leadership struct {
 }
 
 type confirmedRead struct {
-	index  uint64
-	future *future
+	index        uint64
+	confirmation confirmation
 }
 
 // beginLeadership starts serving. The first entry of the term is applied.
@@ -62,11 +62,9 @@ func (r *replica) endLeadership() {
 	for _, batch := range l.proposed {
 		batch.finish(ErrOutcomeUnknown)
 	}
-	if l.confirming != nil {
-		l.confirming.resolve(l.group.makeNotLeaderError())
-	}
+	l.confirming.resolve(l.group.makeNotLeaderError())
 	for _, read := range l.confirmed {
-		read.future.resolve(l.group.makeNotLeaderError())
+		read.confirmation.resolve(l.group.makeNotLeaderError())
 	}
 	r.engine.needsAnnouncement = true
 }
@@ -120,7 +118,7 @@ func (l *leadership) releaseReads(readStates []raft.ReadState, appliedIndex uint
 		l.confirming = nil
 	}
 	for len(l.confirmed) > 0 && l.confirmed[0].index <= appliedIndex {
-		l.confirmed[0].future.resolve(nil)
+		l.confirmed[0].confirmation.resolve(nil)
 		l.confirmed = l.confirmed[1:]
 	}
 }
