@@ -100,6 +100,23 @@ func (r *Router) ClusterVersion() uint32 {
 // Stores returns the current stores sorted by name, reachable or not. The caller must not modify them.
 func (r *Router) Stores() []*wire.Store { return r.table.Load().stores }
 
+// Route is one leadership of a group.
+type Route struct {
+	// Address may be a detour.
+	Address string
+	Term    uint64
+	// Current ends when the route is replaced.
+	Current context.Context
+}
+
+// GetRoute returns the announced leader of a group, if there is one.
+func (r *Router) GetRoute(groupID uint32) (_ Route, isKnown bool) {
+	if leader := r.table.Load().routes[groupID]; leader != nil {
+		return Route{Address: leader.address, Term: leader.term, Current: leader.current}, true
+	}
+	return Route{}, false
+}
+
 // ShardFor returns the group of an invocation, from 1 to ShardCount. The router must be ready.
 // Saved results depend on this mapping, so it must never change.
 func (r *Router) ShardFor(function, invocationID string) uint32 {

@@ -139,6 +139,11 @@ func (c *FrameConn) Send(message proto.Message) error {
 		return err
 	}
 	*buffer = frame
+	return c.writeFrame(frame)
+}
+
+// writeFrame fills in the header with which frame starts.
+func (c *FrameConn) writeFrame(frame []byte) (err error) {
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()

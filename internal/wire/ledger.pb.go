@@ -84,19 +84,28 @@ const (
 	InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH     InvocationStatus = 6
 	// Answers an offer: a slot is held for a moment, so submit again with the event.
 	InvocationStatus_INVOCATION_STATUS_EVENT_NEEDED InvocationStatus = 7
+	// This call recorded nothing, because the store does not lead the shard in the call's term.
+	InvocationStatus_INVOCATION_STATUS_NOT_LEADER InvocationStatus = 8
+	// The leader's term ended during the call. If this is the first reply, the next leader may still accept it.
+	InvocationStatus_INVOCATION_STATUS_TERM_ENDED InvocationStatus = 9
+	// This call recorded nothing, because it would have missed its deadline. Nothing is known about its ID.
+	InvocationStatus_INVOCATION_STATUS_SHED InvocationStatus = 10
 )
 
 // Enum value maps for InvocationStatus.
 var (
 	InvocationStatus_name = map[int32]string{
-		0: "INVOCATION_STATUS_UNSPECIFIED",
-		1: "INVOCATION_STATUS_ACCEPTED",
-		2: "INVOCATION_STATUS_COMPLETED",
-		3: "INVOCATION_STATUS_REFUSED",
-		4: "INVOCATION_STATUS_UNKNOWN_FUNCTION",
-		5: "INVOCATION_STATUS_UNKNOWN_INVOCATION",
-		6: "INVOCATION_STATUS_EVENT_MISMATCH",
-		7: "INVOCATION_STATUS_EVENT_NEEDED",
+		0:  "INVOCATION_STATUS_UNSPECIFIED",
+		1:  "INVOCATION_STATUS_ACCEPTED",
+		2:  "INVOCATION_STATUS_COMPLETED",
+		3:  "INVOCATION_STATUS_REFUSED",
+		4:  "INVOCATION_STATUS_UNKNOWN_FUNCTION",
+		5:  "INVOCATION_STATUS_UNKNOWN_INVOCATION",
+		6:  "INVOCATION_STATUS_EVENT_MISMATCH",
+		7:  "INVOCATION_STATUS_EVENT_NEEDED",
+		8:  "INVOCATION_STATUS_NOT_LEADER",
+		9:  "INVOCATION_STATUS_TERM_ENDED",
+		10: "INVOCATION_STATUS_SHED",
 	}
 	InvocationStatus_value = map[string]int32{
 		"INVOCATION_STATUS_UNSPECIFIED":        0,
@@ -107,6 +116,9 @@ var (
 		"INVOCATION_STATUS_UNKNOWN_INVOCATION": 5,
 		"INVOCATION_STATUS_EVENT_MISMATCH":     6,
 		"INVOCATION_STATUS_EVENT_NEEDED":       7,
+		"INVOCATION_STATUS_NOT_LEADER":         8,
+		"INVOCATION_STATUS_TERM_ENDED":         9,
+		"INVOCATION_STATUS_SHED":               10,
 	}
 )
 
@@ -137,6 +149,231 @@ func (InvocationStatus) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
+// LedgerCalls is what a gateway sends on a stream of the service "ledger", and LedgerReplies is what it receives.
+// The end of the stream cancels all of its calls.
+type LedgerCalls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*LedgerCall          `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Calls whose replies are no longer needed. They follow the calls of the same batch.
+	CancelledIds  []uint64 `protobuf:"varint,2,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCalls) Reset() {
+	*x = LedgerCalls{}
+	mi := &file_ledger_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCalls) ProtoMessage() {}
+
+func (x *LedgerCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCalls.ProtoReflect.Descriptor instead.
+func (*LedgerCalls) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LedgerCalls) GetCalls() []*LedgerCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *LedgerCalls) GetCancelledIds() []uint64 {
+	if x != nil {
+		return x.CancelledIds
+	}
+	return nil
+}
+
+// A call is answered with the decision. With wait set, or wait_ms positive, ACCEPTED is followed by the result,
+// for which the store waits until the call is cancelled. The first reply may already be the result. A large
+// result has a body reference in place of its body.
+type LedgerCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Used once on a stream.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The answer is NOT_LEADER unless the store leads the shard in this term. Zero matches any term.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// One of the two is set.
+	Submit        *SubmitRequest `protobuf:"bytes,3,opt,name=submit,proto3" json:"submit,omitempty"`
+	Get           *GetRequest    `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCall) Reset() {
+	*x = LedgerCall{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCall) ProtoMessage() {}
+
+func (x *LedgerCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCall.ProtoReflect.Descriptor instead.
+func (*LedgerCall) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LedgerCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LedgerCall) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LedgerCall) GetSubmit() *SubmitRequest {
+	if x != nil {
+		return x.Submit
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetGet() *GetRequest {
+	if x != nil {
+		return x.Get
+	}
+	return nil
+}
+
+type LedgerReplies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replies       []*LedgerReply         `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerReplies) Reset() {
+	*x = LedgerReplies{}
+	mi := &file_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerReplies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerReplies) ProtoMessage() {}
+
+func (x *LedgerReplies) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerReplies.ProtoReflect.Descriptor instead.
+func (*LedgerReplies) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LedgerReplies) GetReplies() []*LedgerReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type LedgerReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	State         *InvocationState       `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerReply) Reset() {
+	*x = LedgerReply{}
+	mi := &file_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerReply) ProtoMessage() {}
+
+func (x *LedgerReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerReply.ProtoReflect.Descriptor instead.
+func (*LedgerReply) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LedgerReply) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *LedgerReply) GetState() *InvocationState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type SubmitRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -162,14 +399,20 @@ type SubmitRequest struct {
 	// version 1 ignores it, so a gateway sets it only after GetFunctionURL has returned a URL.
 	CallerKind CallerKind `protobuf:"varint,20,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
 	// Compared in place of the event's hash, for an event that differs between the tries of one request.
-	RequestHash   []byte `protobuf:"bytes,21,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	RequestHash []byte `protobuf:"bytes,21,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The gateway drew the ID, and no other try has been sent, so a refusal needs no lookup and no quorum.
+	IsIdNew bool `protobuf:"varint,22,opt,name=is_id_new,json=isIdNew,proto3" json:"is_id_new,omitempty"`
+	// The caller is a running invocation, so the request goes ahead of new arrivals.
+	IsNested bool `protobuf:"varint,23,opt,name=is_nested,json=isNested,proto3" json:"is_nested,omitempty"`
+	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
+	IsLookupOnly  bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +424,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +437,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitRequest) GetShard() uint32 {
@@ -295,6 +538,27 @@ func (x *SubmitRequest) GetRequestHash() []byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetIsIdNew() bool {
+	if x != nil {
+		return x.IsIdNew
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetIsNested() bool {
+	if x != nil {
+		return x.IsNested
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetIsLookupOnly() bool {
+	if x != nil {
+		return x.IsLookupOnly
+	}
+	return false
+}
+
 type GetFunctionURLRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -305,7 +569,7 @@ type GetFunctionURLRequest struct {
 
 func (x *GetFunctionURLRequest) Reset() {
 	*x = GetFunctionURLRequest{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +581,7 @@ func (x *GetFunctionURLRequest) String() string {
 func (*GetFunctionURLRequest) ProtoMessage() {}
 
 func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +594,7 @@ func (x *GetFunctionURLRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFunctionURLRequest.ProtoReflect.Descriptor instead.
 func (*GetFunctionURLRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetFunctionURLRequest) GetShard() uint32 {
@@ -358,7 +622,7 @@ type CurrentURL struct {
 
 func (x *CurrentURL) Reset() {
 	*x = CurrentURL{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +634,7 @@ func (x *CurrentURL) String() string {
 func (*CurrentURL) ProtoMessage() {}
 
 func (x *CurrentURL) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +647,7 @@ func (x *CurrentURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrentURL.ProtoReflect.Descriptor instead.
 func (*CurrentURL) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CurrentURL) GetUrl() *FunctionURL {
@@ -413,7 +677,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +689,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +702,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRequest) GetShard() uint32 {
@@ -488,7 +752,7 @@ type BodyReference struct {
 
 func (x *BodyReference) Reset() {
 	*x = BodyReference{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +764,7 @@ func (x *BodyReference) String() string {
 func (*BodyReference) ProtoMessage() {}
 
 func (x *BodyReference) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +777,7 @@ func (x *BodyReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyReference.ProtoReflect.Descriptor instead.
 func (*BodyReference) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BodyReference) GetBucketId() uint64 {
@@ -543,7 +807,7 @@ type ReadResultPartRequest struct {
 
 func (x *ReadResultPartRequest) Reset() {
 	*x = ReadResultPartRequest{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +819,7 @@ func (x *ReadResultPartRequest) String() string {
 func (*ReadResultPartRequest) ProtoMessage() {}
 
 func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +832,7 @@ func (x *ReadResultPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResultPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadResultPartRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResultPartRequest) GetShard() uint32 {
@@ -615,7 +879,7 @@ type ResultPart struct {
 
 func (x *ResultPart) Reset() {
 	*x = ResultPart{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +891,7 @@ func (x *ResultPart) String() string {
 func (*ResultPart) ProtoMessage() {}
 
 func (x *ResultPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +904,7 @@ func (x *ResultPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultPart.ProtoReflect.Descriptor instead.
 func (*ResultPart) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResultPart) GetData() []byte {
@@ -669,7 +933,7 @@ type StoreSpace struct {
 
 func (x *StoreSpace) Reset() {
 	*x = StoreSpace{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +945,7 @@ func (x *StoreSpace) String() string {
 func (*StoreSpace) ProtoMessage() {}
 
 func (x *StoreSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +958,7 @@ func (x *StoreSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSpace.ProtoReflect.Descriptor instead.
 func (*StoreSpace) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreSpace) GetFreeBytes() int64 {
@@ -755,7 +1019,7 @@ type ListInvocationsRequest struct {
 
 func (x *ListInvocationsRequest) Reset() {
 	*x = ListInvocationsRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +1031,7 @@ func (x *ListInvocationsRequest) String() string {
 func (*ListInvocationsRequest) ProtoMessage() {}
 
 func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +1044,7 @@ func (x *ListInvocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListInvocationsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListInvocationsRequest) GetShard() uint32 {
@@ -835,7 +1099,7 @@ type InvocationList struct {
 
 func (x *InvocationList) Reset() {
 	*x = InvocationList{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1111,7 @@ func (x *InvocationList) String() string {
 func (*InvocationList) ProtoMessage() {}
 
 func (x *InvocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1124,7 @@ func (x *InvocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationList.ProtoReflect.Descriptor instead.
 func (*InvocationList) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InvocationList) GetSummaries() []*InvocationSummary {
@@ -891,7 +1155,7 @@ type InvocationSummary struct {
 
 func (x *InvocationSummary) Reset() {
 	*x = InvocationSummary{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1167,7 @@ func (x *InvocationSummary) String() string {
 func (*InvocationSummary) ProtoMessage() {}
 
 func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1180,7 @@ func (x *InvocationSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationSummary.ProtoReflect.Descriptor instead.
 func (*InvocationSummary) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InvocationSummary) GetInvocationId() string {
@@ -964,7 +1228,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1240,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1253,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ActivityReport) GetWindowMs() uint32 {
@@ -1022,7 +1286,7 @@ type FunctionActivity struct {
 
 func (x *FunctionActivity) Reset() {
 	*x = FunctionActivity{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1298,7 @@ func (x *FunctionActivity) String() string {
 func (*FunctionActivity) ProtoMessage() {}
 
 func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1311,7 @@ func (x *FunctionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionActivity.ProtoReflect.Descriptor instead.
 func (*FunctionActivity) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FunctionActivity) GetFunction() string {
@@ -1111,7 +1375,7 @@ type InvocationState struct {
 
 func (x *InvocationState) Reset() {
 	*x = InvocationState{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1387,7 @@ func (x *InvocationState) String() string {
 func (*InvocationState) ProtoMessage() {}
 
 func (x *InvocationState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1400,7 @@ func (x *InvocationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationState.ProtoReflect.Descriptor instead.
 func (*InvocationState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InvocationState) GetStatus() InvocationStatus {
@@ -1211,7 +1475,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1487,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1500,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompleteRequest) GetRun() *RunID {
@@ -1285,7 +1549,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1561,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1574,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1343,7 +1607,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1619,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1632,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1398,7 +1662,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1674,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1687,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1496,7 +1760,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1772,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1785,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1567,7 +1831,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1843,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1856,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1640,7 +1904,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1916,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1929,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -1685,7 +1949,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1961,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1974,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -1739,7 +2003,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2015,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2028,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -1814,7 +2078,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2090,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2103,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -1944,7 +2208,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2220,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2233,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -1997,7 +2261,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2273,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2286,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2049,7 +2313,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2325,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2338,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2103,7 +2367,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2379,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2392,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2261,7 +2525,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2537,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2550,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2332,7 +2596,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2608,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2621,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2402,7 +2666,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2678,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2691,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2470,7 +2734,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2746,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2759,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2530,7 +2794,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2806,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2819,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2582,7 +2846,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2858,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2871,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2635,7 +2899,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2911,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2924,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -2681,7 +2945,21 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"\x98\x04\n" +
+	"\fledger.proto\x12\bburst.v1\x1a\fcommon.proto\"^\n" +
+	"\vLedgerCalls\x12*\n" +
+	"\x05calls\x18\x01 \x03(\v2\x14.burst.v1.LedgerCallR\x05calls\x12#\n" +
+	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\x89\x01\n" +
+	"\n" +
+	"LedgerCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
+	"\x06submit\x18\x03 \x01(\v2\x17.burst.v1.SubmitRequestR\x06submit\x12&\n" +
+	"\x03get\x18\x04 \x01(\v2\x14.burst.v1.GetRequestR\x03get\"@\n" +
+	"\rLedgerReplies\x12/\n" +
+	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
+	"\vLedgerReply\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xf7\x04\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2698,7 +2976,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\btrace_id\x18\f \x01(\tR\atraceId\x125\n" +
 	"\vcaller_kind\x18\x14 \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
 	"callerKind\x12!\n" +
-	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\"I\n" +
+	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\x12\x1a\n" +
+	"\tis_id_new\x18\x16 \x01(\bR\aisIdNew\x12\x1b\n" +
+	"\tis_nested\x18\x17 \x01(\bR\bisNested\x12$\n" +
+	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -2900,7 +3181,7 @@ const file_ledger_proto_rawDesc = "" +
 	"CallerKind\x12\x1b\n" +
 	"\x17CALLER_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CALLER_KIND_ANONYMOUS_URL\x10\x01\x12!\n" +
-	"\x1dCALLER_KIND_AUTHENTICATED_URL\x10\x02*\xb1\x02\n" +
+	"\x1dCALLER_KIND_AUTHENTICATED_URL\x10\x02*\x91\x03\n" +
 	"\x10InvocationStatus\x12!\n" +
 	"\x1dINVOCATION_STATUS_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aINVOCATION_STATUS_ACCEPTED\x10\x01\x12\x1f\n" +
@@ -2909,7 +3190,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\"INVOCATION_STATUS_UNKNOWN_FUNCTION\x10\x04\x12(\n" +
 	"$INVOCATION_STATUS_UNKNOWN_INVOCATION\x10\x05\x12$\n" +
 	" INVOCATION_STATUS_EVENT_MISMATCH\x10\x06\x12\"\n" +
-	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a2\x9e\x06\n" +
+	"\x1eINVOCATION_STATUS_EVENT_NEEDED\x10\a\x12 \n" +
+	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
+	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
+	"\x16INVOCATION_STATUS_SHED\x10\n" +
+	"2\x9e\x06\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12M\n" +
@@ -2937,115 +3222,124 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
-	(*SubmitRequest)(nil),             // 2: burst.v1.SubmitRequest
-	(*GetFunctionURLRequest)(nil),     // 3: burst.v1.GetFunctionURLRequest
-	(*CurrentURL)(nil),                // 4: burst.v1.CurrentURL
-	(*GetRequest)(nil),                // 5: burst.v1.GetRequest
-	(*BodyReference)(nil),             // 6: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),     // 7: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),                // 8: burst.v1.ResultPart
-	(*StoreSpace)(nil),                // 9: burst.v1.StoreSpace
-	(*ListInvocationsRequest)(nil),    // 10: burst.v1.ListInvocationsRequest
-	(*InvocationList)(nil),            // 11: burst.v1.InvocationList
-	(*InvocationSummary)(nil),         // 12: burst.v1.InvocationSummary
-	(*ActivityReport)(nil),            // 13: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),          // 14: burst.v1.FunctionActivity
-	(*InvocationState)(nil),           // 15: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 16: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 17: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 18: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 19: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 20: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 21: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 22: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 23: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 24: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 25: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 26: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 27: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 28: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 29: burst.v1.LedgerCommand
-	nil,                               // 30: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 31: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 32: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 33: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 34: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 35: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 36: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 37: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 38: burst.v1.FunctionURL
-	(*Result)(nil),                    // 39: burst.v1.Result
-	(*RunID)(nil),                     // 40: burst.v1.RunID
-	(*Version)(nil),                   // 41: burst.v1.Version
-	(*Empty)(nil),                     // 42: burst.v1.Empty
+	(*LedgerCalls)(nil),               // 2: burst.v1.LedgerCalls
+	(*LedgerCall)(nil),                // 3: burst.v1.LedgerCall
+	(*LedgerReplies)(nil),             // 4: burst.v1.LedgerReplies
+	(*LedgerReply)(nil),               // 5: burst.v1.LedgerReply
+	(*SubmitRequest)(nil),             // 6: burst.v1.SubmitRequest
+	(*GetFunctionURLRequest)(nil),     // 7: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),                // 8: burst.v1.CurrentURL
+	(*GetRequest)(nil),                // 9: burst.v1.GetRequest
+	(*BodyReference)(nil),             // 10: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),     // 11: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),                // 12: burst.v1.ResultPart
+	(*StoreSpace)(nil),                // 13: burst.v1.StoreSpace
+	(*ListInvocationsRequest)(nil),    // 14: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),            // 15: burst.v1.InvocationList
+	(*InvocationSummary)(nil),         // 16: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),            // 17: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),          // 18: burst.v1.FunctionActivity
+	(*InvocationState)(nil),           // 19: burst.v1.InvocationState
+	(*CompleteRequest)(nil),           // 20: burst.v1.CompleteRequest
+	(*SetFunctionRequest)(nil),        // 21: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 22: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 23: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 24: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 26: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 27: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 28: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 29: burst.v1.LedgerRecord
+	(*LedgerResult)(nil),              // 30: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 31: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 32: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 33: burst.v1.LedgerCommand
+	nil,                               // 34: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 35: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 36: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 37: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 38: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 39: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 40: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 41: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 42: burst.v1.FunctionURL
+	(*Result)(nil),                    // 43: burst.v1.Result
+	(*RunID)(nil),                     // 44: burst.v1.RunID
+	(*Version)(nil),                   // 45: burst.v1.Version
+	(*Empty)(nil),                     // 46: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
-	0,  // 0: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	38, // 1: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	12, // 2: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	12, // 3: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	14, // 4: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 5: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	39, // 6: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	6,  // 7: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	40, // 8: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	39, // 9: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	41, // 10: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	30, // 11: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	20, // 12: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	41, // 13: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	24, // 14: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	15, // 15: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	31, // 16: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	20, // 17: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	32, // 18: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	33, // 19: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	34, // 20: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	17, // 21: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	36, // 22: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	37, // 23: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	35, // 24: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	25, // 25: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 26: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	40, // 27: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	24, // 28: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	40, // 29: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	39, // 30: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	21, // 31: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	20, // 32: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	2,  // 33: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	5,  // 34: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	10, // 35: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	7,  // 36: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	3,  // 37: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	42, // 38: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	42, // 39: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	16, // 40: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	17, // 41: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	18, // 42: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	21, // 43: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	23, // 44: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	15, // 45: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	15, // 46: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	11, // 47: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	8,  // 48: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	4,  // 49: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	9,  // 50: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	13, // 51: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	42, // 52: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	42, // 53: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	19, // 54: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	22, // 55: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	20, // 56: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	45, // [45:57] is the sub-list for method output_type
-	33, // [33:45] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
+	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
+	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
+	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
+	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
+	42, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	16, // 7: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 8: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 9: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 10: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	43, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 12: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	44, // 13: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	43, // 14: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	45, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	34, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	45, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	28, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	19, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	35, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	24, // 22: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	36, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	37, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	38, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	40, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	41, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	39, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	29, // 30: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 31: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	44, // 32: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	28, // 33: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	44, // 34: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	43, // 35: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	25, // 36: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 37: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	6,  // 38: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	9,  // 39: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	14, // 40: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 41: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	7,  // 42: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	46, // 43: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	46, // 44: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 45: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	21, // 46: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 47: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 48: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	27, // 49: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	19, // 50: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	19, // 51: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	15, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	8,  // 54: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	13, // 55: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	17, // 56: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	46, // 57: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	46, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	50, // [50:62] is the sub-list for method output_type
+	38, // [38:50] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3054,7 +3348,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[27].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[31].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -3069,7 +3363,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,236 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/clock"
+)
+
+const (
+	defaultMaxPendingBytes = 4 << 20
+	maxSpareBytes          = 64 << 10
+)
+
+// StreamOptions configures the sending side of a Stream.
+type StreamOptions struct {
+	// Class paces the writes as WaitToSend does.
+	Class Class
+	// MaxPendingBytes bounds the messages that wait for a write. The default is 4 MiB. A single message
+	// may exceed it, up to the 8 MiB of a frame.
+	MaxPendingBytes int
+	// FlushInterval is the least time between two writes. A message after a longer silence is written at once,
+	// so this costs latency only at rates at which it saves writes.
+	FlushInterval time.Duration
+	// MaxDeferral is how long a message of SendDeferred waits for another one.
+	MaxDeferral time.Duration
+}
+
+// Stream carries batches in both directions over one connection. It is safe for concurrent use.
+//
+// Each direction has one protobuf message type. Send appends a message's encoding to the pending frame, and a
+// writer sends what has gathered during its previous write. The receiver decodes a frame as one message, which
+// by protobuf's rules is the merge of those sent: the items of a repeated field keep their order, the last value
+// of a scalar field wins, and the order between different fields is lost.
+//
+// A message is delivered at most once and in order. Once the stream has ended, any suffix may have been lost.
+type Stream struct {
+	conn    *FrameConn
+	options StreamOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// wakeup has a value if pending should be written.
+	wakeup   chan struct{}
+	deferral *time.Timer
+
+	mu      sync.Mutex // guards the fields below
+	pending []byte     // starts with room for a frame's header
+	// pendingSince is when Send added to an empty frame, and writingSince is the same for the frame being written.
+	pendingSince, writingSince time.Time
+	roundTrip                  RoundTrip
+	collect                    func()
+}
+
+// RegisterStream makes serve handle each stream that is opened for service. It must precede Serve.
+func (e *Endpoint) RegisterStream(service string, options StreamOptions, serve func(*Stream)) {
+	e.RegisterFrames(service, func(conn *FrameConn) { e.RunStream(e.lifetime, conn, options, serve) })
+}
+
+// KeepStream calls serve with a stream to address, and with a new one each time that serve returns, until ctx ends.
+func (e *Endpoint) KeepStream(ctx context.Context, address, service string, options StreamOptions, serve func(*Stream)) {
+	backoff := connectParameters.Backoff
+	for delay := backoff.BaseDelay; ctx.Err() == nil; delay = min(2*delay, backoff.MaxDelay) {
+		if conn, err := e.DialFrames(ctx, address, service); err == nil {
+			e.RunStream(ctx, conn, options, serve)
+			delay = backoff.BaseDelay
+		}
+		clock.Sleep(ctx, delay)
+	}
+}
+
+// RunStream calls serve with a stream over conn. The stream ends when serve returns, or ctx ends.
+func (e *Endpoint) RunStream(ctx context.Context, conn *FrameConn, options StreamOptions, serve func(*Stream)) {
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
+	s := &Stream{conn: conn, options: options, wakeup: make(chan struct{}, 1), pending: make([]byte, frameHeaderSize)}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.deferral = time.AfterFunc(options.MaxDeferral, s.Flush)
+	s.deferral.Stop()
+	context.AfterFunc(s.ctx, conn.Close)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer s.Close()
+	writer.Go(func() { s.writeFrames(e.pacer) })
+	serve(s)
+}
+
+// ReceiveBatches calls handle with each batch until the stream ends, and returns the cause. handle may keep the batch.
+func ReceiveBatches[T any, P interface {
+	*T
+	proto.Message
+}](s *Stream, handle func(batch P)) error {
+	defer s.Close()
+	for {
+		batch := P(new(T))
+		roundTrip, err := s.conn.Receive(batch)
+		if err != nil {
+			return err
+		}
+		if roundTrip != (RoundTrip{}) {
+			s.mu.Lock()
+			s.roundTrip = roundTrip
+			s.mu.Unlock()
+		}
+		handle(batch)
+	}
+}
+
+// Send queues message, which it does not keep, without blocking. It returns false, and nothing is sent, if the
+// stream is nil, has ended or is full. It panics if message has a string that is not UTF-8.
+func (s *Stream) Send(message proto.Message) bool {
+	isQueued := s.appendMessage(message, false)
+	if isQueued {
+		s.Flush()
+	}
+	return isQueued
+}
+
+// SendDeferred is Send for a message that may wait MaxDeferral to share the frame of a later one.
+func (s *Stream) SendDeferred(message proto.Message) bool { return s.appendMessage(message, true) }
+
+func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
+	if s == nil || s.ctx.Err() != nil {
+		return false
+	}
+	byteCount := proto.Size(message)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pendingBytes := len(s.pending) - frameHeaderSize
+	if pendingBytes > 0 && pendingBytes+byteCount > s.options.MaxPendingBytes {
+		return false
+	}
+	pending, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(s.pending, message)
+	if err != nil {
+		panic(fmt.Sprintf("transport: encode %T: %v", message, err))
+	}
+	s.pending = pending
+	if isDeferred && pendingBytes == 0 {
+		s.deferral.Reset(s.options.MaxDeferral)
+	} else if !isDeferred && s.pendingSince.IsZero() {
+		s.pendingSince = time.Now()
+	}
+	return true
+}
+
+// SetCollector makes the writer call collect before each write, and after each Flush. A sender of state, or
+// of more than the stream holds, calls Flush when it has something new, and Send from collect.
+func (s *Stream) SetCollector(collect func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.collect = collect
+}
+
+// Flush wakes the writer. It does nothing on a nil stream.
+func (s *Stream) Flush() {
+	if s == nil {
+		return
+	}
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Stream) writeFrames(pacer *pacer) {
+	defer s.Close()
+	spare := make([]byte, frameHeaderSize)
+	for {
+		select {
+		case <-s.wakeup:
+		case <-s.ctx.Done():
+			return
+		}
+		frame := s.takeFrame(spare)
+		if len(frame) > frameHeaderSize {
+			startTime := time.Now()
+			if pacer.WaitToSend(s.ctx, s.options.Class, len(frame)) != nil || s.conn.writeFrame(frame) != nil {
+				return
+			}
+			s.mu.Lock()
+			s.writingSince = time.Time{}
+			s.mu.Unlock()
+			time.Sleep(s.options.FlushInterval - time.Since(startTime))
+		}
+		// A large buffer is not kept, because a node can have thousands of streams.
+		if spare = frame[:frameHeaderSize]; cap(spare) > maxSpareBytes {
+			spare = make([]byte, frameHeaderSize)
+		}
+	}
+}
+
+// takeFrame returns the pending frame, and starts the next one in spare.
+func (s *Stream) takeFrame(spare []byte) (frame []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if collect := s.collect; collect != nil {
+		s.mu.Unlock()
+		collect()
+		s.mu.Lock()
+	}
+	s.deferral.Stop()
+	if frame, s.pending = s.pending, spare; len(frame) > frameHeaderSize {
+		s.writingSince = s.pendingSince
+	}
+	s.pendingSince = time.Time{}
+	return frame
+}
+
+// GetSendDelay returns the age of the oldest message of Send that the socket has not taken.
+func (s *Stream) GetSendDelay() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if oldest := cmp.Or(s.writingSince, s.pendingSince); !oldest.IsZero() {
+		return time.Since(oldest)
+	}
+	return 0
+}
+
+// GetRoundTrip returns the latest measurement.
+func (s *Stream) GetRoundTrip() RoundTrip {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roundTrip
+}
+
+// GetArrivalTime returns when the kernel received the current batch. Only the handler of ReceiveBatches may call it.
+func (s *Stream) GetArrivalTime() time.Time { return s.conn.socket.GetArrivalTime() }
+
+// Context returns a context that ends with the stream.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Close ends the stream at once, and discards what is pending.
+func (s *Stream) Close() { s.cancel() }
