@@ -280,7 +280,7 @@ paths:
       summary: Issue the ID for all tries of one administrative change
       responses:
         "201":
-          description: An ID above all earlier ones, or 0 below cluster version 2.
+          description: An ID above all earlier ones, for requests with the same token.
           content:
             application/json:
               schema:

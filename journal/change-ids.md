@@ -50,3 +50,22 @@ The gateway gets the ID before it reads the body, which covers slow uploads, its
 that waits in a paused gateway's socket would get a fresh ID on resumption, so a gateway without a valid lease assigns
 none. That guard does depend on a timer, and misses pauses shorter than the lease. Nothing on the server can
 distinguish a request that a proxy has held back from a new one.
+
+## One commit point
+
+The first design ordered only what reached the catalog's `Apply`. Four things did not:
+
+| Escape | Cause | Now |
+| --- | --- | --- |
+| A superseded drain answered 409 and removed the store | The gateway wrote to the directory group first, and that group knew nothing of an undo | The catalog decides and keeps a pending removal, which its leader carries out and retries |
+| A refused change took effect when its ID was repeated | A failed build, an update of an unknown function and other refusals by a gateway were never saved | `withChangeID` saves every final refusal before it sends it |
+| A revoked token's deploy committed | The token was checked once, before an upload and a build of any length | An ID is issued to a token, and the commit checks that the token exists |
+| A deploy token used others' IDs, and read their descriptions in the error | IDs had no owner | The same binding; a foreign ID and an unissued one get the same answer |
+
+- **Reversing the two writes of a drain** would have been a two-line fix, but the directory can refuse (too few stores) after
+  the catalog has committed, and a gateway can die between the writes. The catalog's leader therefore puts the list of active
+  stores in the command, and `Apply` subtracts the pending removals.
+- **Saving every 400** broke the retry of a deploy on paper: an upload that is cut off also ends in a parse error, and the
+  client repeats it under the same ID. A failed read of the body is now 408, which leaves the change open.
+- **A refusal can lose a race** against another try that succeeds. The gateway then answers 503, and the repeat gets the
+  saved answer. Checks that depend on time or on the store list moved into the catalog, so that a saved answer precedes them.

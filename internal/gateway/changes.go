@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -10,21 +12,30 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// refusalCodes has the statuses that end a change. After any other, a repeat of the request may take effect.
+var refusalCodes = map[int]codes.Code{
+	http.StatusBadRequest:            codes.InvalidArgument,
+	http.StatusNotFound:              codes.NotFound,
+	http.StatusConflict:              codes.FailedPrecondition,
+	http.StatusRequestEntityTooLarge: codes.InvalidArgument,
+}
+
 func (g *Gateway) beginChange(w http.ResponseWriter, r *http.Request) error {
-	id, err := g.resolveChangeID(r.Context(), 0)
+	begun, err := g.resolveChange(r, 0)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusCreated, api.Change{ID: id})
+	return writeJSON(w, http.StatusCreated, api.Change{ID: begun.Id})
 }
 
 // withChangeID makes next an administrative change: all its calls to the stores carry the request's change
-// ID. A request without one gets a new ID before its body is read.
+// ID, and a refusal is saved before it is sent. A request without an ID gets one before its body is read.
 func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) (err error) {
 		var id uint64
@@ -37,30 +48,48 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 			// it after the changes made meanwhile.
 			return errors.New("this gateway holds no lease from the catalog; send the request again")
 		}
-		if id, err = g.resolveChangeID(r.Context(), id); err != nil {
+		begun, err := g.resolveChange(r, id)
+		if err != nil {
 			return err
 		}
-		if id != 0 {
-			w.Header().Set(api.HeaderChangeID, strconv.FormatUint(id, 10))
-			r = r.WithContext(change.WithID(r.Context(), id))
+		w.Header().Set(api.HeaderChangeID, strconv.FormatUint(begun.Id, 10))
+		r = r.WithContext(change.WithID(r.Context(), begun.Id)) // a copy, since the server inspects the original's body
+		body := &uploadBody{ReadCloser: r.Body, controller: http.NewResponseController(w), timeout: uploadIdleTimeout}
+		r.Body = body
+		switch err = next(w, r); {
+		case status.Code(err) == codes.Unauthenticated:
+			return problem.New(http.StatusUnauthorized, "%s", status.Convert(err).Message())
+		case err != nil && body.isBroken.Load():
+			return problem.New(http.StatusRequestTimeout, "the request's body did not arrive whole; send the request again: %s", problem.From(err).Detail)
+		case err != nil && !begun.IsApplied:
+			return g.saveRefusal(r.Context(), err)
 		}
-		return next(w, r)
+		return err
 	}
 }
 
-// requireVersion2 refuses a feature in a handler of withChangeID, which finds no ID below cluster version 2.
-func requireVersion2(ctx context.Context, feature string) error {
-	if !change.HasOutgoingID(ctx) {
-		return problem.New(http.StatusConflict, "%s needs cluster version 2; upgrade every store first", feature)
+// saveRefusal returns cause once no other try of the change can contradict it.
+func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
+	code, isRefusal := refusalCodes[problem.From(cause).Status]
+	if !isRefusal {
+		return cause
 	}
-	return nil
+	ended, err := callCatalog(ctx, g.Router, wire.CatalogClient.RefuseChange, &wire.Refusal{Code: uint32(code)})
+	switch {
+	case err != nil:
+		return err
+	case ended.IsApplied:
+		return fmt.Errorf("another try of change %d has taken effect; send the request again for its answer", ended.Id)
+	}
+	return cause
 }
 
-// resolveChangeID checks id, or has a new one issued if it is zero. It returns zero below cluster version 2.
-func (g *Gateway) resolveChangeID(ctx context.Context, id uint64) (uint64, error) {
-	resolved, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginChange, &wire.Change{Id: id})
-	if status.Code(err) == codes.Unimplemented {
-		return 0, nil
+// resolveChange checks that id was issued to the token of r, or has a new one issued if it is zero.
+func (g *Gateway) resolveChange(r *http.Request, id uint64) (*wire.Change, error) {
+	grant, err := g.Tokens.GetBearerGrant(r)
+	// The token may have been revoked since its route checked it, and would then have the administrator's ID.
+	if err = cmp.Or(err, grant.Check(auth.Deploy, "")); err != nil {
+		return nil, err
 	}
-	return resolved.GetId(), err
+	return callCatalog(r.Context(), g.Router, wire.CatalogClient.BeginChange, &wire.Change{Id: id, TokenId: grant.GetTokenID()})
 }

@@ -22,19 +22,12 @@ import (
 const preseedTimeout = policy.PreseedTimeout + time.Second
 
 func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
-	upload := r.WithContext(r.Context()) // a copy, since the server inspects the original's body
-	upload.Body = idleTimeoutBody{r.Body, http.NewResponseController(w), uploadIdleTimeout}
-	spec, bundle, err := readDeployRequest(upload)
+	spec, bundle, err := readDeployRequest(r)
 	if err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
 	// 100 Continue has been sent, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
-	if spec.Config.Url != nil {
-		if err := requireVersion2(r.Context(), "a function URL"); err != nil {
-			return err
-		}
-	}
 	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
 		built, err := g.build(ctx, spec, bundle)
 		return built, nil, err

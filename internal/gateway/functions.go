@@ -13,7 +13,6 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -86,17 +85,6 @@ func (g *Gateway) rollBack(w http.ResponseWriter, r *http.Request) error {
 	key, err := parseVersionKey(r.PathValue("function"), request.Version)
 	if err != nil {
 		return err
-	}
-	if key.Manifest == nil && !change.HasOutgoingID(r.Context()) {
-		// The router repeats a call after a change of leader. Without an ID or a version, a repeat undoes the first.
-		list, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.ListVersions, key)
-		if err != nil {
-			return err
-		}
-		if len(list.Versions) < 2 {
-			return problem.New(http.StatusConflict, "function %q has no previous version", key.Function)
-		}
-		key.Manifest = list.Versions[1].Manifest
 	}
 	version, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.Rollback, key)
 	if err != nil {

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -16,9 +14,6 @@ func (g *Gateway) prewarm(w http.ResponseWriter, r *http.Request) error {
 	}
 	command := &wire.PrewarmRequest{Function: r.PathValue("function"), Concurrency: request.Concurrency, HoldMs: request.HoldMs}
 	if !request.At.IsZero() {
-		if time.Since(request.At) > time.Minute {
-			return problem.New(http.StatusBadRequest, "at is %s, which is in the past", request.At.Format(time.RFC3339))
-		}
 		command.AtUnixMs = request.At.UnixMilli()
 	}
 	response, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.Prewarm, command)

@@ -19,9 +19,6 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) error {
 	if err := readLimitedJSON(w, r, api.MaxDeploySpecBytes, &request); err != nil {
 		return err
 	}
-	if err := requireVersion2(r.Context(), "an update"); err != nil {
-		return err
-	}
 	function := r.PathValue("function")
 	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
 		base, spec, input, err := g.loadSettings(ctx, function, "")

@@ -28,13 +28,8 @@ func callTokens[Request, Response any](
 	return router.CallMethod(ctx, stores, router.CatalogGroup, wire.NewTokensClient, method, request)
 }
 
-// fetchTokens returns an empty list from a store of cluster version 1.
 func (g *Gateway) fetchTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {
-	list, err := callTokens(ctx, g.Router, wire.TokensClient.ListTokens, request)
-	if status.Code(err) == codes.Unimplemented {
-		return &wire.TokenList{}, nil
-	}
-	return list, err
+	return callTokens(ctx, g.Router, wire.TokensClient.ListTokens, request)
 }
 
 func (g *Gateway) listTokens(w http.ResponseWriter, r *http.Request) error {
@@ -57,9 +52,6 @@ func (g *Gateway) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err := spec.Normalize(); err != nil {
 		return problem.New(http.StatusBadRequest, "%v", err)
 	}
-	if err := requireVersion2(r.Context(), "a scoped token"); err != nil {
-		return err
-	}
 	digest := auth.ComputeDigest(spec.Secret)
 	token, err := callTokens(r.Context(), g.Router, wire.TokensClient.CreateToken, &wire.Token{Digest: digest[:], Functions: spec.Functions, Scopes: spec.Scopes})
 	if err != nil {
@@ -80,9 +72,6 @@ func (g *Gateway) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		// The text is not repeated, because it may be the token itself.
 		return problem.New(http.StatusBadRequest, "a token's ID is the number that `burst token list` shows")
-	}
-	if err := requireVersion2(r.Context(), "a scoped token"); err != nil {
-		return err
 	}
 	_, err = callTokens(r.Context(), g.Router, wire.TokensClient.RevokeToken, &wire.Token{Id: id})
 	if err != nil && status.Code(err) != codes.NotFound {

@@ -15,7 +15,7 @@ import (
 func TestStalledUploadTimesOut(t *testing.T) {
 	readErrors := make(chan error, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, err := io.ReadAll(idleTimeoutBody{r.Body, http.NewResponseController(w), 50 * time.Millisecond})
+		_, err := io.ReadAll(&uploadBody{ReadCloser: r.Body, controller: http.NewResponseController(w), timeout: 50 * time.Millisecond})
 		readErrors <- err
 	}))
 	defer server.Close()

@@ -22,8 +22,12 @@ const (
 )
 
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The scoped token that may use the ID. Zero stands for the administrator's tokens.
+	TokenId uint64 `protobuf:"varint,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Set in a response if a try of the change has taken effect.
+	IsApplied     bool `protobuf:"varint,3,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +69,74 @@ func (x *Change) GetId() uint64 {
 	return 0
 }
 
+func (x *Change) GetTokenId() uint64 {
+	if x != nil {
+		return x.TokenId
+	}
+	return 0
+}
+
+func (x *Change) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
+}
+
+// Refusal is a reason against a change that was found outside the catalog's state.
+type Refusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gRPC code.
+	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Refusal) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Refusal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type BeginDeployRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -74,7 +146,7 @@ type BeginDeployRequest struct {
 
 func (x *BeginDeployRequest) Reset() {
 	*x = BeginDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +158,7 @@ func (x *BeginDeployRequest) String() string {
 func (*BeginDeployRequest) ProtoMessage() {}
 
 func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +171,7 @@ func (x *BeginDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDeployRequest.ProtoReflect.Descriptor instead.
 func (*BeginDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BeginDeployRequest) GetFunction() string {
@@ -120,7 +192,7 @@ type DeployIntent struct {
 
 func (x *DeployIntent) Reset() {
 	*x = DeployIntent{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +204,7 @@ func (x *DeployIntent) String() string {
 func (*DeployIntent) ProtoMessage() {}
 
 func (x *DeployIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +217,7 @@ func (x *DeployIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployIntent.ProtoReflect.Descriptor instead.
 func (*DeployIntent) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeployIntent) GetId() uint64 {
@@ -174,7 +246,7 @@ type CommitDeployRequest struct {
 
 func (x *CommitDeployRequest) Reset() {
 	*x = CommitDeployRequest{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +258,7 @@ func (x *CommitDeployRequest) String() string {
 func (*CommitDeployRequest) ProtoMessage() {}
 
 func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +271,7 @@ func (x *CommitDeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitDeployRequest.ProtoReflect.Descriptor instead.
 func (*CommitDeployRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitDeployRequest) GetIntentId() uint64 {
@@ -233,7 +305,7 @@ type VersionKey struct {
 
 func (x *VersionKey) Reset() {
 	*x = VersionKey{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +317,7 @@ func (x *VersionKey) String() string {
 func (*VersionKey) ProtoMessage() {}
 
 func (x *VersionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +330,7 @@ func (x *VersionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionKey.ProtoReflect.Descriptor instead.
 func (*VersionKey) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionKey) GetFunction() string {
@@ -284,7 +356,7 @@ type VersionList struct {
 
 func (x *VersionList) Reset() {
 	*x = VersionList{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +368,7 @@ func (x *VersionList) String() string {
 func (*VersionList) ProtoMessage() {}
 
 func (x *VersionList) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +381,7 @@ func (x *VersionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionList.ProtoReflect.Descriptor instead.
 func (*VersionList) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionList) GetVersions() []*Version {
@@ -333,7 +405,7 @@ type AddWorkingSetRequest struct {
 
 func (x *AddWorkingSetRequest) Reset() {
 	*x = AddWorkingSetRequest{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +417,7 @@ func (x *AddWorkingSetRequest) String() string {
 func (*AddWorkingSetRequest) ProtoMessage() {}
 
 func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +430,7 @@ func (x *AddWorkingSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkingSetRequest.ProtoReflect.Descriptor instead.
 func (*AddWorkingSetRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddWorkingSetRequest) GetKey() *VersionKey {
@@ -401,7 +473,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +485,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +498,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Roots) GetVersions() []*Version {
@@ -453,7 +525,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +537,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +550,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetDrainingRequest) GetName() string {
@@ -510,7 +582,7 @@ type PrewarmRequest struct {
 
 func (x *PrewarmRequest) Reset() {
 	*x = PrewarmRequest{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +594,7 @@ func (x *PrewarmRequest) String() string {
 func (*PrewarmRequest) ProtoMessage() {}
 
 func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +607,7 @@ func (x *PrewarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrewarmRequest) GetFunction() string {
@@ -578,7 +650,7 @@ type PrewarmResponse struct {
 
 func (x *PrewarmResponse) Reset() {
 	*x = PrewarmResponse{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +662,7 @@ func (x *PrewarmResponse) String() string {
 func (*PrewarmResponse) ProtoMessage() {}
 
 func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +675,7 @@ func (x *PrewarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmResponse) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrewarmResponse) GetScheduled() bool {
@@ -631,9 +703,15 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"\x18\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"R\n" +
 	"\x06Change\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"0\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x03 \x01(\bR\tisApplied\"7\n" +
+	"\aRefusal\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"0\n" +
 	"\x12BeginDeployRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
@@ -672,9 +750,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\tscheduled\x18\x01 \x01(\bR\tscheduled\x12#\n" +
 	"\rsandbox_count\x18\x02 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x03 \x01(\rR\thostCount2\xc2\x05\n" +
+	"host_count\x18\x03 \x01(\rR\thostCount2\xf7\x05\n" +
 	"\aCatalog\x121\n" +
-	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x12C\n" +
+	"\vBeginChange\x12\x10.burst.v1.Change\x1a\x10.burst.v1.Change\x123\n" +
+	"\fRefuseChange\x12\x11.burst.v1.Refusal\x1a\x10.burst.v1.Change\x12C\n" +
 	"\vBeginDeploy\x12\x1c.burst.v1.BeginDeployRequest\x1a\x16.burst.v1.DeployIntent\x12@\n" +
 	"\fCommitDeploy\x12\x1d.burst.v1.CommitDeployRequest\x1a\x11.burst.v1.Version\x126\n" +
 	"\vAbortDeploy\x12\x16.burst.v1.DeployIntent\x1a\x0f.burst.v1.Empty\x126\n" +
@@ -700,54 +779,57 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_catalog_proto_goTypes = []any{
 	(*Change)(nil),               // 0: burst.v1.Change
-	(*BeginDeployRequest)(nil),   // 1: burst.v1.BeginDeployRequest
-	(*DeployIntent)(nil),         // 2: burst.v1.DeployIntent
-	(*CommitDeployRequest)(nil),  // 3: burst.v1.CommitDeployRequest
-	(*VersionKey)(nil),           // 4: burst.v1.VersionKey
-	(*VersionList)(nil),          // 5: burst.v1.VersionList
-	(*AddWorkingSetRequest)(nil), // 6: burst.v1.AddWorkingSetRequest
-	(*Roots)(nil),                // 7: burst.v1.Roots
-	(*SetDrainingRequest)(nil),   // 8: burst.v1.SetDrainingRequest
-	(*PrewarmRequest)(nil),       // 9: burst.v1.PrewarmRequest
-	(*PrewarmResponse)(nil),      // 10: burst.v1.PrewarmResponse
-	(*Version)(nil),              // 11: burst.v1.Version
-	(*Empty)(nil),                // 12: burst.v1.Empty
+	(*Refusal)(nil),              // 1: burst.v1.Refusal
+	(*BeginDeployRequest)(nil),   // 2: burst.v1.BeginDeployRequest
+	(*DeployIntent)(nil),         // 3: burst.v1.DeployIntent
+	(*CommitDeployRequest)(nil),  // 4: burst.v1.CommitDeployRequest
+	(*VersionKey)(nil),           // 5: burst.v1.VersionKey
+	(*VersionList)(nil),          // 6: burst.v1.VersionList
+	(*AddWorkingSetRequest)(nil), // 7: burst.v1.AddWorkingSetRequest
+	(*Roots)(nil),                // 8: burst.v1.Roots
+	(*SetDrainingRequest)(nil),   // 9: burst.v1.SetDrainingRequest
+	(*PrewarmRequest)(nil),       // 10: burst.v1.PrewarmRequest
+	(*PrewarmResponse)(nil),      // 11: burst.v1.PrewarmResponse
+	(*Version)(nil),              // 12: burst.v1.Version
+	(*Empty)(nil),                // 13: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
-	11, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
-	11, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
-	11, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	4,  // 3: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	11, // 4: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	12, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
+	12, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
+	12, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
+	5,  // 3: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	12, // 4: burst.v1.Roots.versions:type_name -> burst.v1.Version
 	0,  // 5: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	1,  // 6: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	3,  // 7: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	2,  // 8: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	2,  // 9: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	4,  // 10: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	4,  // 11: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	4,  // 12: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	4,  // 13: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	12, // 14: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	8,  // 15: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	9,  // 16: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 17: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	2,  // 18: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	11, // 19: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	12, // 20: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	12, // 21: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	11, // 22: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	12, // 23: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	11, // 24: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	5,  // 25: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	7,  // 26: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	12, // 27: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	10, // 28: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
+	1,  // 6: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	2,  // 7: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	4,  // 8: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	3,  // 9: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	3,  // 10: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	5,  // 11: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	5,  // 12: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	5,  // 13: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	5,  // 14: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	13, // 15: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	9,  // 16: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	10, // 17: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 18: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	0,  // 19: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	3,  // 20: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	12, // 21: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	13, // 22: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	13, // 23: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	12, // 24: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	13, // 25: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	12, // 26: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	6,  // 27: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	8,  // 28: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	13, // 29: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	11, // 30: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -765,7 +847,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Catalog_BeginChange_FullMethodName    = "/burst.v1.Catalog/BeginChange"
+	Catalog_RefuseChange_FullMethodName   = "/burst.v1.Catalog/RefuseChange"
 	Catalog_BeginDeploy_FullMethodName    = "/burst.v1.Catalog/BeginDeploy"
 	Catalog_CommitDeploy_FullMethodName   = "/burst.v1.Catalog/CommitDeploy"
 	Catalog_AbortDeploy_FullMethodName    = "/burst.v1.Catalog/AbortDeploy"
@@ -41,22 +42,21 @@ const (
 //
 // BeginDeploy, Rollback, DeleteFunction, SetDraining and Prewarm are administrative changes, with the ID
 // of package change. A call without one gets a new ID. A repeat gets the first call's answer. A change is
-// Aborted if one with a higher ID has taken effect on its subject.
+// Aborted if one with a higher ID has taken effect on its subject, and Unauthenticated if its token is revoked.
 type CatalogClient interface {
-	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
-	// version is below 2.
+	// BeginChange issues the next ID to a token, or checks that the ID in the request was issued to it.
 	BeginChange(ctx context.Context, in *Change, opts ...grpc.CallOption) (*Change, error)
+	// RefuseChange makes a gateway's refusal the answer of the call's change, unless that has an answer already.
+	RefuseChange(ctx context.Context, in *Refusal, opts ...grpc.CallOption) (*Change, error)
 	// BeginDeploy commits an intent, which protects the chunks uploaded from now on. The upload of a working
 	// set and a backup open one too, under a name that no function can have.
 	BeginDeploy(ctx context.Context, in *BeginDeployRequest, opts ...grpc.CallOption) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(ctx context.Context, in *CommitDeployRequest, opts ...grpc.CallOption) (*Version, error)
 	AbortDeploy(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
-	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended. It is Unimplemented
-	// below cluster version 2.
+	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended.
 	RenewIntent(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
-	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -66,7 +66,7 @@ type CatalogClient interface {
 	ListVersions(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Roots, error)
-	// SetDraining applies to every role of a node, and outlasts its restarts.
+	// SetDraining applies to every role of a node, and outlasts its restarts. A store is removed.
 	SetDraining(ctx context.Context, in *SetDrainingRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Prewarm readies sandboxes of a function's current version, now or shortly before a given time.
 	Prewarm(ctx context.Context, in *PrewarmRequest, opts ...grpc.CallOption) (*PrewarmResponse, error)
@@ -84,6 +84,16 @@ func (c *catalogClient) BeginChange(ctx context.Context, in *Change, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Change)
 	err := c.cc.Invoke(ctx, Catalog_BeginChange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) RefuseChange(ctx context.Context, in *Refusal, opts ...grpc.CallOption) (*Change, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Change)
+	err := c.cc.Invoke(ctx, Catalog_RefuseChange_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -208,22 +218,21 @@ func (c *catalogClient) Prewarm(ctx context.Context, in *PrewarmRequest, opts ..
 //
 // BeginDeploy, Rollback, DeleteFunction, SetDraining and Prewarm are administrative changes, with the ID
 // of package change. A call without one gets a new ID. A repeat gets the first call's answer. A change is
-// Aborted if one with a higher ID has taken effect on its subject.
+// Aborted if one with a higher ID has taken effect on its subject, and Unauthenticated if its token is revoked.
 type CatalogServer interface {
-	// BeginChange issues the next ID, or checks the one in the request. It returns zero while the cluster
-	// version is below 2.
+	// BeginChange issues the next ID to a token, or checks that the ID in the request was issued to it.
 	BeginChange(context.Context, *Change) (*Change, error)
+	// RefuseChange makes a gateway's refusal the answer of the call's change, unless that has an answer already.
+	RefuseChange(context.Context, *Refusal) (*Change, error)
 	// BeginDeploy commits an intent, which protects the chunks uploaded from now on. The upload of a working
 	// set and a backup open one too, under a name that no function can have.
 	BeginDeploy(context.Context, *BeginDeployRequest) (*DeployIntent, error)
 	// CommitDeploy is idempotent, and returns when every shard has the version.
 	CommitDeploy(context.Context, *CommitDeployRequest) (*Version, error)
 	AbortDeploy(context.Context, *DeployIntent) (*Empty, error)
-	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended. It is Unimplemented
-	// below cluster version 2.
+	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended.
 	RenewIntent(context.Context, *DeployIntent) (*Empty, error)
 	// Rollback makes a retained version current; an empty manifest means the previous one.
-	// Without a change ID, only the form with a manifest is idempotent.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -233,7 +242,7 @@ type CatalogServer interface {
 	ListVersions(context.Context, *VersionKey) (*VersionList, error)
 	// ListRoots returns what chunk collection must keep.
 	ListRoots(context.Context, *Empty) (*Roots, error)
-	// SetDraining applies to every role of a node, and outlasts its restarts.
+	// SetDraining applies to every role of a node, and outlasts its restarts. A store is removed.
 	SetDraining(context.Context, *SetDrainingRequest) (*Empty, error)
 	// Prewarm readies sandboxes of a function's current version, now or shortly before a given time.
 	Prewarm(context.Context, *PrewarmRequest) (*PrewarmResponse, error)
@@ -249,6 +258,9 @@ type UnimplementedCatalogServer struct{}
 
 func (UnimplementedCatalogServer) BeginChange(context.Context, *Change) (*Change, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginChange not implemented")
+}
+func (UnimplementedCatalogServer) RefuseChange(context.Context, *Refusal) (*Change, error) {
+	return nil, status.Error(codes.Unimplemented, "method RefuseChange not implemented")
 }
 func (UnimplementedCatalogServer) BeginDeploy(context.Context, *BeginDeployRequest) (*DeployIntent, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginDeploy not implemented")
@@ -318,6 +330,24 @@ func _Catalog_BeginChange_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).BeginChange(ctx, req.(*Change))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_RefuseChange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Refusal)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RefuseChange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RefuseChange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RefuseChange(ctx, req.(*Refusal))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -530,6 +560,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BeginChange",
 			Handler:    _Catalog_BeginChange_Handler,
+		},
+		{
+			MethodName: "RefuseChange",
+			Handler:    _Catalog_RefuseChange_Handler,
 		},
 		{
 			MethodName: "BeginDeploy",

@@ -28,6 +28,8 @@ type CatalogCommand struct {
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The administrative change that the operation belongs to. Cluster version 2.
 	ChangeId uint64 `protobuf:"varint,15,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// If set, it is the change's answer, unless the change has one already.
+	Refusal *Refusal `protobuf:"bytes,40,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*CatalogCommand_Register_
@@ -49,6 +51,9 @@ type CatalogCommand struct {
 	//	*CatalogCommand_CreateToken
 	//	*CatalogCommand_RevokeToken
 	//	*CatalogCommand_ForgetNode
+	//	*CatalogCommand_RefuseChange
+	//	*CatalogCommand_DrainStore_
+	//	*CatalogCommand_FinishStoreRemoval
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -96,6 +101,13 @@ func (x *CatalogCommand) GetChangeId() uint64 {
 		return x.ChangeId
 	}
 	return 0
+}
+
+func (x *CatalogCommand) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 func (x *CatalogCommand) GetOperation() isCatalogCommand_Operation {
@@ -222,7 +234,7 @@ func (x *CatalogCommand) GetFinishPrewarm() *PrewarmRequest {
 	return nil
 }
 
-func (x *CatalogCommand) GetBeginChange() *Empty {
+func (x *CatalogCommand) GetBeginChange() *Change {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_BeginChange); ok {
 			return x.BeginChange
@@ -271,6 +283,33 @@ func (x *CatalogCommand) GetForgetNode() string {
 	if x != nil {
 		if x, ok := x.Operation.(*CatalogCommand_ForgetNode); ok {
 			return x.ForgetNode
+		}
+	}
+	return ""
+}
+
+func (x *CatalogCommand) GetRefuseChange() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RefuseChange); ok {
+			return x.RefuseChange
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetDrainStore() *CatalogCommand_DrainStore {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_DrainStore_); ok {
+			return x.DrainStore
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetFinishStoreRemoval() string {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_FinishStoreRemoval); ok {
+			return x.FinishStoreRemoval
 		}
 	}
 	return ""
@@ -335,7 +374,7 @@ type CatalogCommand_FinishPrewarm struct {
 
 type CatalogCommand_BeginChange struct {
 	// Cluster version 2.
-	BeginChange *Empty `protobuf:"bytes,16,opt,name=begin_change,json=beginChange,proto3,oneof"`
+	BeginChange *Change `protobuf:"bytes,16,opt,name=begin_change,json=beginChange,proto3,oneof"`
 }
 
 type CatalogCommand_StartPrewarm struct {
@@ -361,6 +400,20 @@ type CatalogCommand_RevokeToken struct {
 type CatalogCommand_ForgetNode struct {
 	// Cluster version 2.
 	ForgetNode string `protobuf:"bytes,25,opt,name=forget_node,json=forgetNode,proto3,oneof"`
+}
+
+type CatalogCommand_RefuseChange struct {
+	// A try that a gateway has refused.
+	RefuseChange *Empty `protobuf:"bytes,41,opt,name=refuse_change,json=refuseChange,proto3,oneof"`
+}
+
+type CatalogCommand_DrainStore_ struct {
+	DrainStore *CatalogCommand_DrainStore `protobuf:"bytes,42,opt,name=drain_store,json=drainStore,proto3,oneof"`
+}
+
+type CatalogCommand_FinishStoreRemoval struct {
+	// The store directory has the removal of this store by the command's change.
+	FinishStoreRemoval string `protobuf:"bytes,43,opt,name=finish_store_removal,json=finishStoreRemoval,proto3,oneof"`
 }
 
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
@@ -400,6 +453,12 @@ func (*CatalogCommand_CreateToken) isCatalogCommand_Operation() {}
 func (*CatalogCommand_RevokeToken) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_ForgetNode) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RefuseChange) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_DrainStore_) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_FinishStoreRemoval) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +768,7 @@ func (x *CatalogIntent) GetChangeId() uint64 {
 // CatalogChange is an administrative change that has been applied or refused, with its answer.
 type CatalogChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The request in words. It is equal for all tries.
+	// The request in words. It is equal for all tries, and empty if a gateway refused the request.
 	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// The subjects on which no change with a lower ID may take effect any more.
 	FencedSubjects []string `protobuf:"bytes,2,rep,name=fenced_subjects,json=fencedSubjects,proto3" json:"fenced_subjects,omitempty"`
@@ -1012,14 +1071,77 @@ func (x *CatalogCommand_ForgetRetired) GetGenerations() []uint64 {
 	return nil
 }
 
+// DrainStore is set_draining for a node with the store role.
+type CatalogCommand_DrainStore struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *SetDrainingRequest    `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The stores that the directory lists as active, and how many must remain.
+	ActiveStores  []string `protobuf:"bytes,2,rep,name=active_stores,json=activeStores,proto3" json:"active_stores,omitempty"`
+	MinStoreCount uint32   `protobuf:"varint,3,opt,name=min_store_count,json=minStoreCount,proto3" json:"min_store_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogCommand_DrainStore) Reset() {
+	*x = CatalogCommand_DrainStore{}
+	mi := &file_catalog_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogCommand_DrainStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogCommand_DrainStore) ProtoMessage() {}
+
+func (x *CatalogCommand_DrainStore) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogCommand_DrainStore.ProtoReflect.Descriptor instead.
+func (*CatalogCommand_DrainStore) Descriptor() ([]byte, []int) {
+	return file_catalog_state_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *CatalogCommand_DrainStore) GetRequest() *SetDrainingRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *CatalogCommand_DrainStore) GetActiveStores() []string {
+	if x != nil {
+		return x.ActiveStores
+	}
+	return nil
+}
+
+func (x *CatalogCommand_DrainStore) GetMinStoreCount() uint32 {
+	if x != nil {
+		return x.MinStoreCount
+	}
+	return 0
+}
+
 var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xec\f\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xe2\x0f\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12?\n" +
+	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12+\n" +
+	"\arefusal\x18( \x01(\v2\x11.burst.v1.RefusalR\arefusal\x12?\n" +
 	"\bregister\x18\x02 \x01(\v2!.burst.v1.CatalogCommand.RegisterH\x00R\bregister\x12C\n" +
 	"\n" +
 	"end_epochs\x18\x03 \x01(\v2\".burst.v1.CatalogCommand.EndEpochsH\x00R\tendEpochs\x12A\n" +
@@ -1034,14 +1156,18 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x0fmark_propagated\x18\v \x01(\v2'.burst.v1.CatalogCommand.MarkPropagatedH\x00R\x0emarkPropagated\x12O\n" +
 	"\x0eforget_retired\x18\f \x01(\v2&.burst.v1.CatalogCommand.ForgetRetiredH\x00R\rforgetRetired\x12E\n" +
 	"\x10schedule_prewarm\x18\r \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\x0fschedulePrewarm\x12A\n" +
-	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x124\n" +
-	"\fbegin_change\x18\x10 \x01(\v2\x0f.burst.v1.EmptyH\x00R\vbeginChange\x12?\n" +
+	"\x0efinish_prewarm\x18\x0e \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\rfinishPrewarm\x125\n" +
+	"\fbegin_change\x18\x10 \x01(\v2\x10.burst.v1.ChangeH\x00R\vbeginChange\x12?\n" +
 	"\rstart_prewarm\x18\x11 \x01(\v2\x18.burst.v1.PrewarmRequestH\x00R\fstartPrewarm\x12;\n" +
 	"\frenew_intent\x18\x12 \x01(\v2\x16.burst.v1.DeployIntentH\x00R\vrenewIntent\x124\n" +
 	"\fcreate_token\x18\x14 \x01(\v2\x0f.burst.v1.TokenH\x00R\vcreateToken\x12#\n" +
 	"\frevoke_token\x18\x15 \x01(\x04H\x00R\vrevokeToken\x12!\n" +
 	"\vforget_node\x18\x19 \x01(\tH\x00R\n" +
-	"forgetNode\x1a\x7f\n" +
+	"forgetNode\x126\n" +
+	"\rrefuse_change\x18) \x01(\v2\x0f.burst.v1.EmptyH\x00R\frefuseChange\x12F\n" +
+	"\vdrain_store\x18* \x01(\v2#.burst.v1.CatalogCommand.DrainStoreH\x00R\n" +
+	"drainStore\x122\n" +
+	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1054,7 +1180,12 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x1aM\n" +
 	"\rForgetRetired\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12 \n" +
-	"\vgenerations\x18\x02 \x03(\x04R\vgenerationsB\v\n" +
+	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\x1a\x91\x01\n" +
+	"\n" +
+	"DrainStore\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
+	"\ractive_stores\x18\x02 \x03(\tR\factiveStores\x12&\n" +
+	"\x0fmin_store_count\x18\x03 \x01(\rR\rminStoreCountB\v\n" +
 	"\toperation\"\x8b\x02\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -1101,7 +1232,7 @@ func file_catalog_state_proto_rawDescGZIP() []byte {
 	return file_catalog_state_proto_rawDescData
 }
 
-var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_catalog_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand)(nil),                // 0: burst.v1.CatalogCommand
 	(*CatalogCounters)(nil),               // 1: burst.v1.CatalogCounters
@@ -1113,48 +1244,55 @@ var file_catalog_state_proto_goTypes = []any{
 	(*CatalogCommand_EndEpochs)(nil),      // 7: burst.v1.CatalogCommand.EndEpochs
 	(*CatalogCommand_MarkPropagated)(nil), // 8: burst.v1.CatalogCommand.MarkPropagated
 	(*CatalogCommand_ForgetRetired)(nil),  // 9: burst.v1.CatalogCommand.ForgetRetired
-	(*SetDrainingRequest)(nil),            // 10: burst.v1.SetDrainingRequest
-	(*BeginDeployRequest)(nil),            // 11: burst.v1.BeginDeployRequest
-	(*CommitDeployRequest)(nil),           // 12: burst.v1.CommitDeployRequest
-	(*DeployIntent)(nil),                  // 13: burst.v1.DeployIntent
-	(*VersionKey)(nil),                    // 14: burst.v1.VersionKey
-	(*AddWorkingSetRequest)(nil),          // 15: burst.v1.AddWorkingSetRequest
-	(*PrewarmRequest)(nil),                // 16: burst.v1.PrewarmRequest
-	(*Empty)(nil),                         // 17: burst.v1.Empty
-	(*Token)(nil),                         // 18: burst.v1.Token
-	(*Member)(nil),                        // 19: burst.v1.Member
-	(*Version)(nil),                       // 20: burst.v1.Version
-	(*RegisterRequest)(nil),               // 21: burst.v1.RegisterRequest
+	(*CatalogCommand_DrainStore)(nil),     // 10: burst.v1.CatalogCommand.DrainStore
+	(*Refusal)(nil),                       // 11: burst.v1.Refusal
+	(*SetDrainingRequest)(nil),            // 12: burst.v1.SetDrainingRequest
+	(*BeginDeployRequest)(nil),            // 13: burst.v1.BeginDeployRequest
+	(*CommitDeployRequest)(nil),           // 14: burst.v1.CommitDeployRequest
+	(*DeployIntent)(nil),                  // 15: burst.v1.DeployIntent
+	(*VersionKey)(nil),                    // 16: burst.v1.VersionKey
+	(*AddWorkingSetRequest)(nil),          // 17: burst.v1.AddWorkingSetRequest
+	(*PrewarmRequest)(nil),                // 18: burst.v1.PrewarmRequest
+	(*Change)(nil),                        // 19: burst.v1.Change
+	(*Token)(nil),                         // 20: burst.v1.Token
+	(*Empty)(nil),                         // 21: burst.v1.Empty
+	(*Member)(nil),                        // 22: burst.v1.Member
+	(*Version)(nil),                       // 23: burst.v1.Version
+	(*RegisterRequest)(nil),               // 24: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
-	6,  // 0: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
-	7,  // 1: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
-	10, // 2: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
-	11, // 3: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
-	12, // 4: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
-	13, // 5: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
-	14, // 6: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
-	14, // 7: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
-	15, // 8: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
-	8,  // 9: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
-	9,  // 10: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
-	16, // 11: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
-	16, // 12: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
-	17, // 13: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Empty
-	16, // 14: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
-	13, // 15: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
-	18, // 16: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
-	19, // 17: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	20, // 18: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	20, // 19: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	20, // 20: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	20, // 21: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	21, // 22: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
+	6,  // 1: burst.v1.CatalogCommand.register:type_name -> burst.v1.CatalogCommand.Register
+	7,  // 2: burst.v1.CatalogCommand.end_epochs:type_name -> burst.v1.CatalogCommand.EndEpochs
+	12, // 3: burst.v1.CatalogCommand.set_draining:type_name -> burst.v1.SetDrainingRequest
+	13, // 4: burst.v1.CatalogCommand.begin_deploy:type_name -> burst.v1.BeginDeployRequest
+	14, // 5: burst.v1.CatalogCommand.commit_deploy:type_name -> burst.v1.CommitDeployRequest
+	15, // 6: burst.v1.CatalogCommand.delete_intent:type_name -> burst.v1.DeployIntent
+	16, // 7: burst.v1.CatalogCommand.rollback:type_name -> burst.v1.VersionKey
+	16, // 8: burst.v1.CatalogCommand.delete_function:type_name -> burst.v1.VersionKey
+	17, // 9: burst.v1.CatalogCommand.add_working_set:type_name -> burst.v1.AddWorkingSetRequest
+	8,  // 10: burst.v1.CatalogCommand.mark_propagated:type_name -> burst.v1.CatalogCommand.MarkPropagated
+	9,  // 11: burst.v1.CatalogCommand.forget_retired:type_name -> burst.v1.CatalogCommand.ForgetRetired
+	18, // 12: burst.v1.CatalogCommand.schedule_prewarm:type_name -> burst.v1.PrewarmRequest
+	18, // 13: burst.v1.CatalogCommand.finish_prewarm:type_name -> burst.v1.PrewarmRequest
+	19, // 14: burst.v1.CatalogCommand.begin_change:type_name -> burst.v1.Change
+	18, // 15: burst.v1.CatalogCommand.start_prewarm:type_name -> burst.v1.PrewarmRequest
+	15, // 16: burst.v1.CatalogCommand.renew_intent:type_name -> burst.v1.DeployIntent
+	20, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
+	21, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
+	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
+	22, // 20: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	23, // 21: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	23, // 22: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	23, // 23: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	23, // 24: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	24, // 25: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 26: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1186,6 +1324,9 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_CreateToken)(nil),
 		(*CatalogCommand_RevokeToken)(nil),
 		(*CatalogCommand_ForgetNode)(nil),
+		(*CatalogCommand_RefuseChange)(nil),
+		(*CatalogCommand_DrainStore_)(nil),
+		(*CatalogCommand_FinishStoreRemoval)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1193,7 +1334,7 @@ func file_catalog_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_state_proto_rawDesc), len(file_catalog_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

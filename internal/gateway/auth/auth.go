@@ -42,6 +42,9 @@ type Grant struct {
 // IsValid reports whether the token is one of the cluster's.
 func (g Grant) IsValid() bool { return g != Grant{} }
 
+// GetTokenID returns the ID of a scoped token, and zero for a configured one.
+func (g Grant) GetTokenID() uint64 { return g.scoped.GetId() }
+
 // Check returns a problem with status 401 or 403 unless the token has a permission for function. An empty
 // function means any of the token's.
 func (g Grant) Check(required Permission, function string) error {

@@ -42,14 +42,7 @@ func (s catalogServer) AbortDeploy(ctx context.Context, intent *wire.DeployInten
 }
 
 func (s catalogServer) RenewIntent(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
-	l, err := s.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	if !l.isVersion2() {
-		return nil, status.Error(codes.Unimplemented, "renewing an intent needs cluster version 2")
-	}
-	_, err = l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RenewIntent{RenewIntent: intent}})
+	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RenewIntent{RenewIntent: intent}})
 	return &wire.Empty{}, err
 }
 
@@ -89,9 +82,4 @@ func (s catalogServer) ListVersions(ctx context.Context, key *wire.VersionKey) (
 	}
 	slices.SortFunc(list.Versions, func(a, b *wire.Version) int { return cmp.Compare(a.Function, b.Function) })
 	return list, nil
-}
-
-func (s catalogServer) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
-	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
-	return &wire.Empty{}, err
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,10 +14,18 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// An administrative change has an ID, issued before its first try, and a subject. The changes of one
-// subject take effect in the order of their IDs, at most once each. The catalog keeps the answers of the
-// latest retainedChangeCount IDs and refuses older IDs, so every change that could supersede an accepted
-// ID is still known.
+// An administrative change has an ID, issued to one token before its first try, and a subject. Its commit
+// point is applyChange, and whatever it does outside the catalog follows from the state that it leaves there.
+//
+//	open --applyChange--> applied or refused
+//
+// Invariants:
+//   - A change leaves the open state once. Every later try gets the saved answer.
+//   - It is applied only while its token exists and no change of its subject with a higher ID is applied.
+//   - A caller learns of a refusal only after that is final, whichever node found the reason.
+//
+// The catalog keeps the answers of the latest retainedChangeCount IDs and refuses older IDs, so every change
+// that could supersede an accepted ID is still known.
 //
 // To add a kind of change, describe it with a changeRequest, run it through applyChange in applyLocked,
 // propose it with commitChange, and wrap its route in the gateway's withChangeID.
@@ -62,10 +71,17 @@ func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
 	return changeRequest{id: id, description: fmt.Sprintf("set draining of %s to %t", request.Name, request.Draining), subjects: []string{"node/" + request.Name}}
 }
 
-func (s *state) beginChange(store kv.ReadWriter) outcome {
+func (s *state) beginChange(store kv.ReadWriter, tokenID uint64) outcome {
 	s.counters.LastChangeId++
-	if expiredID := s.getLastExpiredChangeID(); s.changes.rows[expiredID] != nil {
+	expiredID := s.getLastExpiredChangeID()
+	if s.changes.rows[expiredID] != nil {
 		s.changes.delete(store, expiredID)
+	}
+	if s.changeOwners.rows[expiredID] != nil {
+		s.changeOwners.delete(store, expiredID)
+	}
+	if tokenID != 0 {
+		s.changeOwners.set(store, s.counters.LastChangeId, &wire.Change{TokenId: tokenID})
 	}
 	return outcome{changeID: s.counters.LastChangeId}
 }
@@ -78,9 +94,22 @@ func (s *state) getLastExpiredChangeID() uint64 {
 func (s *state) checkChangeIDLocked(id uint64) error {
 	switch {
 	case id > s.counters.LastChangeId:
-		return status.Errorf(codes.InvalidArgument, "change ID %d was not issued by this cluster", id)
+		return newForeignIDError(id)
 	case id != 0 && id <= s.getLastExpiredChangeID():
 		return status.Errorf(codes.Aborted, "change %d has expired, because %d changes have begun since; it may have taken effect before", id, retainedChangeCount)
+	}
+	return nil
+}
+
+// newForeignIDError does not reveal whether another token has the ID.
+func newForeignIDError(id uint64) error {
+	return status.Errorf(codes.InvalidArgument, "change ID %d was not issued to this token", id)
+}
+
+// checkToken fails if the token of an open change has been revoked. Token IDs are never reused.
+func (s *state) checkToken(id uint64) error {
+	if tokenID := s.changeOwners.rows[id].GetTokenId(); tokenID != 0 && s.tokens.rows[tokenID] == nil {
+		return status.Errorf(codes.Unauthenticated, "token %d was revoked before change %d could take effect", tokenID, id)
 	}
 	return nil
 }
@@ -103,24 +132,28 @@ func (s *state) findOutcome(request changeRequest) (result outcome, isDecided bo
 	saved, supersededErr := s.changes.rows[request.id], s.checkSuperseded(request)
 	switch {
 	case saved == nil:
-		return outcome{err: supersededErr}, supersededErr != nil
-	case saved.Description != request.description:
+		err := cmp.Or(s.checkToken(request.id), supersededErr)
+		return outcome{err: err}, err != nil
+	case saved.Description != "" && saved.Description != request.description:
 		return outcome{err: status.Errorf(codes.InvalidArgument, "change ID %d was used to %s, so it cannot %s", request.id, saved.Description, request.description)}, true
 	}
 	return outcome{
-		err:     status.Errorf(codes.Code(saved.ErrorCode), "an earlier try of change %d (%s) was refused; make the change again to see the cause", request.id, saved.Description),
+		err:     status.Errorf(codes.Code(saved.ErrorCode), "an earlier try of change %d (%s) was refused; make the change again to see the cause", request.id, request.description),
 		version: saved.Version, sequence: saved.Sequence, isScheduled: saved.IsScheduled, supersededErr: supersededErr,
 	}, true
 }
 
-// applyChange calls apply unless request is decided. It saves a refusal too, so that a delayed try cannot
-// succeed after the caller has seen another one fail.
-func (s *state) applyChange(store kv.ReadWriter, request changeRequest, apply func() outcome) outcome {
+// applyChange calls apply unless request is decided or its proposer has refused it. It saves a refusal too, so
+// that a delayed try cannot succeed after the caller has seen another one fail.
+func (s *state) applyChange(store kv.ReadWriter, request changeRequest, refusal *wire.Refusal, apply func() outcome) outcome {
 	result, isDecided := s.findOutcome(request)
 	if isDecided {
 		return result
 	}
-	if result = apply(); request.id == 0 {
+	if result.err = status.Error(codes.Code(refusal.GetCode()), refusal.GetMessage()); result.err == nil {
+		result = apply()
+	}
+	if request.id == 0 {
 		return result
 	}
 	saved := &wire.CatalogChange{
@@ -134,9 +167,26 @@ func (s *state) applyChange(store kv.ReadWriter, request changeRequest, apply fu
 	return result
 }
 
+// refuseChange ends an open change whose request a gateway has refused.
+func (s *state) refuseChange(store kv.ReadWriter, id uint64, refusal *wire.Refusal) outcome {
+	if s.checkChangeIDLocked(id) == nil && s.changes.rows[id] == nil {
+		s.changes.set(store, id, &wire.CatalogChange{ErrorCode: refusal.GetCode()})
+	}
+	return outcome{isApplied: s.isAppliedLocked(id)}
+}
+
+func (s *state) isAppliedLocked(id uint64) bool {
+	saved := s.changes.rows[id]
+	return saved != nil && codes.Code(saved.ErrorCode) == codes.OK
+}
+
+func newRefusal(code codes.Code, format string, arguments ...any) *wire.Refusal {
+	return &wire.Refusal{Code: uint32(code), Message: fmt.Sprintf(format, arguments...)}
+}
+
 func (s catalogServer) BeginChange(ctx context.Context, request *wire.Change) (*wire.Change, error) {
 	if request.Id == 0 {
-		id, err := s.issueChangeID(ctx)
+		id, err := s.issueChangeID(ctx, request.TokenId)
 		return &wire.Change{Id: id}, err
 	}
 	if _, err := s.getConfirmedLeader(ctx); err != nil {
@@ -144,23 +194,30 @@ func (s catalogServer) BeginChange(ctx context.Context, request *wire.Change) (*
 	}
 	s.state.mu.RLock()
 	defer s.state.mu.RUnlock()
-	return request, s.state.checkChangeIDLocked(request.Id)
+	if err := s.state.checkChangeIDLocked(request.Id); err != nil {
+		return nil, err
+	}
+	if s.state.changeOwners.rows[request.Id].GetTokenId() != request.TokenId {
+		return nil, newForeignIDError(request.Id)
+	}
+	return &wire.Change{Id: request.Id, IsApplied: s.state.isAppliedLocked(request.Id)}, nil
 }
 
-// issueChangeID returns zero below cluster version 2.
-func (s *Service) issueChangeID(ctx context.Context) (uint64, error) {
-	l, err := s.getLeader()
-	if err != nil || !l.isVersion2() {
-		return 0, err
-	}
-	result, err := l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Empty{}}})
+func (s catalogServer) RefuseChange(ctx context.Context, refusal *wire.Refusal) (*wire.Change, error) {
+	command := &wire.CatalogCommand{Refusal: refusal, Operation: &wire.CatalogCommand_RefuseChange{RefuseChange: &wire.Empty{}}}
+	result, err := s.commitChange(ctx, command)
+	return &wire.Change{Id: command.ChangeId, IsApplied: result.isApplied}, err
+}
+
+func (s *Service) issueChangeID(ctx context.Context, tokenID uint64) (uint64, error) {
+	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{TokenId: tokenID}}})
 	return result.changeID, err
 }
 
 // setChangeID gives command the call's change ID, or a new one if the call has none.
 func (s *Service) setChangeID(ctx context.Context, command *wire.CatalogCommand) (err error) {
 	if command.ChangeId = change.GetID(ctx); command.ChangeId == 0 {
-		command.ChangeId, err = s.issueChangeID(ctx)
+		command.ChangeId, err = s.issueChangeID(ctx, 0)
 	}
 	return err
 }
@@ -171,18 +228,6 @@ func (s *Service) commitChange(ctx context.Context, command *wire.CatalogCommand
 		return outcome{}, err
 	}
 	return s.commit(ctx, command)
-}
-
-// commitVersion2Change is commitChange for a command that cluster version 2 added.
-func (s *Service) commitVersion2Change(ctx context.Context, feature string, command *wire.CatalogCommand) error {
-	if err := s.setChangeID(ctx, command); err != nil {
-		return err
-	}
-	if command.ChangeId == 0 {
-		return status.Errorf(codes.FailedPrecondition, "%s needs cluster version 2", feature)
-	}
-	_, err := s.commit(ctx, command)
-	return err
 }
 
 // commitFunctionChange is commitAndPropagate for an administrative change.

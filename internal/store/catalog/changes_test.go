@@ -28,7 +28,7 @@ func (m machine) apply(command *wire.CatalogCommand) outcome {
 }
 
 func (m machine) issueID() uint64 {
-	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Empty{}}}).changeID
+	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{}}}).changeID
 }
 
 func (m machine) openIntent(id uint64) outcome {
@@ -125,4 +125,45 @@ func TestUnknownCommandStopsTheStore(t *testing.T) {
 		m := newMachine()
 		require.IsType(t, kv.UnknownCommand{}, m.Apply(m.store, command), name)
 	}
+}
+
+func TestDeployDoesNotCommitAfterItsTokenIsRevoked(t *testing.T) {
+	m := newMachine()
+	tokenID := m.issueID()
+	require.Equal(t, codes.OK, m.tryTokenCreation(tokenID, 1))
+	id := m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{TokenId: tokenID}}}).changeID
+	intent := m.openIntent(id)
+	require.Equal(t, codes.OK, m.tryRevocation(tokenID))
+	require.NoError(t, m.Load(m.store))
+	require.Equal(t, codes.Unauthenticated, status.Code(m.commitIntent(intent.intentID, 1).err))
+	require.Nil(t, m.getFunction(functionName))
+}
+
+func TestFirstAnswerOfConcurrentTriesIsFinal(t *testing.T) {
+	m := newMachine()
+	refuse := func(id uint64) outcome {
+		return m.apply(&wire.CatalogCommand{ChangeId: id, Refusal: newRefusal(codes.InvalidArgument, ""), Operation: &wire.CatalogCommand_RefuseChange{RefuseChange: &wire.Empty{}}})
+	}
+	refusedID, appliedID := m.issueID(), m.issueID()
+	refused, applied := m.openIntent(refusedID), m.openIntent(appliedID)
+	require.False(t, refuse(refusedID).isApplied)
+	require.Equal(t, codes.InvalidArgument, status.Code(m.commitIntent(refused.intentID, 1).err))
+	require.NoError(t, m.commitIntent(applied.intentID, 2).err)
+	require.True(t, refuse(appliedID).isApplied)
+	require.NoError(t, m.openIntent(appliedID).err)
+}
+
+func TestStoreDrainCountsRemovalsThatTheDirectoryLacks(t *testing.T) {
+	m := newMachine()
+	drain := func(name string, isDraining bool) codes.Code {
+		return status.Code(m.apply(&wire.CatalogCommand{ChangeId: m.issueID(), Operation: &wire.CatalogCommand_DrainStore_{DrainStore: &wire.CatalogCommand_DrainStore{
+			Request: &wire.SetDrainingRequest{Name: name, Draining: isDraining}, ActiveStores: []string{"a", "b", "c", "d"}, MinStoreCount: 3,
+		}}}).err)
+	}
+	require.Equal(t, codes.OK, drain("a", true))
+	require.NoError(t, m.Load(m.store))
+	require.Equal(t, codes.FailedPrecondition, drain("b", true))
+	require.Equal(t, codes.FailedPrecondition, drain("a", false))
+	require.Equal(t, codes.OK, drain("b", false))
+	require.Len(t, m.storeRemovals.rows, 1)
 }

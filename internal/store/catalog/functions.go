@@ -64,7 +64,7 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
 	}
 	version.CreatedUnixMs = unixMs
-	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), func() outcome {
+	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), nil, func() outcome {
 		versions := s.functions.rows[version.Function].GetVersions()
 		if base := request.BaseManifest; len(base) > 0 && (len(versions) == 0 || !bytes.Equal(versions[0].Manifest, base)) {
 			return outcome{err: status.Errorf(codes.Aborted,

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/membership"
@@ -25,19 +24,20 @@ const (
 )
 
 func (s catalogServer) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
-	if hold := time.Duration(request.HoldMs) * time.Millisecond; hold > maxPrewarmHold {
-		return nil, status.Errorf(codes.InvalidArgument, "prewarm: hold is %s, but the limit is %s", hold, maxPrewarmHold)
-	}
-	l, err := s.getConfirmedLeader(ctx)
+	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	var result outcome
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_StartPrewarm{StartPrewarm: request}}
 	if request.Concurrency == 0 || !isPrewarmDue(request) {
-		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}})
-	} else if l.isVersion2() {
-		result, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_StartPrewarm{StartPrewarm: request}})
+		command.Operation = &wire.CatalogCommand_SchedulePrewarm{SchedulePrewarm: request}
 	}
+	if hold := time.Duration(request.HoldMs) * time.Millisecond; hold > maxPrewarmHold {
+		command.Refusal = newRefusal(codes.InvalidArgument, "prewarm: hold is %s, but the limit is %s", hold, maxPrewarmHold)
+	} else if at := time.UnixMilli(request.AtUnixMs); request.AtUnixMs != 0 && time.Since(at) > prewarmLeadTime {
+		command.Refusal = newRefusal(codes.InvalidArgument, "at is %s, which is in the past", at.UTC().Format(time.RFC3339))
+	}
+	result, err := s.commitChange(ctx, command)
 	switch {
 	case err != nil || request.Concurrency == 0 || result.isScheduled:
 		return &wire.PrewarmResponse{Scheduled: result.isScheduled}, err

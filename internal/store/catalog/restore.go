@@ -16,8 +16,9 @@ type AccessFilter interface {
 }
 
 // AmendRestored changes a catalog restored from a backup so that its first leader writes every function
-// into the shards again. It ends the intents, whose chunks the backup lacks, and removes the tokens and
-// URLs that filter does not keep. A URL is removed from every version, so that no rollback reopens it.
+// into the shards again. It ends the intents, whose chunks the backup lacks, and the removals of the old stores.
+// It removes the tokens and URLs that filter does not keep.
+// A URL is removed from every version, so that no rollback reopens it.
 func AmendRestored(store kv.ReadWriter, filter AccessFilter) error {
 	s := newState()
 	if err := s.Load(store); err != nil {
@@ -38,6 +39,9 @@ func AmendRestored(store kv.ReadWriter, filter AccessFilter) error {
 		if !filter.KeepsToken(s.tokens.rows[id]) {
 			s.tokens.delete(store, id)
 		}
+	}
+	for name := range s.storeRemovals.rows {
+		s.storeRemovals.delete(store, name)
 	}
 	for id := range s.intents.rows {
 		s.intents.delete(store, id)

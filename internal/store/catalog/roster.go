@@ -81,5 +81,13 @@ func (s rosterServer) GetRoster(_ context.Context, request *wire.RosterRequest) 
 
 func (s rosterServer) ForgetNode(ctx context.Context, request *wire.ForgetNodeRequest) (*wire.Empty, error) {
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_ForgetNode{ForgetNode: request.Name}}
-	return &wire.Empty{}, s.commitVersion2Change(ctx, "forgetting a node", command)
+	isStore, err := s.isStore(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if isStore {
+		command.Refusal = newRefusal(codes.FailedPrecondition, "%s is a store; remove it with `burst drain %[1]s` first", request.Name)
+	}
+	_, err = s.commitChange(ctx, command)
+	return &wire.Empty{}, err
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clusterversion"
@@ -100,6 +101,8 @@ type leader struct {
 	termCtx context.Context
 	group   *replication.Group
 	leases  *leaseTable
+	// storeDrains is held from reading the store directory to proposing what was decided from it.
+	storeDrains *semaphore.Weighted
 }
 
 // Lead implements replication.StateMachine.
@@ -109,6 +112,8 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint
 		termCtx: ctx,
 		group:   group,
 		leases:  newLeaseTable(m.service.config.LeaseDuration, time.Now()),
+
+		storeDrains: semaphore.NewWeighted(1),
 	}
 	m.service.leader.Store(l)
 	defer m.service.leader.Store(nil)
@@ -116,6 +121,7 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint
 	loops.Go(l.expireLeases)
 	loops.Go(l.propagateFunctions)
 	loops.Go(l.runScheduledPrewarms)
+	loops.Go(l.retryStoreRemovals)
 	loops.Wait()
 }
 

@@ -27,6 +27,10 @@ type state struct {
 	prewarms  table[string, *wire.PrewarmRequest]
 	changes   table[uint64, *wire.CatalogChange]
 	tokens    table[uint64, *wire.Token]
+	// changeOwners has a row for each retained change ID that was issued to a scoped token.
+	changeOwners table[uint64, *wire.Change]
+	// storeRemovals holds, by name, the committed removals that the store directory may not have yet.
+	storeRemovals table[string, *wire.Change]
 
 	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
 	changedEpochs []uint64
@@ -43,6 +47,8 @@ type outcome struct {
 	version  *wire.Version
 	intentID uint64
 	changeID uint64
+	// isApplied reports that a refusal came after another try had taken effect.
+	isApplied bool
 	// isScheduled reports a prewarm request that was stored for later.
 	isScheduled bool
 	// supersededErr is set for a repeat of a change after a later one has taken effect.
@@ -61,6 +67,9 @@ func newState() *state {
 		prewarms:  newTable[string, *wire.PrewarmRequest]('p'),
 		changes:   newTable[uint64, *wire.CatalogChange]('a'),
 		tokens:    newTable[uint64, *wire.Token]('t'),
+
+		changeOwners:  newTable[uint64, *wire.Change]('o'),
+		storeRemovals: newTable[string, *wire.Change]('s'),
 
 		unpropagated: make(map[string]struct{}),
 	}
@@ -81,6 +90,7 @@ func (s *state) Load(store kv.Reader) error {
 	}
 	for _, load := range []func(kv.Reader) error{
 		s.members.load, s.nodes.load, s.functions.load, s.intents.load, s.prewarms.load, s.changes.load, s.tokens.load,
+		s.changeOwners.load, s.storeRemovals.load,
 	} {
 		if err := load(store); err != nil {
 			return err
@@ -114,6 +124,9 @@ func (s *state) Apply(store kv.ReadWriter, encoded []byte) any {
 
 func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) outcome {
 	id := command.ChangeId
+	applyChange := func(request changeRequest, apply func() outcome) outcome {
+		return s.applyChange(store, request, command.Refusal, apply)
+	}
 	switch operation := command.Operation.(type) {
 	case *wire.CatalogCommand_Register_:
 		return s.register(store, operation.Register)
@@ -123,11 +136,17 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		}
 		return s.endEpochs(store, operation.EndEpochs.Epochs)
 	case *wire.CatalogCommand_ForgetNode:
-		return s.applyChange(store, describeForgetting(id, operation.ForgetNode), func() outcome { return s.forgetNode(store, operation.ForgetNode) })
+		return applyChange(describeForgetting(id, operation.ForgetNode), func() outcome { return s.forgetNode(store, operation.ForgetNode) })
 	case *wire.CatalogCommand_SetDraining:
-		return s.applyChange(store, describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining) })
+		return applyChange(describeDrain(id, operation.SetDraining), func() outcome { return s.setDraining(store, operation.SetDraining) })
+	case *wire.CatalogCommand_DrainStore_:
+		return applyChange(describeDrain(id, operation.DrainStore.Request), func() outcome { return s.drainStore(store, id, operation.DrainStore) })
+	case *wire.CatalogCommand_FinishStoreRemoval:
+		return s.finishStoreRemoval(store, id, operation.FinishStoreRemoval)
 	case *wire.CatalogCommand_BeginChange:
-		return s.beginChange(store)
+		return s.beginChange(store, operation.BeginChange.TokenId)
+	case *wire.CatalogCommand_RefuseChange:
+		return s.refuseChange(store, id, command.Refusal)
 	case *wire.CatalogCommand_BeginDeploy:
 		return s.beginDeploy(store, operation.BeginDeploy.Function, id, command.UnixMs)
 	case *wire.CatalogCommand_CommitDeploy:
@@ -138,10 +157,10 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_RenewIntent:
 		return s.renewIntent(store, operation.RenewIntent.Id, command.UnixMs)
 	case *wire.CatalogCommand_Rollback:
-		return s.applyChange(store, describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, operation.Rollback) })
+		return applyChange(describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, operation.Rollback) })
 	case *wire.CatalogCommand_DeleteFunction:
 		name := operation.DeleteFunction.Function
-		return s.applyChange(store, describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
+		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
 	case *wire.CatalogCommand_AddWorkingSet:
 		return s.addWorkingSet(store, operation.AddWorkingSet)
 	case *wire.CatalogCommand_MarkPropagated_:
@@ -149,16 +168,16 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_ForgetRetired_:
 		return s.forgetRetired(store, operation.ForgetRetired)
 	case *wire.CatalogCommand_SchedulePrewarm:
-		return s.applyChange(store, describePrewarm(id, operation.SchedulePrewarm), func() outcome { return s.schedulePrewarm(store, operation.SchedulePrewarm) })
+		return applyChange(describePrewarm(id, operation.SchedulePrewarm), func() outcome { return s.schedulePrewarm(store, operation.SchedulePrewarm) })
 	case *wire.CatalogCommand_StartPrewarm:
-		return s.applyChange(store, describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
+		return applyChange(describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
 	case *wire.CatalogCommand_FinishPrewarm:
 		return s.finishPrewarm(store, operation.FinishPrewarm)
 	case *wire.CatalogCommand_CreateToken:
 		token := operation.CreateToken
-		return s.applyChange(store, describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })
+		return applyChange(describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })
 	case *wire.CatalogCommand_RevokeToken:
-		return s.applyChange(store, describeRevocation(id, operation.RevokeToken), func() outcome { return s.revokeToken(store, operation.RevokeToken) })
+		return applyChange(describeRevocation(id, operation.RevokeToken), func() outcome { return s.revokeToken(store, operation.RevokeToken) })
 	default:
 		panic(fmt.Sprintf("catalog: operation %T has no implementation", operation))
 	}

@@ -75,7 +75,7 @@ func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire
 		return nil, status.Errorf(codes.InvalidArgument, "create token: the digest has %d bytes, expected %d", len(token.Digest), sha256.Size)
 	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}}
-	if err := s.commitVersion2Change(ctx, "a scoped token", command); err != nil {
+	if _, err := s.commitChange(ctx, command); err != nil {
 		return nil, err
 	}
 	s.state.mu.RLock()
@@ -87,7 +87,8 @@ func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire
 }
 
 func (s tokensServer) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
-	return &wire.Empty{}, s.commitVersion2Change(ctx, "a scoped token", &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
+	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
+	return &wire.Empty{}, err
 }
 
 func (s tokensServer) ListTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {

@@ -25,9 +25,3 @@ func GetID(ctx context.Context) (id uint64) {
 	}
 	return id
 }
-
-// HasOutgoingID reports whether ctx descends from a call of WithID.
-func HasOutgoingID(ctx context.Context) bool {
-	outgoing, _ := metadata.FromOutgoingContext(ctx)
-	return len(outgoing.Get(metadataKey)) > 0
-}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -56,18 +55,18 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 
 func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStoreRequest) (*wire.Empty, error) {
 	var proposal *Proposal
-	refusal := s.node.callEngine(func(e *engine) (err error) {
+	err := s.node.callEngine(func(e *engine) (err error) {
 		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx))
 		return err
 	})
 	if proposal == nil {
-		return &wire.Empty{}, refusal
+		return &wire.Empty{}, err
 	}
 	isAccepted, err := proposal.Wait(ctx)
 	if err == nil && isAccepted == false {
 		err = status.Error(codes.Unavailable, "the store directory changed concurrently")
 	}
-	return &wire.Empty{}, cmp.Or(err, refusal)
+	return &wire.Empty{}, err
 }
 
 func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire.StoreAdmin_ExportGroupServer) error {

@@ -200,9 +200,9 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	return next
 }
 
-// submitRemoval proposes to drain a store, or to record the refusal that it returns with the proposal. It
-// proposes nothing for a repeat of the change with changeID, because the store may have joined again since.
-func (e *engine) submitRemoval(name string, changeID uint64) (_ *Proposal, refusal error) {
+// submitRemoval proposes to drain a store. It proposes nothing for a repeat of the change with changeID or of an
+// earlier one, because the store may have joined again since.
+func (e *engine) submitRemoval(name string, changeID uint64) (*Proposal, error) {
 	l := e.replicas[router.DirectoryGroup].leadership
 	if l == nil {
 		return nil, router.NotLeaderError(router.DirectoryGroup)
@@ -211,28 +211,26 @@ func (e *engine) submitRemoval(name string, changeID uint64) (_ *Proposal, refus
 	switch {
 	case entry == nil:
 		return nil, status.Errorf(codes.NotFound, "no store is named %q", name)
-	case changeID == 0 || changeID > last.GetChangeId():
-	case changeID < last.ChangeId:
-		return nil, status.Errorf(codes.Aborted, "change %d (remove store %s) is superseded by change %d, which began later", changeID, name, last.ChangeId)
-	case last.IsRefused:
-		return nil, newTooFewStoresError(name)
-	default:
+	case changeID != 0 && changeID <= last.GetChangeId():
 		return nil, nil
+	case isActive(entry) && len(listActiveIDs(e.directory)) <= MinStoreCount:
+		return nil, NewTooFewStoresError(name)
 	}
 	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING}
 	if !isMember(entry) {
 		next.State = wire.StoreState_STORE_STATE_REMOVED
 	}
-	if isActive(entry) && len(listActiveIDs(e.directory)) <= replicaCount {
-		next, refusal = entry, newTooFewStoresError(name)
-	}
 	directory := makeNextDirectory(e.directory, next)
-	if changeID != 0 { // IDs are issued only at cluster version 2.
-		proto.Merge(directory, &wire.StoreDirectory{Removals: map[string]*wire.StoreRemoval{name: {ChangeId: changeID, IsRefused: refusal != nil}}})
+	if changeID != 0 {
+		proto.Merge(directory, &wire.StoreDirectory{Removals: map[string]*wire.StoreRemoval{name: {ChangeId: changeID}}})
 	}
-	return l.group.Submit(mustMarshal(directory)), refusal
+	return l.group.Submit(mustMarshal(directory)), nil
 }
 
-func newTooFewStoresError(name string) error {
+// MinStoreCount is the number of active stores that a removal must leave.
+const MinStoreCount = replicaCount
+
+// NewTooFewStoresError refuses the removal of the store with the given name.
+func NewTooFewStoresError(name string) error {
 	return status.Errorf(codes.FailedPrecondition, "removing store %q would leave fewer than %d active stores; start another store first", name, replicaCount)
 }

@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/change"
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/replication"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// The stores' membership lives in the directory group, but the drain of a store is decided here, like every
+// other change. The commit leaves a row in storeRemovals, which the leader of this or a later term carries out.
+
+const storeRemovalRetryInterval = time.Second
+
+func (s catalogServer) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	isStore, err := s.isStore(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if !isStore {
+		_, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
+	} else if err = l.commitStoreDrain(ctx, request); err == nil {
+		l.removeStores(ctx)
+	}
+	return &wire.Empty{}, err
+}
+
+func (s *Service) isStore(ctx context.Context, name string) (bool, error) {
+	err := s.config.Router.WaitReady(ctx)
+	return slices.ContainsFunc(s.config.Router.Stores(), func(store *wire.Store) bool { return store.Name == name }), err
+}
+
+// commitStoreDrain proposes request with the directory's state. No removal is marked finished meanwhile, so
+// Apply sees each earlier removal in that state or in storeRemovals.
+func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDrainingRequest) error {
+	if err := l.storeDrains.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.storeDrains.Release(1)
+	cluster, err := router.CallMethod(ctx, l.config.Router, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.GetStatus, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	drain := &wire.CatalogCommand_DrainStore{Request: request, MinStoreCount: replication.MinStoreCount}
+	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DrainStore_{DrainStore: drain}}
+	for _, store := range cluster.Stores {
+		if store.Entry.State == wire.StoreState_STORE_STATE_ACTIVE {
+			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)
+		}
+	}
+	if err := l.setChangeID(ctx, command); err != nil {
+		return err
+	}
+	_, err = l.propose(ctx, command)
+	return err
+}
+
+func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.CatalogCommand_DrainStore) outcome {
+	name := drain.Request.Name
+	staying := slices.DeleteFunc(drain.ActiveStores, func(other string) bool { return s.storeRemovals.rows[other] != nil })
+	switch isStaying := slices.Contains(staying, name); {
+	case !drain.Request.Draining && !isStaying:
+		return outcome{err: status.Errorf(codes.FailedPrecondition, "draining store %s cannot be undone; start it again with an empty data directory", name)}
+	case drain.Request.Draining && isStaying && len(staying) <= int(drain.MinStoreCount):
+		return outcome{err: replication.NewTooFewStoresError(name)}
+	case drain.Request.Draining:
+		s.storeRemovals.set(store, name, &wire.Change{Id: changeID})
+	}
+	if s.nodes.rows[name] == nil { // The node has no other role.
+		return outcome{}
+	}
+	return s.setDraining(store, drain.Request)
+}
+
+func (s *state) finishStoreRemoval(store kv.ReadWriter, changeID uint64, name string) outcome {
+	if s.storeRemovals.rows[name].GetId() == changeID {
+		s.storeRemovals.delete(store, name)
+	}
+	return outcome{}
+}
+
+// retryStoreRemovals runs until the term ends.
+func (l *leader) retryStoreRemovals() {
+	for clock.Sleep(l.termCtx, storeRemovalRetryInterval) {
+		l.removeStores(l.termCtx)
+	}
+}
+
+// removeStores tries once to write each committed removal into the store directory.
+func (l *leader) removeStores(ctx context.Context) {
+	l.state.mu.RLock()
+	removals := maps.Clone(l.state.storeRemovals.rows)
+	l.state.mu.RUnlock()
+	for name, removal := range removals {
+		if err := l.removeStore(ctx, name, removal.Id); err != nil {
+			l.config.Logger.Warn("a drained store is not removed yet; retrying", "store", name, "error", err)
+		}
+	}
+}
+
+func (l *leader) removeStore(ctx context.Context, name string, changeID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	if err := replication.RemoveStore(change.WithID(ctx, changeID), l.config.Router, name); err != nil {
+		return err
+	}
+	if err := l.storeDrains.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.storeDrains.Release(1)
+	_, err := l.propose(ctx, &wire.CatalogCommand{ChangeId: changeID, Operation: &wire.CatalogCommand_FinishStoreRemoval{FinishStoreRemoval: name}})
+	return err
+}
