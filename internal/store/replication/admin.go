@@ -36,7 +36,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 			if startTick < 0 {
 				startTick = e.tickCount
 			}
-			if e.hasHeardPeersSince(startTick + 1) {
+			if e.havePeersSentSince(startTick + 1) {
 				result = e.makeStatus()
 			}
 			return nil

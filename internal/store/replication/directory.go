@@ -190,9 +190,9 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address}
 	liveIDs := slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
 	switch {
-	case !isActive(entry) && p.silentTicks >= stableTicks:
+	case !isActive(entry) && p.getSilentTicks() >= stableTicks:
 		next.State = wire.StoreState_STORE_STATE_REMOVED
-	case p.silentTicks >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount:
+	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount:
 		next.State = wire.StoreState_STORE_STATE_DEAD
 	default:
 		return nil

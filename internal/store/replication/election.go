@@ -39,7 +39,7 @@ func (r *replica) tickElection() {
 	if leaderID := r.softState.Lead; leaderID != raft.None {
 		e.silentTicks++
 		// The successor waits one more tick, so that the other follower has forgotten the leader too.
-		if leader := r.engine.peers[leaderID]; leader == nil || e.silentTicks >= leader.getTimeoutTicks()-1 || leader.cannotHearUs() {
+		if leader := r.engine.peers[leaderID]; leader == nil || e.silentTicks >= leader.getTimeoutTicks()-1 || leader.suspectsThisStore() {
 			r.logger.Info("lost contact with the leader", "silence", time.Duration(e.silentTicks)*tickInterval)
 			r.forgetLeader(1)
 		}
@@ -103,7 +103,7 @@ func (r *replica) observeRoleChange(previousTerm uint64) {
 func (r *replica) filterForElection(sender *peer, message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if sender.cannotHearUs() {
+		if sender.suspectsThisStore() {
 			return false // Following it would only block the election of a working leader.
 		}
 		if message.GetTerm() >= r.getTerm() {

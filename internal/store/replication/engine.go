@@ -20,7 +20,8 @@ const (
 	// eventQueueLength bounds the events that wait for the loop. A full queue blocks their senders.
 	eventQueueLength = 1024
 	// diskStallTicks is how long a write may be pending before the store counts as failed.
-	diskStallTicks = 50
+	diskStallTicks      = 50
+	minQuorumCheckTicks = 50
 )
 
 // engine is the event loop of a running store. Other goroutines use only its immutable fields,
@@ -256,7 +257,12 @@ func (e *engine) isDiskSlow() bool { return e.stalledTicks >= e.failureTimeoutTi
 
 // getQuorumCheckTicks returns the period after which a leader without a quorum steps down. Followers
 // replace it sooner; this only ends the calls that wait on it.
-func (e *engine) getQuorumCheckTicks() int { return max(maxLearnedGapTicks, 2*e.failureTimeoutTicks) }
+func (e *engine) getQuorumCheckTicks() int { return max(minQuorumCheckTicks, 2*e.failureTimeoutTicks) }
+
+// getTickTime returns a time that advances with the ticks, and so stands still while the store is paused or starved.
+func (e *engine) getTickTime() time.Time {
+	return time.Time{}.Add(time.Duration(e.tickCount) * tickInterval)
+}
 
 // isHealthy reports whether a store, possibly this one, is live and can write.
 func (e *engine) isHealthy(storeID uint64) bool {

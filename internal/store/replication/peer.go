@@ -2,24 +2,26 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
 	// forgetPeerTicks is the silence after which a store that is not expected back is disconnected.
 	forgetPeerTicks = 500
+	// maxPeerTimeout bounds the timeout for a peer that is often slow.
+	maxPeerTimeout = 1500 * time.Millisecond
 	// redialTicks is the period of connection attempts to a silent store. It is well below the time
 	// for which a sole store waits for a call.
 	redialTicks = 5
 )
 
-// peer is the event loop's view of another store, and its failure detector. Every store sends a heartbeat
-// on every tick. The timeout grows after repeated gaps, so that starved machines do not keep
-// replacing each other's leaders.
+// peer is the event loop's view of another store. Every store sends a heartbeat on every tick.
 type peer struct {
 	engine *engine
 	id     uint64
@@ -36,9 +38,8 @@ type peer struct {
 	// heartbeat and report are the last ones of the inbound stream, or nil.
 	heartbeat    *wire.PeerHeartbeat
 	report       *wire.StoreReport
-	silentTicks  int
+	detector     peerhealth.Detector
 	healthyTicks int
-	gaps         gapHistory
 }
 
 // connectMembers connects to the stores of the directory. An address in Config.Stores takes
@@ -65,6 +66,7 @@ func (e *engine) connectPeer(name, address string) *peer {
 	p := e.peers[id]
 	if p == nil {
 		p = &peer{engine: e, id: id, name: name}
+		p.resetDetector()
 		e.peers[id] = p
 	} else if p.link.address == address {
 		return p
@@ -77,19 +79,31 @@ func (e *engine) connectPeer(name, address string) *peer {
 	return p
 }
 
-func (p *peer) getTimeoutTicks() int {
-	return max(p.engine.failureTimeoutTicks, p.gaps.learnedTicks*3/2)
+func (p *peer) resetDetector() {
+	p.detector = peerhealth.Detector{MinTimeout: p.engine.config.FailureTimeout, MaxTimeout: maxPeerTimeout}
+	p.detector.ExpectMessage(p.engine.getTickTime())
 }
 
-func (p *peer) isLive() bool { return p.heartbeat != nil && p.silentTicks < p.getTimeoutTicks() }
+func (p *peer) getTimeoutTicks() int {
+	return int(p.detector.GetTimeout(p.engine.getTickTime()) / tickInterval)
+}
+
+func (p *peer) getSilentTicks() int {
+	return int(p.detector.GetSilence(p.engine.getTickTime()) / tickInterval)
+}
+
+func (p *peer) isSuspected() bool { return p.detector.IsSuspected(p.engine.getTickTime()) }
+
+func (p *peer) isLive() bool { return p.heartbeat != nil && !p.isSuspected() }
 
 func (p *peer) hasCurrentDirectory() bool {
 	return p.isLive() && p.heartbeat.DirectoryVersion == p.engine.directory.Version
 }
 
-func (p *peer) cannotHearUs() bool { return p.heartbeat.GetIsReceiverSilent() }
+// suspectsThisStore reports whether the link from this store to the peer has failed, although the other direction works.
+func (p *peer) suspectsThisStore() bool { return p.heartbeat.GetIsReceiverSilent() }
 
-func (p *peer) isHealthy() bool { return p.isLive() && !p.cannotHearUs() && !p.isDiskStalled() }
+func (p *peer) isHealthy() bool { return p.isLive() && !p.suspectsThisStore() && !p.isDiskStalled() }
 
 func (p *peer) isDiskStalled() bool { return p.heartbeat.GetStalledTicks() >= diskStallTicks }
 
@@ -109,22 +123,20 @@ func findReplicaReport(report *wire.StoreReport, groupID uint32) *wire.ReplicaRe
 // tick advances the failure detector and sends a heartbeat, with report if that is not nil.
 func (p *peer) tick(report *wire.StoreReport) {
 	e := p.engine
-	p.silentTicks++
 	if p.healthyTicks++; !p.isHealthy() || int(p.heartbeat.StalledTicks) >= e.failureTimeoutTicks {
 		p.healthyTicks = 0
 	}
-	p.gaps.tick()
-	if p.silentTicks > forgetPeerTicks && p.inbound == nil && !isExpected(findEntry(e.directory, p.id)) {
+	if p.getSilentTicks() > forgetPeerTicks && p.inbound == nil && !isExpected(findEntry(e.directory, p.id)) {
 		p.link.cancel()
 		delete(e.peers, p.id)
 		return
 	}
-	if p.silentTicks%redialTicks == 0 {
+	if p.getSilentTicks()%redialTicks == 0 {
 		p.link.reconnectNow()
 	}
 	frame := &wire.PeerFrame{Heartbeat: &wire.PeerHeartbeat{
 		DirectoryVersion:   e.directory.Version,
-		IsReceiverSilent:   p.silentTicks > p.getTimeoutTicks()+1,
+		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
 		StalledTicks:       uint32(e.stalledTicks),
 		IsJoining:          e.isJoining,
 		ReceiverRunIds:     p.listLastRunIDs(),
@@ -140,7 +152,7 @@ func (p *peer) attach(stream *inboundStream) {
 		p.inbound.isSuperseded.Store(true)
 	}
 	p.inbound, p.heartbeat, p.report, p.healthyTicks = stream, nil, nil, 0
-	p.gaps = gapHistory{}
+	p.resetDetector()
 	p.link.reconnectNow()
 	p.connectionCount++
 	p.engine.needsAnnouncement = true
@@ -180,10 +192,8 @@ func (p *peer) observeExit() {
 }
 
 func (p *peer) receive(frame *receivedFrame) {
-	if p.heartbeat != nil && p.silentTicks > p.engine.failureTimeoutTicks/2 {
-		p.gaps.observe(p.silentTicks)
-	}
-	p.silentTicks = 0
+	p.detector.ObserveMessage(p.engine.getTickTime())
+	p.detector.ExpectMessage(p.engine.getTickTime())
 	if frame.Directory != nil {
 		p.engine.adoptDirectory(frame.Directory)
 	}

@@ -149,7 +149,7 @@ func (r *replica) listAwaitedStores() []uint64 {
 // canSkip reports whether the replica is safe without the answer of one silent store. It is if its disk is
 // proven, or if the group has four voters: two quorums of three then share a store besides this one.
 func (r *replica) canSkip(silentID uint64) bool {
-	if silent := r.engine.peers[silentID]; silent.silentTicks < silent.getTimeoutTicks() {
+	if !r.engine.peers[silentID].isSuspected() {
 		return false
 	}
 	others := subtract(r.recovery.newestReplicas.Voters, []uint64{r.engine.storeID, silentID})

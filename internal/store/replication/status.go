@@ -2,10 +2,10 @@ package replication
 
 import "github.com/burst-runtime/burst/internal/wire"
 
-// hasHeardPeersSince reports whether every live peer has sent a frame in or after tick.
-func (e *engine) hasHeardPeersSince(tick int) bool {
+// havePeersSentSince reports whether every live peer has sent a frame in or after tick.
+func (e *engine) havePeersSentSince(tick int) bool {
 	for _, p := range e.peers {
-		if p.isLive() && e.tickCount-p.silentTicks < tick {
+		if p.isLive() && e.tickCount-p.getSilentTicks() < tick {
 			return false
 		}
 	}

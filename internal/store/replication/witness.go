@@ -39,7 +39,7 @@ func (e *engine) recordShutdown() {
 			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
 		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 && e.isDirectorySettled() {
-			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].silentTicks - e.peers[b].silentTicks })
+			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].getSilentTicks() - e.peers[b].getSilentTicks() })
 			// The term that recovery adopted is otherwise saved only with the next entry.
 			writes = append(writes, &logWrite{replica: r, hardState: &raftpb.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote}})
 		}
