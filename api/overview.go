@@ -18,7 +18,7 @@ type Overview struct {
 	FunctionCount int            `json:"function_count"`
 	// IsCatalogAvailable is false if Functions may lack idle functions.
 	IsCatalogAvailable bool `json:"is_catalog_available"`
-	// IsActivityComplete is false if Functions lacks the results that some store committed.
+	// IsActivityComplete is false if Functions may lack the results that some store committed.
 	IsActivityComplete bool `json:"is_activity_complete"`
 
 	// Version is the current version of the requested function, if it is known to have one.

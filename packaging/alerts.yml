@@ -72,11 +72,15 @@ groups:
 
   - name: burst-functions
     rules:
-      # A series starts at its first count, which increase() alone would miss.
+      # A series starts at its first count, which increase() alone would miss. It is new only if earlier
+      # scrapes of its store succeeded without it, so neither a missed scrape nor a new Prometheus counts.
       - record: function_outcome:burst_invocations:increase5m
         expr: |
           sum by (function, outcome) (
-            (burst_invocations_total unless burst_invocations_total offset 5m) or increase(burst_invocations_total[5m])
+            (
+              (burst_invocations_total unless last_over_time(burst_invocations_total[10m] offset 5m))
+                unless on (instance) (up{job="burst"} unless max_over_time(up{job="burst"}[10m] offset 5m) == 1)
+            ) or increase(burst_invocations_total[5m])
           )
       - record: function:burst_invocation_failures:increase5m
         expr: sum by (function) (function_outcome:burst_invocations:increase5m{outcome!="success"})
@@ -98,6 +102,13 @@ groups:
 
   - name: burst-operations
     rules:
+      - alert: BurstNodeDown
+        # Hosts, schedulers and gateways. A store has BurstStoreDown.
+        expr: up{job="burst"} == 0 unless on (instance) last_over_time(burst_raft_led_groups[1d])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} is down.
       - alert: BurstRefusingInvocations
         expr: sum by (cause) (rate(burst_ledger_refused_total{cause!="max_concurrency"}[1m])) > 1
         for: 2m

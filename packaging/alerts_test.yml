@@ -2,7 +2,7 @@
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 tests:
-  - name: a healthy cluster raises no alert, even with a host down
+  - name: a healthy cluster raises no alert, even while a host restarts
     interval: 15s
     input_series:
       - {series: 'burst_gateway_decision_seconds_bucket{decision="accepted", le="0.05"}', values: 0+1000x40}
@@ -14,7 +14,7 @@ tests:
       - {series: 'burst_ledger_refused_total{cause="max_concurrency"}', values: 0+100x40}
       - {series: 'burst_origin_requests_total{verdict="second_read"}', values: 0+1x40}
       - {series: 'burst_raft_recovering_replicas{instance="store-0"}', values: 3x4 0x35}
-      - {series: 'up{job="burst", instance="host-0"}', values: 0x40}
+      - {series: 'up{job="burst", instance="host-0"}', values: 1x28 0x11}
       - {series: burst_ledger_available_bytes, values: 9000000-1000x40}
       - {series: burst_certificate_expiry_timestamp_seconds, values: 31536000x40}
     promql_expr_test:
@@ -37,12 +37,13 @@ tests:
       - {series: 'burst_raft_disk_stalled{instance="store-0"}', values: 1x40}
       - {series: 'burst_raft_led_groups{instance="store-1"}', values: 4 4 stale}
       - {series: 'up{job="burst", instance="store-1"}', values: 1 1 0x38}
+      - {series: 'up{job="burst", instance="host-0"}', values: 1 1 0x38}
       - {series: burst_ledger_available_bytes, values: 0x40}
       - {series: burst_certificate_expiry_timestamp_seconds, values: 86400x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 9m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]
 
   - name: error rates are by function, across stores, and include a series' first count
     interval: 15s
@@ -54,6 +55,7 @@ tests:
       - {series: 'burst_invocations_total{instance="store-0", function="rare", outcome="function_error"}', values: _x34 3x5}
       - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="function_error"}', values: 50x40}
       - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="success"}', values: 0+1x40}
+      - {series: 'up{job="burst", instance="store-0"}', values: 1x40}
     alert_rule_test:
       - alertname: BurstFunctionFailing
         eval_time: 9m
@@ -65,6 +67,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, function: flaky}
             exp_annotations: {summary: 10% of the invocations of flaky fail.}
+
+  - name: old errors raise no alert after a missed scrape, or in a new Prometheus
+    interval: 1m
+    input_series:
+      - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="function_error"}', values: 50x9 stale 50x9}
+      - {series: 'burst_invocations_total{instance="store-0", function="fixed", outcome="success"}', values: 0+1x9 stale 11+1x9}
+      - {series: 'up{job="burst", instance="store-0"}', values: 1x9 0 1x9}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertname=~"BurstFunction.*"}[20m])', eval_time: 20m, exp_samples: []}
 
   - name: only a host that drops lines is named
     interval: 15s

@@ -51,9 +51,10 @@ type Config struct {
 // Gateway handles HTTP requests.
 type Gateway struct {
 	Config
-	invoker *invoker.Invoker
-	deploys deployQueue
-	chunks  chunk.Source
+	invoker  *invoker.Invoker
+	deploys  deployQueue
+	activity activityHistory
+	chunks   chunk.Source
 }
 
 // Mount adds the API's routes to mux, and returns the handler for those and for function URLs. Scoped tokens

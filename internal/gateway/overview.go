@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway/health"
@@ -57,7 +58,9 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 	s := &sampler{collector, api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
 	s.listsFunctions, s.getManifest = true, sync.OnceValue(func() []byte { return s.sampleVersion(ctx, function) })
 	s.startSamples(ctx)
-	s.overview.Status = s.collectStatus(ctx)
+	if s.overview.Status, err = s.collectStatus(ctx); err != nil {
+		return err
+	}
 
 	for name, host := range s.hosts {
 		s.overview.Hosts[name] = api.HostOverview{
@@ -66,10 +69,23 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	roster := s.selectRoster()
-	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.activityReportCount == len(s.Router.Stores())
+	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.isActivityComplete(roster)
 	loads := describeFunctions(roster.GetDeployedUnixMs(), s.unfinishedCounts, s.observation.Functions)
 	s.overview.Functions, s.overview.FunctionCount = selectFunctions(loads, r.URL.Query().Get("search"))
 	return writeJSON(w, http.StatusOK, s.overview)
+}
+
+// isActivityComplete is false if a store did not answer, or has started within the window and after a deploy.
+func (s *sampler) isActivityComplete(roster *wire.RosterReport) bool {
+	for _, report := range s.activityReports {
+		covered := time.Duration(report.WindowMs) * time.Millisecond
+		startUnixMs := s.Clock.Now().Add(-covered).UnixMilli()
+		isEarlier := func(unixMs int64) bool { return unixMs < startUnixMs }
+		if covered < activityWindow-clock.WindowSlotDuration && slices.ContainsFunc(slices.Collect(maps.Values(roster.GetDeployedUnixMs())), isEarlier) {
+			return false
+		}
+	}
+	return len(s.activityReports) == len(s.Router.Stores())
 }
 
 // startSamples ignores errors: the status names the nodes that do not answer, and their fields stay unset.

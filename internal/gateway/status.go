@@ -40,10 +40,11 @@ type statusCollector struct {
 	nodes       map[string]*api.Node
 	hosts       map[string]*wire.HostStatus
 	// replicationViews and rosters hold the answers of the stores. Any store answers, also when no group has a leader.
-	replicationViews    []*wire.StoreClusterStatus
-	rosters             []*wire.RosterReport
-	unfinishedCounts    map[string]uint64
-	activityReportCount int
+	replicationViews []*wire.StoreClusterStatus
+	rosters          []*wire.RosterReport
+	unfinishedCounts map[string]uint64
+	// activityReports has an entry for each store that answered, by name.
+	activityReports map[string]*wire.ActivityReport
 }
 
 func (g *Gateway) getStatus(w http.ResponseWriter, r *http.Request) error {
@@ -53,7 +54,11 @@ func (g *Gateway) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, s.collectStatus(ctx))
+	status, err := s.collectStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, status)
 }
 
 func (g *Gateway) newStatusCollector(ctx context.Context) (*statusCollector, error) {
@@ -63,10 +68,11 @@ func (g *Gateway) newStatusCollector(ctx context.Context) (*statusCollector, err
 	return &statusCollector{
 		Gateway: g, getManifest: func() []byte { return nil }, observation: health.Observation{Functions: activity.Summaries{}},
 		nodes: map[string]*api.Node{}, hosts: map[string]*wire.HostStatus{}, unfinishedCounts: map[string]uint64{},
+		activityReports: map[string]*wire.ActivityReport{},
 	}, nil
 }
 
-func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
+func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error) {
 	view, stores := s.Members.View(), s.Router.Stores()
 	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
 		describeMember(s.addNode(member.Name), member)
@@ -91,7 +97,15 @@ func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
 		s.queries.Go(func() { s.queryShard(ctx, index+1) })
 	}
 	s.queries.Wait()
+	if s.isCutOff() {
+		return api.Status{}, errors.New("the gateway reaches no other gateway, scheduler or store, so it may be cut off from a cluster that works")
+	}
 
+	for _, store := range stores {
+		for _, report := range s.activity.update(store.Name, s.activityReports[store.Name]) {
+			s.observation.Functions.Add(report)
+		}
+	}
 	s.queryCacheShortage(ctx)
 	s.addReplication()
 	s.addAbsentNodes()
@@ -104,7 +118,15 @@ func (s *statusCollector) collectStatus(ctx context.Context) api.Status {
 	for _, name := range slices.SortedFunc(maps.Keys(s.nodes), compareNames) {
 		s.status.Nodes = append(s.status.Nodes, *s.nodes[name])
 	}
-	return health.AssessStatus(s.status, s.observation)
+	return health.AssessStatus(s.status, s.observation), nil
+}
+
+// isCutOff reports whether other nodes were queried and none answered.
+func (s *statusCollector) isCutOff() bool {
+	queried := slices.DeleteFunc(slices.Collect(maps.Values(s.nodes)), func(node *api.Node) bool {
+		return node.Address == s.Endpoint.Address() || slices.Equal(node.Roles, []string{api.RoleHost})
+	})
+	return len(queried) > 0 && !slices.ContainsFunc(queried, func(node *api.Node) bool { return !node.Down })
 }
 
 // compareNames puts host-2 before host-10.

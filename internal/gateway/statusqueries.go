@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
@@ -45,9 +44,7 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 	s.update(func() { s.replicationViews = append(s.replicationViews, view) })
 
 	roster, err := wire.NewRosterClient(conn).GetRoster(ctx, &wire.RosterRequest{ListsFunctions: s.listsFunctions})
-	if status.Code(err) == codes.Unimplemented { // cluster version 1
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	report, err := wire.NewLedgerClient(conn).GetActivity(ctx, &wire.Empty{})
@@ -59,8 +56,7 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 		for _, member := range roster.DuplicateMembers {
 			s.observation.DuplicateNodes = append(s.observation.DuplicateNodes, member.Name+" at "+member.Address)
 		}
-		s.observation.Functions.Add(report)
-		s.activityReportCount++
+		s.activityReports[store.Name] = report
 	})
 	return nil
 }

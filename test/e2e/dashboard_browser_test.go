@@ -30,7 +30,7 @@ func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
 		}
 	}
 	waitForState("Healthy")
-	p.WaitForText("#redundancy", "can survive")
+	p.WaitForText("#summary", "can survive")
 	p.WaitForText("#functions", "^seat-hold just deployed 0 ")
 	c.invoke(t, "seat-hold", "", "{}")
 	p.WaitForText("#functions", `^seat-hold just deployed \S+ 0% \S+ m?s \S+ m?s 0$`)
@@ -39,7 +39,7 @@ func TestDashboardAgreesWithStatusThroughFailures(t *testing.T) {
 	require.NoError(t, c.client.SetDraining(t.Context(), "host-2", true))
 	waitForState("Degraded")
 	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since .* scheduler-0 scheduler, down since .* host-2 host, draining$")
-	p.WaitForText("#redundancy", "may not survive")
+	p.WaitForText("#summary", "may not survive")
 
 	c.deployPython(t, "payment", failingSource)
 	for range 3 {

@@ -133,3 +133,30 @@ func TestDownNodesAreListedUntilTheyReturnOrAreForgotten(t *testing.T) {
 	runCommand(t, c.newCommand(t, "forget", "host-2"))
 	waitForAbsent(api.StateHealthy)
 }
+
+func TestRestartsAndPartitionsDoNotFalsifyTheState(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1})
+	ctx := newContext(t)
+	c.deployPython(t, "broken", "def handler(event, context): raise KeyError()")
+	for range 3 {
+		c.invoke(t, "broken", "", "{}")
+	}
+	getOverview := func() api.Overview {
+		_, body := c.sendRequest(t, http.MethodGet, "/v1/overview", nil, "")
+		return decodeJSON[api.Overview](t, body)
+	}
+	require.True(t, getOverview().IsActivityComplete)
+	require.NoError(t, c.Kill(ctx, "store-0"))
+	require.NoError(t, c.Restart(ctx, "store-0"))
+	c.invoke(t, "broken", "", "{}")
+	overview := getOverview()
+	require.False(t, overview.IsActivityComplete)
+	require.EqualValues(t, 4, overview.Functions[0].FailureCount)
+
+	require.NoError(t, c.Isolate(ctx, "gateway-0"))
+	config := c.ClientConfig()
+	response := urlRequest{"GET", config.Endpoints[0] + "/v1/status", "", newHeader("Authorization", "Bearer "+config.Token)}
+	isolated, err := response.sendOnce(ctx)
+	require.NoError(t, err)
+	require.Contains(t, isolated.body, "may be cut off")
+}

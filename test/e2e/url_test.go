@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -48,28 +50,32 @@ type urlResponse struct {
 	body   string
 }
 
-// send follows no redirect. It repeats the request after a 429 or 503, under the ID that the gateway gave.
-func (r urlRequest) send(ctx context.Context) (urlResponse, error) {
-	header := r.header.Clone()
-	if header == nil {
-		header = http.Header{}
+// sendOnce follows no redirect.
+func (r urlRequest) sendOnce(ctx context.Context) (urlResponse, error) {
+	request, err := http.NewRequestWithContext(ctx, r.method, r.url, strings.NewReader(r.body))
+	if err != nil {
+		return urlResponse{}, err
 	}
-	for ; ; time.Sleep(pollInterval) {
-		request, err := http.NewRequestWithContext(ctx, r.method, r.url, strings.NewReader(r.body))
-		if err != nil {
-			return urlResponse{}, err
+	maps.Copy(request.Header, r.header)
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return urlResponse{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return urlResponse{response.StatusCode, response.Header, string(body)}, err
+}
+
+// send repeats the request after a 429 or 503, under the ID that the gateway gave.
+func (r urlRequest) send(ctx context.Context) (urlResponse, error) {
+	header := http.Header{}
+	maps.Copy(header, r.header)
+	for r.header = header; ; time.Sleep(pollInterval) {
+		response, err := r.sendOnce(ctx)
+		if err != nil || response.header.Get(api.HeaderRetryAfterMs) == "" {
+			return response, err
 		}
-		request.Header = header.Clone()
-		response, err := http.DefaultTransport.RoundTrip(request)
-		if err != nil {
-			return urlResponse{}, err
-		}
-		body, err := io.ReadAll(response.Body)
-		_ = response.Body.Close()
-		if err != nil || response.Header.Get(api.HeaderRetryAfterMs) == "" {
-			return urlResponse{response.StatusCode, response.Header, string(body)}, err
-		}
-		if id := response.Header.Get(api.HeaderInvocationID); id != "" {
+		if id := response.header.Get(api.HeaderInvocationID); id != "" {
 			header.Set(api.HeaderIdempotencyKey, id)
 		}
 	}
@@ -153,8 +159,21 @@ func TestFunctionURL(t *testing.T) {
 		urlRequest{"POST", url + "/respond", `{"statusCode": 204, "body": "ignored"}`, jsonHeader}.expect(t, 204)
 		urlRequest{"POST", url + "/respond", `{"statusCode": 101}`, jsonHeader}.expect(t, 502)
 		assert.Empty(t, urlRequest{method: "HEAD", url: url}.expect(t, 200).body)
+		assert.NotContains(t, urlRequest{"HEAD", url + "/respond", `{"statusCode": 200}`, jsonHeader}.expect(t, 200).header, "Content-Length")
+		response = urlRequest{"POST", url + "/respond", `{"statusCode": 302, "headers": {"Location": "/login", "Connection": "x-a", "X-A": "1"}}`, jsonHeader}.expect(t, 302)
+		assert.Equal(t, "./login", response.header.Get("Location"))
+		assert.NotContains(t, response.header, "X-A")
+		assert.NotContains(t, urlRequest{"GET", url, "", newHeader("Connection", "x-hop", "X-Hop", "1")}.expect(t, 200).body, "x-hop")
 		failure := urlRequest{method: "GET", url: url + "/raise"}.expect(t, 502)
 		assert.NotContains(t, failure.body, "private detail")
+	})
+
+	t.Run("a server error counts as a failure", func(t *testing.T) {
+		urlRequest{"POST", url + "/respond", `{"statusCode": 500}`, jsonHeader}.expect(t, 500)
+		page, err := cluster.client.ListInvocations(newContext(t), "web", client.ListOptions{OnlyFailed: true, Limit: 1})
+		require.NoError(t, err)
+		assert.Equal(t, "HTTP.500", page.Invocations[0].ErrorType)
+		assert.EqualValues(t, 2, cluster.sumSeries(t, api.RoleStore, `burst_invocations_total{function="web",outcome="http_error"}`), "with the malformed response")
 	})
 
 	t.Run("binary bodies", func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +43,37 @@ func TestSignInAndOut(t *testing.T) {
 	require.NotContains(t, p.Evaluate("document.body.textContent"), "seat-hold")
 }
 
+func TestTokenOutlastsAReloadButNotAVisitToAnotherGateway(t *testing.T) {
+	p := startGateway(t, 2).openDashboard(t)
+	p.Run(chromedp.Reload())
+	p.WaitForText("#state", "^Healthy$")
+	other := httptest.NewServer(http.NotFoundHandler())
+	defer other.Close()
+	p.Run(chromedp.Navigate(other.URL))
+	p.Evaluate("setTimeout(() => history.back(), 100)")
+	p.WaitForText("#sign-in", "Administrator's token")
+	p.WaitForValue("sessionStorage.length", "^0$")
+}
+
+func TestSampleThatSpansASuspensionIsAGap(t *testing.T) {
+	p := startGateway(t, 2).openDashboard(t)
+	require.Equal(t, "1,0,0", p.Evaluate(`import("./history.js").then(({ History }) => {
+		const samples = new History();
+		for (const [time, receivedAt] of [[0, 0], [1, 1], [2, 30], [30, 30]]) {
+			samples.add({ totals: {}, hosts: {}, status: { nodes: [] } }, time, receivedAt);
+		}
+		return samples.intervals.map(({ seconds }) => seconds);
+	})`))
+}
+
+func TestSearchKeepsTheChosenFunction(t *testing.T) {
+	p := startGateway(t, 2).openDashboard(t)
+	p.Run(chromedp.Click(chromedp.CSS("[value=payment]")), chromedp.SendKeys("#function", "seat"), chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0))
+	p.WaitForValue(listFunctionNames, "^seat-hold$")
+	time.Sleep(3 * time.Second) // A changed choice would show after two polls.
+	p.WaitForText("#version", "payment")
+}
+
 func TestMalformedTokenLinksLeadToSignIn(t *testing.T) {
 	url := startGateway(t, 2).URL + dashboard.Path
 	p := browsertest.OpenPage(t, url)
@@ -71,32 +103,33 @@ func TestPageFollowsALargeFleet(t *testing.T) {
 func TestTroubleIsNamedAsText(t *testing.T) {
 	g := startGateway(t, 3)
 	p := g.openDashboard(t)
-	p.WaitForText("#redundancy", "can survive")
+	p.WaitForText("#summary", "can survive")
 	g.setEdit(func(overview *api.Overview) {
 		status := &overview.Status
-		status.State, status.FullyReplicated, status.Findings = api.StateFailing, false, []api.Finding{{Severity: api.StateFailing, Text: markup}}
+		status.State, status.FullyReplicated, status.Findings = api.StateFailing, true, []api.Finding{{Severity: api.StateFailing, Text: markup}}
 		status.Nodes[0].URL, status.Nodes[3].Draining, status.Nodes[4].Cell = "javascript:alert(1)", true, markup
 		status.AbsentNodes = []api.Node{
 			{Name: markup, Roles: []string{api.RoleHost}, Down: true},
 			{Name: "gateway-1", Roles: []string{api.RoleGateway}, Down: true, DownSince: time.Date(2020, 3, 15, 12, 0, 0, 0, time.UTC)},
 		}
 		overview.Functions[1] = api.FunctionLoad{
-			Function: "payment", State: api.StateFailing, ResultsPerSecond: 12, SuccessCount: 1, FailureCount: 3, LastErrorType: markup,
-			DurationP50Ms: new(8.0), DurationP99Ms: new(1500.0),
+			Function: "payment", State: api.StateFailing, ResultsPerSecond: 12000, SuccessCount: 1, FailureCount: 3, LastErrorType: markup,
+			DurationP50Ms: new(487.0), DurationP99Ms: new(1520.0), UnfinishedCount: 40000,
 		}
 	})
 	p.WaitForText("#state", "^Failing$")
 	p.WaitForValue("document.title", "^Failing")
-	p.WaitForText("#redundancy", "may not survive")
+	p.WaitForText("#summary", "^Invocations are failing")
 	p.WaitForText("#findings", markup)
 	p.WaitForText("#roles", "Gateways ?1 of 2 .*Hosts ?2 of 4")
 	p.WaitForText("#troubled-nodes", "^gateway-1 gateway, down since Mar 1., 2020.* "+markup+" host, down host-0 host, draining$")
-	p.WaitForText("#functions", "payment "+markup+" 12 75% 8 ms 1.5 s 0$")
+	p.WaitForText("#functions", "payment "+markup+" 12,000 75% 490 ms 1.5 s 40,000$")
 	p.WaitForText("#host-map", markup+" down "+markup+" host-1")
 	require.Equal(t, "null", p.Evaluate(`document.getElementById("injected")`))
 
 	p.Run(chromedp.EmulateViewport(360, 700))
 	require.Equal(t, "true", p.Evaluate("document.documentElement.scrollWidth <= innerWidth"))
+	require.Equal(t, "true", p.Evaluate(`((list) => list.scrollWidth <= list.clientWidth)(document.getElementById("function-list"))`))
 	g.Close()
 	p.WaitForText("#state", "^Unknown$")
 	require.Equal(t, "0", p.Evaluate("document.links.length"))

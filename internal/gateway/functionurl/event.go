@@ -107,15 +107,23 @@ func (x *exchange) buildHeaders(sourceIP string) map[string]string {
 		}
 		headers[strings.ToLower(name)] = strings.Join(values, separator)
 	}
-	scheme := "http"
-	if x.r.TLS != nil {
-		scheme = "https"
-	}
 	headers["host"] = x.r.Host
 	headers["x-forwarded-for"] = strings.TrimPrefix(headers["x-forwarded-for"]+", "+sourceIP, ", ")
-	headers["x-forwarded-proto"] = cmp.Or(headers["x-forwarded-proto"], scheme)
+	headers["x-forwarded-proto"] = cmp.Or(headers["x-forwarded-proto"], x.getScheme())
 	headers["x-forwarded-prefix"] = api.URLPathPrefix + x.function
 	return headers
+}
+
+// getScheme returns the scheme that the client used.
+func (x *exchange) getScheme() string {
+	switch forwarded := x.r.Header.Get("X-Forwarded-Proto"); {
+	case forwarded == "http" || forwarded == "https":
+		return forwarded
+	case x.r.TLS != nil:
+		return "https"
+	default:
+		return "http"
+	}
 }
 
 // splitCookies keeps the cookies that net/http would drop as invalid, such as those with JSON values.

@@ -13,15 +13,13 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// idPrefix is the same for every caller, so the ID does not depend on whether a token is still valid.
-	idPrefix = "url:"
-	// legacyIDPrefix starts the IDs that release 2f3ee6b saved for callers with a token.
-	legacyIDPrefix = "url-token:"
-)
+// legacyIDPrefix starts the IDs that release 2f3ee6b saved for callers with a token. All callers now share
+// urlresponse.IDPrefix, so an ID does not depend on whether a token is still valid.
+const legacyIDPrefix = "url-token:"
 
 var (
 	plainKeyPattern = regexp.MustCompile(`^[A-Za-z0-9_.:-]{1,200}$`)
@@ -44,13 +42,13 @@ var (
 
 // getKey returns "" for a request without a key. An ID that chooseInvocationID returned is a key for that same ID.
 func (x *exchange) getKey() string {
-	return strings.TrimPrefix(strings.TrimPrefix(x.r.Header.Get(api.HeaderIdempotencyKey), idPrefix), legacyIDPrefix)
+	return strings.TrimPrefix(strings.TrimPrefix(x.r.Header.Get(api.HeaderIdempotencyKey), urlresponse.IDPrefix), legacyIDPrefix)
 }
 
 func (x *exchange) chooseInvocationID() (string, error) {
 	key := x.getKey()
 	if key == "" {
-		return idPrefix + uuid.NewString(), nil
+		return urlresponse.IDPrefix + uuid.NewString(), nil
 	}
 	if !plainKeyPattern.MatchString(key) || x.Tokens.ContainsToken(key) {
 		key = fmt.Sprintf("%x", sha256.Sum256([]byte(key)))
@@ -62,7 +60,7 @@ func (x *exchange) chooseInvocationID() (string, error) {
 			return legacyIDPrefix + key, err
 		}
 	}
-	return idPrefix + key, nil
+	return urlresponse.IDPrefix + key, nil
 }
 
 // hashRequest covers what must be equal in a retry. The caller's identity is part of it and not of the ID, so a

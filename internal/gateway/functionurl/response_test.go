@@ -1,41 +1,40 @@
 package functionurl
 
 import (
-	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
-func TestJSONWithoutStatusCodeIsTheBody(t *testing.T) {
-	for _, result := range []string{`"Hello"`, `null`, `[1]`, `{"body": "x", "headers": {"A": "b"}}`, `{"StatusCode": 404}`, `{"statusCode": null}`} {
-		parsed, err := parseResponse([]byte(result))
-		require.NoError(t, err)
-		require.Equal(t, &response{status: http.StatusOK, body: []byte(result)}, parsed)
-	}
+func relativize(requestPath, location string) string {
+	x := &exchange{r: httptest.NewRequest("GET", "/fn/shop"+requestPath, nil), function: "shop", rawPath: "/" + strings.TrimPrefix(requestPath, "/")}
+	return x.relativizeLocation(location)
 }
 
-func TestStructuredResponses(t *testing.T) {
-	for result, expected := range map[string]response{
-		`{"statusCode": "201", "body": null, "headers": null, "cookies": null}`:     {201, http.Header{}, []byte{}},
-		`{"statusCode": 200, "body": {"a": 1}, "headers": {"a": [1, true, null]}}`:  {200, http.Header{"A": {"1", "true"}}, []byte(`{"a": 1}`)},
-		`{"statusCode": 200, "body": "/w\n==\n", "isBase64Encoded": true}`:          {200, http.Header{}, []byte{0xff}},
-		`{"statusCode": 302, "headers": {"set-cookie": "a=1"}, "cookies": ["b=2"]}`: {302, http.Header{"Set-Cookie": {"a=1", "b=2"}}, []byte{}},
-	} {
-		parsed, err := parseResponse([]byte(result))
-		require.NoError(t, err, result)
-		require.Equal(t, expected, *parsed, result)
-	}
+func TestRedirectStaysInTheApplicationWithAndWithoutAProxy(t *testing.T) {
+	paths := rapid.StringMatching(`(/(a|b:c|d%2Fe)){0,3}/?`)
+	rapid.Check(t, func(t *rapid.T) {
+		requestPath, target := paths.Draw(t, "request"), "/"+strings.TrimPrefix(paths.Draw(t, "target"), "/")+"?next=/x"
+		location := relativize(requestPath, rapid.SampledFrom([]string{"", "http://example.com"}).Draw(t, "origin")+target)
+		for _, root := range []string{"http://example.com/fn/shop", "https://shop.example"} {
+			if requestPath == "" && !strings.HasSuffix(root, "/shop") {
+				continue // A browser sends no empty path.
+			}
+			base, err := url.Parse(root + requestPath)
+			require.NoError(t, err)
+			resolved, err := base.Parse(location)
+			require.NoError(t, err)
+			require.Equal(t, root+target, resolved.String())
+		}
+	})
 }
 
-func TestMalformedResponsesNameTheCause(t *testing.T) {
-	for result, expected := range map[string]string{
-		`<html>`: "not JSON", `{"statusCode": 600}`: "statusCode", `{"statusCode": "OK"}`: "statusCode", `{"statusCode": 200, "headers": []}`: "headers must be",
-		`{"statusCode": 200, "body": "*", "isBase64Encoded": true}`: "base64", `{"statusCode": 200, "headers": {"a b": "1"}}`: `"a b"`,
-		`{"statusCode": 200, "cookies": ["a=1\r\nB: 2"]}`: "Set-Cookie", `{"statusCode": 200, "cookies": ["` + strings.Repeat("x", maxResponseHeaderBytes) + `"]}`: "limit",
-	} {
-		_, err := parseResponse([]byte(result))
-		require.ErrorContains(t, err, expected)
+func TestOtherRedirectsAreUnchanged(t *testing.T) {
+	for _, location := range []string{"new", "?a=1", "/fn/shop/a", "//other.example/a", "https://example.com/a", "http://example.com.other/a"} {
+		require.Equal(t, location, relativize("/a/b", location))
 	}
 }

@@ -58,7 +58,11 @@ func newClient(logger *slog.Logger) (sdklog.Exporter, error) {
 	default:
 		logger.Warn("ignoring the OTLP protocol, expected http/protobuf or grpc", "value", protocol)
 	}
-	return otlploghttp.New(context.Background(), otlploghttp.WithHeaders(headers))
+	options := []otlploghttp.Option{otlploghttp.WithHeaders(headers)}
+	if strings.HasPrefix(strings.ToLower(getOTLPSetting("ENDPOINT")), "http://") {
+		options = append(options, otlploghttp.WithTLSClientConfig(nil)) // The exporter would fail on a certificate variable.
+	}
+	return otlploghttp.New(context.Background(), options...)
 }
 
 // parseHeaders skips empty and malformed entries. For one of those, the exporters' own parser logs the whole

@@ -2,19 +2,22 @@ package logexport
 
 import (
 	"bytes"
+	"encoding/pem"
 	"log"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 )
 
 // exportLine exports one line with the settings in the environment, and returns all that the process logged.
-func exportLine(t *testing.T) string {
+func exportLine(t *testing.T) (e *Exporter, logged string) {
 	var output bytes.Buffer
 	log.SetOutput(&output) // the destination of OpenTelemetry's default error handler
 	defer log.SetOutput(os.Stderr)
@@ -25,7 +28,7 @@ func exportLine(t *testing.T) string {
 	stream.Append([]byte("line\n"))
 	stream.Close("", nil)
 	stop()
-	return output.String()
+	return e, output.String()
 }
 
 func TestCollectorCredentialsAreSentAndNeverLogged(t *testing.T) {
@@ -38,9 +41,26 @@ func TestCollectorCredentialsAreSentAndNeverLogged(t *testing.T) {
 	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", strings.Replace(collector.URL, "://", "://user:hunter2@", 1)+"/hunter2")
 	for _, headers := range []string{"api-key=hunter2,", "api-key=hunter2,Authorization: Bearer hunter2", "a=hunter2%,api-key = hunter%32"} {
 		t.Setenv("OTEL_EXPORTER_OTLP_HEADERS", headers)
-		output := exportLine(t)
+		_, output := exportLine(t)
 		require.Contains(t, output, "log export failed")
 		require.NotContains(t, output, "hunter")
 		require.Equal(t, "hunter2", <-keys)
 	}
+}
+
+func TestCollectorWarningDropsNothingAndPlainHTTPIgnoresCertificates(t *testing.T) {
+	collector := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/x-protobuf")
+		_, _ = w.Write([]byte("\x0a\x06\x12\x04slow")) // partial_success { error_message: "slow" }
+	}))
+	defer collector.Close()
+	secure := httptest.NewTLSServer(nil)
+	secure.Close()
+	certificatePath := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}), 0o600))
+	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", collector.URL)
+	t.Setenv("OTEL_EXPORTER_OTLP_CERTIFICATE", certificatePath)
+	e, output := exportLine(t)
+	require.Contains(t, output, "slow")
+	require.Equal(t, []float64{1, 0}, []float64{testutil.ToFloat64(e.exportedLines), testutil.ToFloat64(e.rejectedLines)})
 }

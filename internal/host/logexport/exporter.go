@@ -10,6 +10,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -179,10 +181,24 @@ func (e *Exporter) exportBatch(ctx context.Context) {
 		}
 		e.failureLog.Do(func() { e.config.Logger.Warn("log export failed", "error", redactError(err)) })
 		if !isUnreachable(err) || !clock.Sleep(ctx, retryDelay) {
-			e.rejectedLines.Add(float64(len(records)))
+			rejectedCount := countRejectedRecords(err, len(records))
+			e.rejectedLines.Add(float64(rejectedCount))
+			e.exportedLines.Add(float64(len(records) - rejectedCount))
 			return
 		}
 	}
+}
+
+// partialSuccessPattern matches the exporters' error for a partial success, whose type is internal to them.
+var partialSuccessPattern = regexp.MustCompile(`(?s)^OTLP partial success: .*\((\d+) logs rejected\)$`)
+
+func countRejectedRecords(err error, recordCount int) int {
+	match := partialSuccessPattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return recordCount
+	}
+	rejectedCount, _ := strconv.Atoi(match[1]) // an overflow gives the largest int
+	return min(rejectedCount, recordCount)
 }
 
 func isUnreachable(err error) bool {

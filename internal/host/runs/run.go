@@ -11,6 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -74,6 +75,9 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		Body: result.Body, FunctionError: result.FunctionError, LogTail: result.LogTail,
 		Host: t.config.Name, Attempt: request.Attempt, Reused: isReused,
 		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
+	}
+	if result.FunctionError == "" {
+		outcome.Result.HttpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
 	}
 	return outcome
 }

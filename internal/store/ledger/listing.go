@@ -30,9 +30,10 @@ func appendListingPosition(prefix []byte, arrivalUnixNs int64, invocationID stri
 
 func (l *Ledger) addToListing(state kv.ReadWriter, record *wire.LedgerRecord, result *wire.Result) {
 	bucketID := l.metadata.Buckets[len(l.metadata.Buckets)-1].Id
-	prefix := encodeListingPrefix(bucketID, record.Function, result.GetFunctionError() != "")
+	errorType := cmp.Or(result.GetFunctionError(), result.GetHttpError())
+	prefix := encodeListingPrefix(bucketID, record.Function, errorType != "")
 	key := appendListingPosition(prefix, record.ArrivalUnixNs, record.InvocationId)
-	value := encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: result.GetFunctionError()})
+	value := encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType})
 	state.Set(key, value)
 	l.addToBucket(state, bucketID, len(key)+len(value))
 }

@@ -54,6 +54,9 @@ export function formatDuration(milliseconds) {
   return milliseconds < 1000 ? `${formatCount(milliseconds)} ms` : `${threeDigits.format(milliseconds / 1000)} s`;
 }
 
+// formatEstimate is for a quantile that was interpolated within a histogram's bucket.
+export const formatEstimate = (milliseconds) => formatDuration(milliseconds && Number(milliseconds.toPrecision(2)));
+
 // formatShare rounds so that 100% means all and 0% means none.
 export function formatShare(part, total) {
   const permille = Math.floor((1000 * part) / total);

@@ -1,7 +1,7 @@
 // One row for each function. A row belongs to its function for as long as it is shown, and rows keep
 // their order while the user points at them or moves through them, so a click reaches the intended one.
 
-import { absent, createElement, findElement, formatCount, formatDuration, formatQuantity, formatShare, setText, unknown } from "./format.js";
+import { absent, createElement, findElement, formatCount, formatEstimate, formatQuantity, formatShare, setText, unknown } from "./format.js";
 
 const valueCount = 5;
 const newDeployMs = 5 * 60 * 1000;
@@ -20,7 +20,7 @@ function formatValues(load, { status, is_activity_complete: isActivityComplete }
   return [
     formatBound(load.results_per_second, isActivityComplete),
     resultCount ? formatShare(load.failure_count, resultCount) : missing,
-    ...[load.duration_p50_ms, load.duration_p99_ms].map((duration) => (duration === undefined ? missing : formatDuration(duration))),
+    ...[load.duration_p50_ms, load.duration_p99_ms].map((duration) => (duration === undefined ? missing : formatEstimate(duration))),
     formatBound(load.unfinished_count, status.unavailable_shard_count === 0),
   ];
 }
@@ -36,7 +36,7 @@ function describeList(overview, search) {
     notes.push(`${formatCount(overview.functions.length)} of ${formatQuantity(overview.function_count, "function")}; search for others.`);
   }
   if (!overview.is_activity_complete) {
-    notes.push("Not every store reported its results.");
+    notes.push("Not every store reported the whole minute.");
   }
   return notes.join(" ");
 }

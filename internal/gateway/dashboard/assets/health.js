@@ -47,6 +47,14 @@ function createNodeItem(node) {
   return createElement("li", getNodeState(node), `${node.name} `, createElement("span", "", details));
 }
 
+function summarizeStatus({ state, fully_replicated: isRedundant }) {
+  const subject = { failing: "The cluster is failing, and", degraded: "The cluster needs attention, and" }[state] ?? "The cluster";
+  if (state === "failing" && isRedundant) {
+    return "Invocations are failing or being refused";
+  }
+  return `${subject} ${isRedundant ? "can survive the loss of a node" : "may not survive the loss of another node"}`;
+}
+
 export function showHealth(status) {
   latest = { status, date: new Date() };
   showState(status.state);
@@ -54,7 +62,7 @@ export function showHealth(status) {
   findElement("outage").hidden = true;
   document.querySelector("main").classList.remove("stale");
   findElement("health").className = `panel ${status.state}`;
-  setText(findElement("redundancy"), status.fully_replicated ? "The cluster can survive the loss of a node" : "The cluster may not survive the loss of another node");
+  setText(findElement("summary"), summarizeStatus(status));
   replaceChanged(findElement("findings"), (status.findings ?? []).map(({ severity, text }) => createElement("li", severity, text)));
 
   const nodes = listNodes(status);

@@ -30,12 +30,13 @@ export class History {
   #previous = null;
   #latencyBounds = [];
 
-  // add counts only nodes that are in both this overview and the one before.
-  add(overview, time) {
+  // add counts only nodes that are in both this overview and the one before. The overview was requested at time, and
+  // may be as new as receivedAt, which is much later if the browser suspended the page.
+  add(overview, time, receivedAt) {
     const sources = new Map([...Object.entries(overview.totals), ...Object.entries(overview.hosts).map(([name, host]) => [`host ${name}`, host])]);
     if (this.#previous) {
       const interval = { ...createInterval(), time, seconds: 0, roles: new Set() };
-      if (time - this.#previous.time <= maxIntervalSeconds) {
+      if (time > this.#previous.time && receivedAt - this.#previous.time <= maxIntervalSeconds) {
         interval.seconds = time - this.#previous.time;
         sources.forEach((totals, name) => addDifference(interval, totals, this.#previous.sources.get(name) ?? totals));
         for (const { name, roles } of overview.status.nodes) {

@@ -12,7 +12,6 @@ const pollIntervalMs = 1000;
 // The map shows the function that the user chose, or else followedFunction.
 let chosenFunction = "";
 let followedFunction = "";
-let previousSearch = "";
 
 const hostMap = new HostMap();
 const functionTable = new FunctionTable((name) => {
@@ -32,7 +31,7 @@ function followBusiest(loads) {
 
 async function refreshPage() {
   const [name, search] = [chosenFunction || followedFunction, findElement("function").value.trim()];
-  const requestedAt = performance.now() / 1000;
+  const requestedAt = Date.now() / 1000;
   const overview = await fetchOverview({ function: name, search });
   document.querySelector("main").hidden = false;
   showHealth(overview.status);
@@ -41,11 +40,6 @@ async function refreshPage() {
   hostMap.draw(overview);
   functionTable.draw(overview, search);
 
-  // A new search ends the user's choice, unless it is a whole name.
-  if (search !== previousSearch) {
-    chosenFunction = overview.functions.some((load) => load.function === search) ? search : "";
-    previousSearch = search;
-  }
   followBusiest(overview.functions);
   functionTable.markSelected(chosenFunction || name);
 }
@@ -81,6 +75,12 @@ function showSignIn(message) {
   findElement("token").focus();
 }
 
+// signOut reloads the page, which also discards the cluster's data.
+function signOut() {
+  removeToken();
+  location.reload();
+}
+
 async function runSession(obtainToken) {
   try {
     obtainToken();
@@ -97,12 +97,14 @@ findElement("sign-in").addEventListener("submit", (event) => {
   runSession(() => saveToken(findElement("token").value));
   event.target.reset();
 });
-// Reloading also discards the cluster's data.
-findElement("sign-out").addEventListener("click", () => {
-  removeToken();
-  location.reload();
-});
+findElement("sign-out").addEventListener("click", signOut);
 addEventListener("hashchange", () => hasTokenLink() && location.reload());
+// Each gateway's origin has its own storage, which a sign-out on another gateway cannot clear. So a token
+// outlasts a reload, but not a visit to another page.
+addEventListener("pageshow", (event) => event.persisted && signOut());
+if (performance.getEntriesByType("navigation")[0]?.type !== "reload") {
+  removeToken();
+}
 
 if (hasTokenLink()) {
   runSession(saveLinkToken);

@@ -1,7 +1,7 @@
 // Shows an overview's figures and the history.
 
 import { Chart } from "./chart.js";
-import { absent, createElement, findElement, formatBytes, formatCount, formatDuration, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
+import { absent, createElement, findElement, formatBytes, formatCount, formatDuration, formatEstimate, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
 import { History } from "./history.js";
 
 // The limits of the promises and alerts, beyond which a figure is colored.
@@ -21,7 +21,7 @@ const charts = [
     { label: "Refused", color: "amber", getValue: rateOf("gateway", "refused") },
     { label: "Unconfirmed", color: "red", getValue: rateOf("gateway", "unconfirmed") },
   ]),
-  new Chart(findElement("latency-chart"), formatDuration, [
+  new Chart(findElement("latency-chart"), formatEstimate, [
     { label: "p50", color: "green", getValue: latencyAt(0.5) },
     { label: "p90", color: "blue", getValue: latencyAt(0.9) },
     { label: "p99", color: "violet", getValue: latencyAt(0.99) },
@@ -33,7 +33,7 @@ const charts = [
 ];
 
 export function showActivity(overview, now) {
-  samples.add(overview, now);
+  samples.add(overview, now, Date.now() / 1000);
   const recent = samples.sumWindow();
   const figures = { arrivals: describeArrivals, latency: describeLatency, busy: describeBusy, backlog: describeBacklog, "peer-share": describePeerShare };
   for (const [id, describe] of Object.entries(figures)) {
@@ -76,7 +76,7 @@ function describeLatency({ status, totals }, recent) {
   }
   const latencyMs = samples.estimateLatency(recent, 0.99);
   return {
-    value: formatDuration(latencyMs),
+    value: formatEstimate(latencyMs),
     note: `${prefix}${formatQuantity(recent.start_counts.at(-1) ?? 0, "start")} ${describeWindow(recent)}`,
     color: latencyMs > maxStartLatencyMs ? "amber" : "",
   };

@@ -3,6 +3,7 @@
 package activity
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -24,13 +25,17 @@ const (
 	outcomeSuccess outcome = iota
 	outcomeFunctionError
 	outcomeAttemptsExhausted
+	outcomeHTTPError
 )
 
-var outcomeLabels = [...]string{"success", "function_error", "attempts_exhausted"}
+var outcomeLabels = [...]string{"success", "function_error", "attempts_exhausted", "http_error"}
 
 func classifyResult(result *wire.Result) outcome {
 	switch result.GetFunctionError() {
 	case "":
+		if result.GetHttpError() != "" {
+			return outcomeHTTPError
+		}
 		return outcomeSuccess
 	case coordinator.AttemptsExhaustedError:
 		return outcomeAttemptsExhausted
@@ -45,7 +50,7 @@ type counts[T uint32 | uint64] struct {
 }
 
 func (c *counts[T]) countFailures() T {
-	return c.outcomes[outcomeFunctionError] + c.outcomes[outcomeAttemptsExhausted]
+	return c.outcomes[outcomeFunctionError] + c.outcomes[outcomeAttemptsExhausted] + c.outcomes[outcomeHTTPError]
 }
 
 // entry has its own mutex, so a scrape of many functions delays a result by one entry's copy at most.
@@ -81,7 +86,7 @@ func (t *Table) Record(function string, result *wire.Result, clusterTime time.Ti
 	e.totals.outcomes[kind]++
 	current.outcomes[kind]++
 	if kind != outcomeSuccess {
-		e.lastFailureTime, e.lastErrorType = e.lastResultTime, result.FunctionError
+		e.lastFailureTime, e.lastErrorType = e.lastResultTime, cmp.Or(result.FunctionError, result.HttpError)
 	}
 	if started := result.GetStartedUnixNs(); started != 0 {
 		seconds := max(0, clusterTime.Sub(time.Unix(0, started)).Seconds())
