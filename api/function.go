@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -29,6 +30,8 @@ const (
 	MaxEnvBytes        = 64 << 10
 	MaxEgressCount     = 64
 	MaxWarmupEvents    = 32
+	MaxAcceptedSites   = 64
+	MaxCallSiteBytes   = 512
 	MaxDeploySpecBytes = 16 << 20
 )
 
@@ -55,6 +58,9 @@ type FunctionConfig struct {
 	// With CORSOrigins, the gateway answers CORS requests in place of the function.
 	CORSOrigins     []string `json:"cors_origins,omitempty"`
 	CORSCredentials bool     `json:"cors_credentials,omitempty"`
+	// AcceptSharedRandom names the call sites whose generators and pools may give the same values in every
+	// copy. Like the environment, it is stored with the snapshot, and the description of a version omits it.
+	AcceptSharedRandom []string `json:"accept_shared_random,omitempty"`
 }
 
 // DeploySpec is the first part of a deploy request.
@@ -89,7 +95,19 @@ func (s *DeploySpec) Normalize() error {
 			return fmt.Errorf("warm-up event %d has %d bytes, above the limit of %d", index+1, len(event), MaxEventBytes)
 		}
 	}
-	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateEnv(s.Env))
+	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateEnv(s.Env), validateCallSites(s.AcceptSharedRandom))
+}
+
+func validateCallSites(sites []string) error {
+	if len(sites) > MaxAcceptedSites {
+		return fmt.Errorf("%d accepted call sites exceed the limit of %d", len(sites), MaxAcceptedSites)
+	}
+	for _, site := range sites {
+		if !strings.ContainsFunc(site, unicode.IsLetter) || len(site) > MaxCallSiteBytes {
+			return fmt.Errorf("accepted call site %.80q must name a file or function in at most %d bytes", site, MaxCallSiteBytes)
+		}
+	}
+	return nil
 }
 
 func validateEgress(addresses []string) error {

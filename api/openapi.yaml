@@ -450,6 +450,7 @@ components:
         url: {enum: [public, token, "off"], description: Access to /fn/NAME/; see docs/function-urls.md.}
         cors_origins: {type: array, maxItems: 32, items: {type: string}}
         cors_credentials: {type: boolean}
+        accept_shared_random: {type: array, maxItems: 64, writeOnly: true, items: {type: string}, description: See docs/randomness.md.}
     Token:
       type: object
       required: [functions, scopes]

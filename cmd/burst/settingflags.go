@@ -39,6 +39,8 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&config.URL, "url", "", "`ACCESS` to the function's URL, /fn/NAME/: public, token or off")
 	flags.StringArrayVar(&config.CORSOrigins, "cors-origin", nil, "`ORIGIN` whose pages may call the URL, or * (repeatable)")
 	flags.BoolVar(&config.CORSCredentials, "cors-credentials", false, "let those pages send cookies")
+	flags.StringArrayVar(&config.AcceptSharedRandom, "accept-shared-random", nil,
+		"`SITE` (file, FILE:LINE or function) whose generator or pool may give the same values in every sandbox (repeatable)")
 	command.Flags().AddFlagSet(flags)
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("url",
 		cobra.FixedCompletions([]string{api.URLPublic, api.URLToken, api.URLOff}, cobra.ShellCompDirectiveNoFileComp)))
@@ -60,6 +62,7 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 	}
 	spec.TimeoutMs = uint32(f.timeout.Milliseconds())
 	spec.AllowEgress, spec.CORSOrigins = parseList(spec.AllowEgress), parseList(spec.CORSOrigins)
+	spec.AcceptSharedRandom = parseList(spec.AcceptSharedRandom)
 	for _, path := range f.envPaths {
 		env, err := readEnvFile(path)
 		if err != nil {

@@ -62,7 +62,7 @@ func (g *Gateway) loadSettings(ctx context.Context, function, versionID string) 
 	}
 	spec.FunctionConfig = describeVersion(version).Config
 	if input, err = buildinput.Load(ctx, g.chunks, chunk.Hash(version.Manifest)); err == nil {
-		spec.Env, spec.WarmupEvents = input.Spec.Env, input.Spec.WarmupEvents
+		spec.Env, spec.WarmupEvents, spec.AcceptSharedRandom = input.Spec.Env, input.Spec.WarmupEvents, input.Spec.AcceptSharedRandom
 	}
 	return version, spec, input, err
 }

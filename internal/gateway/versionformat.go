@@ -12,7 +12,7 @@ import (
 
 func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 	return &wire.BuildSpec{
-		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents,
+		Function: function, Env: spec.Env, WarmupEvents: spec.WarmupEvents, AcceptSharedRandom: spec.AcceptSharedRandom,
 		Config: &wire.FunctionConfig{
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,

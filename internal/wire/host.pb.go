@@ -348,9 +348,11 @@ type BuildSpec struct {
 	Env          map[string]string      `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	WarmupEvents [][]byte               `protobuf:"bytes,4,rep,name=warmup_events,json=warmupEvents,proto3" json:"warmup_events,omitempty"`
 	// CPU features that the function may see.
-	CpuFeatures   uint64 `protobuf:"fixed64,5,opt,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CpuFeatures uint64 `protobuf:"fixed64,5,opt,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// Call sites whose generators and pools may repeat in copies.
+	AcceptSharedRandom []string `protobuf:"bytes,6,rep,name=accept_shared_random,json=acceptSharedRandom,proto3" json:"accept_shared_random,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BuildSpec) Reset() {
@@ -416,6 +418,13 @@ func (x *BuildSpec) GetCpuFeatures() uint64 {
 		return x.CpuFeatures
 	}
 	return 0
+}
+
+func (x *BuildSpec) GetAcceptSharedRandom() []string {
+	if x != nil {
+		return x.AcceptSharedRandom
+	}
+	return nil
 }
 
 type BuildRequest struct {
@@ -728,13 +737,14 @@ const file_host_proto_rawDesc = "" +
 	"\btrace_id\x18\f \x01(\tR\atraceId\"j\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\x89\x02\n" +
+	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\xbb\x02\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +
 	"\x03env\x18\x03 \x03(\v2\x1c.burst.v1.BuildSpec.EnvEntryR\x03env\x12#\n" +
 	"\rwarmup_events\x18\x04 \x03(\fR\fwarmupEvents\x12!\n" +
-	"\fcpu_features\x18\x05 \x01(\x06R\vcpuFeatures\x1a6\n" +
+	"\fcpu_features\x18\x05 \x01(\x06R\vcpuFeatures\x120\n" +
+	"\x14accept_shared_random\x18\x06 \x03(\tR\x12acceptSharedRandom\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"[\n" +

@@ -1,15 +1,20 @@
 package corpus
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func (f *function) listEntropyCallSites() []string {
+// listEntropyCallSites appends the state that fails a deploy, if any, to each location.
+func (f *function) listEntropyCallSites() (descriptions []string) {
 	info, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
 	require.NoError(f.t, err)
-	return info.EntropyCallSites
+	for _, site := range info.EntropyCallSites {
+		descriptions = append(descriptions, strings.TrimSuffix(site.Location+": "+site.State, ": "))
+	}
+	return descriptions
 }
 
 func TestPythonCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
@@ -140,7 +145,7 @@ const digest = () => [...values, getKey(), rotatingKey].map((value) => JSON.stri
 const expected = digest();
 export const handler = async () => {
   if (digest() !== expected || Number(execSync("echo $PPID")) !== process.pid) throw new Error("a value or the process ID is wrong");
-};`), defaultStepCount)
+};`).withFalseAlarms(3), defaultStepCount)
 }
 
 func TestNodeDeployNamesEntropyCallSites(t *testing.T) {
@@ -161,7 +166,7 @@ func TestGoCopiesRenewGeneratorsWithVariableSeeds(t *testing.T) {
 
 func TestGoCopiesKeepKeysAndGeneratorsWithConstantSeeds(t *testing.T) {
 	t.Parallel()
-	compareWithFresh(t, golang.newFunction(t, "constant_seeds"), defaultStepCount)
+	compareWithFresh(t, golang.newFunction(t, "constant_seeds").withFalseAlarms(1), defaultStepCount)
 }
 
 func TestGoDeployNamesEntropyCallSites(t *testing.T) {
@@ -172,15 +177,16 @@ func TestGoDeployNamesEntropyCallSites(t *testing.T) {
 	require.Empty(t, golang.newFunction(t, "variable_seeds").listEntropyCallSites())
 }
 
-func TestDeployNamesNativeEntropyCallSites(t *testing.T) {
+func TestCopiesRenewTheCLibrarysGeneratorUnlessItsSeedIsConstant(t *testing.T) {
 	t.Parallel()
-	callSites := python.newInlineFunction(t, ".py", `
+	const source = `
 import ctypes, time
 libc = ctypes.CDLL(None)
 libc.srand(int(time.time()))
-def handler(event, context): pass`).listEntropyCallSites()
-	require.Len(t, callSites, 1)
-	require.Contains(t, callSites[0], "(libffi.so")
+def handler(event, context): return {"rand": [libc.rand(), libc.rand()]}
+`
+	requireUniqueDraws(t, python.newInlineFunction(t, ".py", source))
+	compareWithFresh(t, python.newInlineFunction(t, ".py", source+"libc.srand(42)"), defaultStepCount)
 }
 
 func TestDeployNamesEntropyThatBypassesTheCLibrary(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -113,6 +115,8 @@ type function struct {
 	t         testing.TB
 	directory string
 	spec      sandbox.Spec
+	// falseAlarmCount is the number of call sites that a deploy of this correct program must accept.
+	falseAlarmCount int
 }
 
 func (s *suite) newFunction(t testing.TB, handler string) *function {
@@ -136,6 +140,11 @@ func (s *suite) newInlineFunction(t testing.TB, extension, source string) *funct
 	return f
 }
 
+func (f *function) withFalseAlarms(count int) *function {
+	f.falseAlarmCount = count
+	return f
+}
+
 // process is a sandbox that is killed when the test ends.
 type process struct {
 	t testing.TB
@@ -152,8 +161,10 @@ func (f *function) boot() process { return f.adopt(manager.Boot(f.t.Context(), f
 
 // takeSnapshot returns a function that restores a copy.
 func (f *function) takeSnapshot() (restore func() process) {
-	_, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
+	info, err := manager.Snapshot(f.t.Context(), f.directory, f.spec)
 	require.NoError(f.t, err)
+	refused := slices.DeleteFunc(info.EntropyCallSites, func(site entropy.CallSite) bool { return site.State == "" })
+	require.Len(f.t, refused, f.falseAlarmCount, "call sites that a deploy would refuse")
 	image, err := manager.OpenImage(f.directory, os.DirFS(f.directory))
 	require.NoError(f.t, err)
 	f.t.Cleanup(image.Close)

@@ -80,3 +80,16 @@ func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
 		require.Contains(t, strings.Join(language.newFunction(t, "threads").listEntropyCallSites(), "\n"), generator)
 	}
 }
+
+func TestDeployRefusesJavaGeneratorsThatCannotBeRenewed(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, java.newFunction(t, "key_derivation").listEntropyCallSites(),
+		"SecureRandom SHA1PRNG: a generator that setSeed has seeded and that has given no output")
+
+	f := java.newFunction(t, "random")
+	f.spec.Env["JAVA_TOOL_OPTIONS"] = "-XX:-UseCompressedOops"
+	callSites := strings.Join(f.listEntropyCallSites(), "\n")
+	for _, generator := range []string{"SecureRandom SHA1PRNG", "SecureRandom DRBG", "Math.random"} {
+		require.Contains(t, callSites, generator+": a generator in a heap without compressed references")
+	}
+}

@@ -25,12 +25,20 @@ _MAX_DRAW_COUNT = 10_000
 _RECENT_DRAW_COUNT = 8
 _SEED_LENGTHS = range(4, 2500)
 _MAX_CLOCK_SEED_AGE_SECONDS = 180
+# A pool is longer than any key. A call site that draws _MIN_BULK_BYTES in all is building data.
+_POOL_LENGTHS = range(128, 65536 + 1)
+_MIN_BULK_BYTES = 1 << 20
 _VALUE_FUNCTIONS = ("choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "uniform")
 _PLATFORM_PREFIXES = (os.path.dirname(os.__file__), os.path.dirname(__file__), "<frozen ")
 
 _undo_steps: list[Callable[[], object]] = []
 _draw_counts: dict[str, int] = {}
 _draws: list[tuple[bytes, str]] = []
+_drawn_bytes: dict[str, int] = {}
+_pool_lengths: dict[str, int] = {}
+_last_draw_site = ""
+# The call site of each random.Random whose seed was computed from a draw in a way that cannot be traced.
+_derived_generators: weakref.WeakValueDictionary[str, Any] = weakref.WeakValueDictionary()
 _variable_states: set[int] = set()
 
 # The random.Random objects whose seed differs between fresh processes, by ID: a subclass may be unhashable.
@@ -99,11 +107,13 @@ def _describe_call_site() -> str:
         frame = frame.f_back
     task_root = os.environ.get("LAMBDA_TASK_ROOT", "") + "/"
     ends = frames[:1] + frames[1:][-1:]
-    return " from ".join(f"{end.f_code.co_filename.removeprefix(task_root)}:{end.f_lineno}" for end in ends)
+    lines = [f"{end.f_code.co_filename.removeprefix(task_root)}:{end.f_lineno}" for end in ends]
+    return " from ".join(dict.fromkeys(lines))
 
 
 def _count_draw() -> str:
-    call_site = _describe_call_site()
+    global _last_draw_site
+    call_site = _last_draw_site = _describe_call_site()
     if call_site in _draw_counts or len(_draw_counts) < _MAX_CALL_SITE_COUNT:
         _draw_counts[call_site] = _draw_counts.get(call_site, 0) + 1
     return call_site
@@ -111,6 +121,9 @@ def _count_draw() -> str:
 
 def _record_bytes(data: bytes, *_args: object) -> None:
     call_site = _count_draw()
+    _drawn_bytes[call_site] = _drawn_bytes.get(call_site, 0) + len(data)
+    if len(data) in _POOL_LENGTHS:
+        _pool_lengths[call_site] = len(data)
     if len(data) in _SEED_LENGTHS:
         _draws.append((data, call_site))
         if len(_draws) > _MAX_DRAW_COUNT + _RECENT_DRAW_COUNT:
@@ -153,7 +166,10 @@ def _set_variable(generator: object, is_variable: bool) -> None:
 
 
 def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
-    _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
+    is_variable = seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT)
+    _set_variable(generator, is_variable)
+    if not is_variable and _draw_counts.get(_last_draw_site, 0) > 0 and _describe_call_site() == _last_draw_site:
+        _derived_generators[_last_draw_site] = generator
 
 
 def _record_saved_state(state: Sequence[object], generator: object) -> None:
@@ -247,6 +263,16 @@ def stop_tracking() -> None:
         _undo_steps.pop()()
 
 
+def _describe_state(call_site: str) -> str:
+    """Name the generator or pool that call_site has left, or return "" if it drew single values."""
+    if call_site in _derived_generators:
+        return "the seed of a generator"
+    if call_site in _pool_lengths and _drawn_bytes[call_site] < _MIN_BULK_BYTES:
+        return f"a pool of {_pool_lengths[call_site]} random bytes"
+    return ""
+
+
 def format_call_sites() -> bytes:
     """Return the body of POST /init/entropy."""
-    return json.dumps([call_site for call_site, count in _draw_counts.items() if call_site and count > 0]).encode()
+    call_sites = [call_site for call_site, count in _draw_counts.items() if call_site and count > 0]
+    return json.dumps([{"location": site, "state": _describe_state(site)} for site in call_sites]).encode()

@@ -15,8 +15,12 @@ const SOURCE_WINDOW_LENGTH = 1500;
 // A stack trace takes about 10 µs. After this many calls, a function is sampled.
 const UNSAMPLED_CALL_COUNT = 5000;
 const SAMPLE_INTERVAL = 1009;
+// A longer draw is data, and so are the draws of a call site that add up to MIN_BULK_BYTES.
+const MAX_REFUSED_POOL_BYTES = 1 << 16;
+const MIN_BULK_BYTES = 1 << 20;
 
-const callSites = new Set();
+// For each location: the length of a pool that no copy renews, and the total length of the draws.
+const callSites = new Map();
 const classifiedFrames = new Map();
 const sources = new Map();
 const undoSteps = [];
@@ -64,34 +68,39 @@ function classifyFrame(frame, isDraw) {
   });
 }
 
-/** Returns the innermost frames of the current call, classified. */
-function recordCall(isDraw) {
+/** Records the current call. bytes is its result, which an asynchronous draw of byteCount bytes does not have yet. */
+function recordCall({ isDraw = true, isFilledInPlace = false }, bytes, byteCount) {
   const frames = captureFrames();
   const classified = frames.slice(0, isDraw ? CLASSIFIED_FRAME_COUNT : 1).map((frame) => classifyFrame(frame, isDraw));
   const resettable = classified.slice(0, 2).find((frame) => frame.reset);
-  if (resettable) {
-    trackReset(resettable);
+  const isReset = resettable !== undefined && trackReset(resettable);
+  if (!isDraw || frames.length === 0) {
+    return;
   }
-  if (isDraw && frames.length > 0 && callSites.size < MAX_CALL_SITE_COUNT) {
-    callSites.add([...new Set([frames[0], frames.at(-1)])].map(formatFrame).join(" from "));
+  const isRefilled = ArrayBuffer.isView(bytes) && trackBuffer(bytes, isFilledInPlace, classified);
+  const mayBePool = byteCount >= MIN_POOL_BYTES && byteCount <= MAX_REFUSED_POOL_BYTES;
+  if (callSites.size < MAX_CALL_SITE_COUNT || mayBePool) {
+    const location = [...new Set([frames[0], frames.at(-1)])].map(formatFrame).join(" from ");
+    const sizes = getCached(callSites, location, () => ({ poolBytes: 0, totalBytes: 0 }));
+    // A buffer that is refilled many times is still one pool.
+    sizes.totalBytes += bytes !== undefined && sizes.lastBytes === bytes ? 0 : byteCount;
+    sizes.lastBytes = bytes;
+    sizes.poolBytes = mayBePool && !isReset && !isRefilled ? byteCount : sizes.poolBytes;
   }
-  return classified;
 }
 
-/** Returns an observer of one function's results. */
-function createObserver({ isDraw = true, isFilledInPlace = false }) {
+/** Returns an observer of one function's calls. */
+function createObserver(options) {
   let callCount = 0;
-  return (result) => {
-    const mayBePool = isFilledInPlace && result.byteLength >= MIN_POOL_BYTES;
+  return (result, firstArgument) => {
+    const byteCount = options.hasBytes ? (firstArgument.byteLength ?? firstArgument) : 0;
+    const mayBePool = byteCount >= MIN_POOL_BYTES;
     if (++callCount > UNSAMPLED_CALL_COUNT && callCount % SAMPLE_INTERVAL !== 0 && !mayBePool) {
       return;
     }
     isTracking = false; // the function's Error.prepareStackTrace or file system wrappers may draw too
     try {
-      const frames = recordCall(isDraw);
-      if (ArrayBuffer.isView(result) && frames.length > 0) {
-        trackBuffer(result, isFilledInPlace, frames);
-      }
+      recordCall(options, result, byteCount);
     } finally {
       isTracking = true;
     }
@@ -104,7 +113,7 @@ function observeCalls(owner, name, options = {}) {
   const wrapper = function (...args) {
     const result = Reflect.apply(original, this, args);
     if (isTracking) {
-      observe(result);
+      observe(result, args[0]);
     }
     return result;
   };
@@ -115,12 +124,14 @@ function observeCalls(owner, name, options = {}) {
 /** Installs the wrappers. It must precede the function's imports. */
 function startTracking() {
   const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
-  for (const name of ["generateKeyPairSync", "generateKeySync", "randomBytes", "randomFill", "randomInt", "randomUUID"]) {
+  for (const name of ["generateKeyPairSync", "generateKeySync", "randomInt", "randomUUID"]) {
     observeCalls(crypto, name);
   }
   observeCalls(webCrypto, "randomUUID");
-  observeCalls(crypto, "randomFillSync", { isFilledInPlace: true });
-  observeCalls(webCrypto, "getRandomValues", { isFilledInPlace: true });
+  observeCalls(crypto, "randomBytes", { hasBytes: true });
+  observeCalls(crypto, "randomFill", { hasBytes: true });
+  observeCalls(crypto, "randomFillSync", { hasBytes: true, isFilledInPlace: true });
+  observeCalls(webCrypto, "getRandomValues", { hasBytes: true, isFilledInPlace: true });
   observeCalls(Date, "now", { isDraw: false }); // uuid's v1 takes its node ID from a pool that is already full
   const observe = createObserver({});
   observer.onDraw = () => isTracking && observe();
@@ -134,7 +145,12 @@ function stopTracking() {
   closeDebugger();
   classifiedFrames.clear();
   sources.clear();
-  return [...callSites];
+  const described = [...callSites].map(([location, { poolBytes, totalBytes }]) => ({
+    location,
+    state: poolBytes > 0 && totalBytes < MIN_BULK_BYTES ? `a pool of ${poolBytes} random bytes` : "",
+  }));
+  callSites.clear();
+  return described;
 }
 
 module.exports = { startTracking, stopTracking };

@@ -5,7 +5,7 @@
 // initialization has used, and must not change.
 "use strict";
 
-const { randomFillSync } = require("node:crypto");
+const { randomBytes, randomFillSync } = require("node:crypto");
 
 const MIN_POOL_BYTES = 128;
 const MAX_POOL_BYTES = 1 << 20;
@@ -58,7 +58,10 @@ function classifyCall(before, after, isDraw) {
   };
 }
 
-/** Keeps bytes for renewal if one of frames, which are classified calls, uses them as a pool or as BSON's process value. */
+/**
+ * Keeps bytes for renewal if one of frames, which are classified calls, uses them as a pool or as BSON's process
+ * value. It reports whether they are kept.
+ */
 function trackBuffer(bytes, isFilledInPlace, frames) {
   const { byteLength } = bytes;
   const isPool = isFilledInPlace && byteLength >= MIN_POOL_BYTES && byteLength <= MAX_POOL_BYTES && frames[0].isRefill;
@@ -67,6 +70,7 @@ function trackBuffer(bytes, isFilledInPlace, frames) {
     knownBuffers.add(bytes);
     buffers.push(new WeakRef(bytes));
   }
+  return knownBuffers.has(bytes);
 }
 
 function openDebugger() {
@@ -76,11 +80,14 @@ function openDebugger() {
   return opened;
 }
 
-/** Compiles accessors for frame.reset in the scope of that frame, which is on the stack. Only the debugger can reach it. */
+/**
+ * Compiles accessors for frame.reset in the scope of that frame, which is on the stack, and reports whether it
+ * could. Only the debugger can reach that scope.
+ */
 function trackReset(frame) {
   frame.pauseCount = (frame.pauseCount ?? 0) + 1;
   if (frame.pauseCount > MAX_PAUSE_COUNT || !process.features.inspector) {
-    return;
+    return frame.isReset === true;
   }
   const [variable, value] = frame.reset;
   const key = Symbol.for(RESET_KEY);
@@ -94,10 +101,12 @@ function trackReset(frame) {
     });
   });
   debugger;
-  if (globalThis[key]) {
+  frame.isReset = key in globalThis;
+  if (frame.isReset) {
     resets.push(globalThis[key]);
     delete globalThis[key];
   }
+  return frame.isReset;
 }
 
 /** Returns one reset for each variable, and runs it. A marker in the variable identifies the duplicates. */
@@ -119,10 +128,19 @@ function selectResets() {
   return selected.map(({ run }) => run);
 }
 
+/** Sentry's default scopes hold the trace ID of every invocation that brings none. */
+function listSentryRenewals() {
+  const scopes = Object.values(globalThis.__SENTRY__ ?? {}).flatMap((carrier) => [carrier?.defaultCurrentScope, carrier?.defaultIsolationScope]);
+  return scopes
+    .map((scope) => scope?.getPropagationContext?.())
+    .filter((context) => context?.traceId && !context.parentSpanId)
+    .map((context) => () => Object.assign(context, { traceId: randomBytes(16).toString("hex"), sampleRand: Math.random() }));
+}
+
 /** Returns one function for each pool. A garbage collection should precede it. */
 function listRenewals() {
   const liveBuffers = buffers.map((reference) => reference.deref()).filter((bytes) => bytes?.byteLength > 0);
-  return [...liveBuffers.map((bytes) => () => randomFillSync(bytes)), ...selectResets()];
+  return [...liveBuffers.map((bytes) => () => randomFillSync(bytes)), ...selectResets(), ...listSentryRenewals()];
 }
 
 function closeDebugger() {

@@ -187,7 +187,10 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 	})
 	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)
-	b.report.Output, b.report.ClosedConnections, b.report.EntropyCallSites = info.Output, info.ClosedConnections, info.EntropyCallSites
+	b.report.Output, b.report.ClosedConnections = info.Output, info.ClosedConnections
+	if err == nil {
+		b.report.EntropyCallSites, err = checkRandomState(info.EntropyCallSites, b.spec.AcceptSharedRandom)
+	}
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 )
 
@@ -90,7 +91,7 @@ type Process struct {
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`
 	// EntropyCallSites drew values that no copy renews. They are not stored.
-	EntropyCallSites []string `json:"-"`
+	EntropyCallSites []entropy.CallSite `json:"-"`
 	// ClosedPeers are the remote addresses of the connections that a copy finds closed. They are not stored.
 	ClosedPeers []netip.AddrPort `json:"-"`
 }

@@ -1,6 +1,10 @@
 package runtimeapi
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
+)
 
 // maxEntropyReportBytes bounds what a deploy's response carries from POST /init/entropy.
 const maxEntropyReportBytes = 1 << 20
@@ -9,7 +13,7 @@ const maxEntropyReportBytes = 1 << 20
 func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var callSites []string
+	var callSites []entropy.CallSite
 	switch {
 	case s.state != stateInitializing:
 		return replyInvalidState
@@ -21,7 +25,7 @@ func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 }
 
 // EntropyCallSites returns what the process has posted to /init/entropy.
-func (s *Session) EntropyCallSites() []string {
+func (s *Session) EntropyCallSites() []entropy.CallSite {
 	if callSites := s.entropyCallSites.Load(); callSites != nil {
 		return *callSites
 	}

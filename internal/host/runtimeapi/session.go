@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
 
 // maxConnections bounds the descriptors that one sandbox can hold in the host.
@@ -28,7 +30,7 @@ const (
 type Session struct {
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
-	entropyCallSites atomic.Pointer[[]string]
+	entropyCallSites atomic.Pointer[[]entropy.CallSite]
 
 	mu          sync.Mutex
 	state       state

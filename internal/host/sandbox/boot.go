@@ -16,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/network"
@@ -56,7 +57,7 @@ type SnapshotInfo struct {
 	// ClosedConnections has the HOST:PORT of each connection that a copy finds closed.
 	ClosedConnections []string
 	// EntropyCallSites drew values that are the same in every copy.
-	EntropyCallSites []string
+	EntropyCallSites []entropy.CallSite
 }
 
 // Boot starts a fresh process on directory/root, which bundle.Extract has

@@ -27,6 +27,8 @@ var programs = map[string]func() handler{
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
+	"pools":              newPools,
+	"unknown_state":      newUnknownState,
 	"large_heap":         newLargeHeap,
 	"hooks":              newHooks,
 	"egress":             newEgress,

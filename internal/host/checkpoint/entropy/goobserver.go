@@ -34,6 +34,7 @@ type goObserver struct {
 
 	draws     []draw
 	sources   map[uint64]source // by address
+	pools     map[uint64]pool   // by address
 	variables []variable
 	// suppliedSeeds maps the low 63 bits of each draw of seedBytes to its index in draws.
 	suppliedSeeds map[uint64]int
@@ -44,10 +45,11 @@ type draw struct {
 	frames    []frame
 	isNumber  bool // the result of a top-level function of math/rand or math/rand/v2
 	isRenewed bool
+	drawSizes
 }
 
 func newGoObserver(program *program) *goObserver {
-	o := &goObserver{program: program, sources: map[uint64]source{}, suppliedSeeds: map[uint64]int{}}
+	o := &goObserver{program: program, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
 	for index, names := range goFunctions {
 		o.breakpoints[index] = program.findFunction(names...)
 	}
@@ -57,9 +59,16 @@ func newGoObserver(program *program) *goObserver {
 
 func (o *goObserver) getBreakpoints() breakpoints { return o.breakpoints }
 
+func (o *goObserver) getHitLimit(index int) int {
+	if index == bytesBreakpoint {
+		return 16 * defaultHitLimit // one RSA key takes about a thousand draws
+	}
+	return defaultHitLimit
+}
+
 func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
 	memory := threadMemory(thread.ID)
-	frames := o.program.readStack(memory, registers.Rsp, registers.Rbp)
+	frames, callers := o.program.readStack(memory, registers.Rsp, registers.Rbp)
 	if index == seedBreakpoint {
 		o.recordSeed(registers.Rax, int64(registers.Rbx), frames)
 		return nil
@@ -76,36 +85,68 @@ func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.
 	if o.hasReaderMethod {
 		buffer, length = registers.Rbx, registers.Rcx
 	}
-	if index != bytesBreakpoint || length != seedBytes {
+	if index != bytesBreakpoint {
+		return nil
+	} else if !slices.ContainsFunc(callers, keyGenerator.MatchString) {
+		o.draws[len(o.draws)-1].add(length)
+	}
+	isBufio := slices.ContainsFunc(callers, isBufioReader)
+	isPool := length > seedBytes && length <= maxPoolBytes && (isBufio || slices.ContainsFunc(callers, isUUIDPool))
+	if !isPool && length != seedBytes {
 		return nil
 	}
-	registers.Rax, registers.Rbx, registers.Rcx = seedBytes, 0, 0 // readerMethod's count and nil error
-	supplied, err := supplyBytes(thread, buffer, seedBytes, registers)
-	if supplied != nil {
+	registers.Rax, registers.Rbx, registers.Rcx = length, 0, 0 // readerMethod's count and nil error
+	supplied, err := supplyBytes(thread, buffer, int(length), registers)
+	if supplied != nil && isPool {
+		o.pools[buffer] = pool{supplied, isBufio, append(o.pools[buffer].drawIndexes, len(o.draws)-1)}
+	} else if supplied != nil {
 		o.suppliedSeeds[binary.LittleEndian.Uint64(supplied)&math.MaxInt64] = len(o.draws) - 1
 		o.suppliedSeeds[binary.BigEndian.Uint64(supplied)&math.MaxInt64] = len(o.draws) - 1
 	}
 	return err
 }
 
-func (o *goObserver) finish(memory *os.File) (renewed []Span, callSites []string) {
+func (o *goObserver) finish(memory *os.File) (renewed []Span, callSites []CallSite) {
 	for _, found := range o.variables {
 		renewed = append(renewed, found.locate(memory)...)
 	}
 	for address, seeded := range o.sources {
-		spans := seeded.locate(memory, address)
-		for _, index := range seeded.drawIndexes {
-			o.draws[index].isRenewed = len(spans) > 0
-		}
-		renewed = append(renewed, spans...)
+		renewed = append(renewed, o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)...)
 	}
-	isListed := map[[2]frame]bool{}
+	for address, filled := range o.pools {
+		renewed = append(renewed, o.markRenewed(filled.locate(memory, address), filled.drawIndexes)...)
+	}
+	return renewed, o.listCallSites()
+}
+
+// markRenewed returns spans. If there are any, they cover the draws with these indexes.
+func (o *goObserver) markRenewed(spans []Span, drawIndexes []int) []Span {
+	for _, index := range drawIndexes {
+		o.draws[index].isRenewed = len(spans) > 0
+	}
+	return spans
+}
+
+// listCallSites merges the draws that have the same innermost and outermost frame.
+func (o *goObserver) listCallSites() (callSites []CallSite) {
+	var order [][2]frame
+	sizes := map[[2]frame]*drawSizes{}
 	for _, observed := range o.draws {
 		ends := [2]frame{observed.frames[0], observed.frames[len(observed.frames)-1]}
-		if !observed.isRenewed && !isListed[ends] && len(callSites) < maxCallSiteCount {
-			isListed[ends] = true
-			callSites = append(callSites, o.program.describeCallSite(ends[0], ends[1]))
+		if observed.isRenewed {
+			continue
+		} else if sizes[ends] == nil {
+			order, sizes[ends] = append(order, ends), &drawSizes{}
 		}
+		sizes[ends].poolBytes = max(sizes[ends].poolBytes, observed.poolBytes)
+		sizes[ends].totalBytes += observed.totalBytes
 	}
-	return renewed, callSites
+	for _, ends := range order[:min(len(order), maxCallSiteCount)] {
+		site := CallSite{o.program.describeCallSite(ends[0], ends[1]), sizes[ends].describePool()}
+		if o.program.seedsGenerator(ends[0]) {
+			site.State = "the seed of a generator"
+		}
+		callSites = append(callSites, site)
+	}
+	return callSites
 }

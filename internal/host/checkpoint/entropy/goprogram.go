@@ -97,20 +97,23 @@ type frame struct {
 }
 
 // readStack follows the frame pointers from a function's first instruction. It returns the frames
-// outside the standard library, innermost first.
-func (p *program) readStack(memory io.ReaderAt, stackPointer, framePointer uint64) (frames []frame) {
+// outside the standard library, innermost first, and the names of the functions up to the first of those.
+func (p *program) readStack(memory io.ReaderAt, stackPointer, framePointer uint64) (frames []frame, callers []string) {
 	returnAddress := readWord(memory, stackPointer)
 	for range maxFrameCount {
 		function := p.table.PCToFunc(returnAddress - p.loadBias - 1)
 		if function == nil {
 			break
 		}
+		if len(frames) == 0 {
+			callers = append(callers, function.Name)
+		}
 		if !p.isStandardLibrary(function) {
 			frames = append(frames, frame{function, returnAddress})
 		}
 		returnAddress, framePointer = readWord(memory, framePointer+8), readWord(memory, framePointer)
 	}
-	return frames
+	return frames, callers
 }
 
 func (p *program) isStandardLibrary(function *gosym.Func) bool {

@@ -21,8 +21,9 @@ const (
 	maxArgumentDistance = 96
 	maxClockSeedAge     = 3 * time.Minute
 	// The default generator of oklog/ulid reads its source through a buffer that is allocated next.
-	ulidPackage                           = "github.com/oklog/ulid"
-	ulidBufferBytes, ulidSearchRangeBytes = 4096, 4 << 20
+	ulidPackage, ulidBufferBytes = "github.com/oklog/ulid", 4096
+	// searchRangeBytes is the part of the heap in which objects that were allocated together are looked for.
+	searchRangeBytes = 4 << 20
 )
 
 // source is a math/rand.rngSource whose seed differs between fresh processes.
@@ -103,8 +104,8 @@ func (s source) locate(memory io.ReaderAt, address uint64) []Span {
 func (s source) locateULIDBuffer(memory io.ReaderAt, sourceAddress uint64) []Span {
 	expected := make([]byte, ulidBufferBytes)
 	_, _ = rand.New(rand.NewSource(s.seed)).Read(expected) // never fails
-	start := sourceAddress &^ (ulidSearchRangeBytes - 1)
-	if offset := bytes.Index(readBytes(memory, start, 2*ulidSearchRangeBytes), expected); offset >= 0 {
+	start := sourceAddress &^ (searchRangeBytes - 1)
+	if offset := bytes.Index(readBytes(memory, start, 2*searchRangeBytes), expected); offset >= 0 {
 		return []Span{{start + uint64(offset), ulidBufferBytes}}
 	}
 	return nil

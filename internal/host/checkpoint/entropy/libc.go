@@ -2,7 +2,6 @@ package entropy
 
 import (
 	"debug/elf"
-	"fmt"
 	"os"
 	"path"
 	"regexp"
@@ -34,7 +33,7 @@ var (
 	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
 	// managedGenerators has, by the file of a virtual machine, the generators whose use cannot be observed.
 	managedGenerators = map[string]string{
-		"libjvm.so":     "Java's Math.random, ThreadLocalRandom and kept Random objects, if initialization has used them (SecureRandom and UUID are safe)",
+		"libjvm.so":     "Java's ThreadLocalRandom and kept Random objects, if initialization has used them",
 		"libcoreclr.so": ".NET's Random.Shared and kept Random objects, if initialization has used them (RandomNumberGenerator and Guid are safe)",
 	}
 )
@@ -43,17 +42,20 @@ var (
 type libcObserver struct {
 	pid         int
 	breakpoints breakpoints
-	// returnAddresses are distinct.
-	returnAddresses []uint64
+	calls       map[uint64]*nativeCall // by return address
+	// hasClockSeed is set if the last call of srandom passed the time.
+	hasClockSeed bool
 	// isInterpreter is set for a bundled Python or Node.js. Its system calls are traced only once it has
 	// opened a tracedPath, because tracing them all would triple the time of a small deploy.
 	isInterpreter, hasOpenedTracedPath  bool
-	hasEntered                          bool
+	hasEntered, isJava                  bool
 	syscallFunction, getentropyFunction elf.Symbol
 	ruby                                rubySeeds
 }
 
 func (o *libcObserver) getBreakpoints() breakpoints { return o.breakpoints }
+
+func (o *libcObserver) getHitLimit(int) int { return defaultHitLimit }
 
 func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
 	if !o.hasEntered {
@@ -67,15 +69,16 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		}
 		return nil
 	}
-	if index == srandomBreakpoint && !isClockReading(int64(uint32(registers.Rdi))) {
+	if index == srandomBreakpoint {
+		o.hasClockSeed = isClockReading(int64(uint32(registers.Rdi)))
 		return nil
 	}
 	returnAddress := readWord(threadMemory(thread.ID), registers.Rsp)
-	if index != srandomBreakpoint && o.ruby.isSeedRequest(returnAddress, registers) {
+	if o.ruby.isSeedRequest(returnAddress, registers) {
 		result := map[int]uint64{getrandomBreakpoint: rubySeedBytes, getentropyBreakpoint: 0}[index]
 		return o.ruby.supplySeed(thread, result, registers)
 	}
-	o.recordCall(returnAddress)
+	o.recordCall(returnAddress, registers.Rsi)
 	return nil
 }
 
@@ -83,24 +86,18 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.PtraceRegs) {
 	switch memory := threadMemory(thread.ID); {
 	case registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size:
-		o.recordCall(readWord(memory, registers.Rsp))
+		o.recordCall(readWord(memory, registers.Rsp), registers.Rsi)
 	case o.isInterpreter && registers.Rip-o.getentropyFunction.Value < o.getentropyFunction.Size:
 		mappings := o.listMappings()
 		for index := range uint64(getentropyFrameWords) {
 			word := readWord(memory, registers.Rsp+8*index)
 			if slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && contains(mapping, word) }) {
-				o.recordCall(word)
+				o.recordCall(word, registers.Rsi)
 				return
 			}
 		}
 	default:
-		o.recordCall(registers.Rip)
-	}
-}
-
-func (o *libcObserver) recordCall(returnAddress uint64) {
-	if len(o.returnAddresses) < maxCallSiteCount && !slices.Contains(o.returnAddresses, returnAddress) {
-		o.returnAddresses = append(o.returnAddresses, returnAddress)
+		o.recordCall(registers.Rip, registers.Rsi)
 	}
 }
 
@@ -117,8 +114,8 @@ func (o *libcObserver) findFunctions() {
 		}
 		if IsRubyInterpreter(mapping.Pathname) {
 			o.ruby.code = append(o.ruby.code, mapping)
-		} else if strings.HasPrefix(path.Base(mapping.Pathname), "libc.so") {
-			for _, symbol := range readFunctions(o.pid, mapping) {
+		} else if isLibc(mapping) {
+			for _, symbol := range readSymbols(o.pid, mapping, elf.STT_FUNC) {
 				if index, isTracked := functions[symbol.Name]; isTracked {
 					o.breakpoints[index] = symbol.Value
 				} else if symbol.Name == "syscall" {
@@ -131,28 +128,40 @@ func (o *libcObserver) findFunctions() {
 	}
 }
 
-func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []string) {
-	for _, mapping := range o.listMappings() {
+func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []CallSite) {
+	mappings, isClockSeedRenewed := o.listMappings(), false
+	for _, mapping := range mappings {
 		if mapping.Pathname == "[heap]" {
 			o.ruby.resetGenerators(memory, mapping)
 		}
-		if warning, isManaged := managedGenerators[path.Base(mapping.Pathname)]; isManaged && !slices.Contains(callSites, warning) {
-			callSites = append(callSites, warning)
+		if o.hasClockSeed && isLibc(mapping) && mapping.Perms.Write {
+			spans := locateRandomTable(memory, mapping)
+			renewed, isClockSeedRenewed = append(renewed, spans...), isClockSeedRenewed || len(spans) > 0
 		}
-		calls := slices.DeleteFunc(slices.Clone(o.returnAddresses), func(address uint64) bool { return !contains(mapping, address) })
-		if len(calls) == 0 || unreportedFile.MatchString(mapping.Pathname) {
+		if !mapping.Perms.Execute {
 			continue
 		}
-		functions := readFunctions(o.pid, mapping)
-		for _, address := range calls {
-			location := fmt.Sprintf("offset %#x", address-uint64(mapping.StartAddr)+uint64(mapping.Offset))
-			if index := slices.IndexFunc(functions, func(symbol elf.Symbol) bool { return address-1-symbol.Value < symbol.Size }); index >= 0 {
-				location = functions[index].Name
-			}
-			callSites = append(callSites, strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, location, path.Base(mapping.Pathname)), "?"))
+		name := path.Base(mapping.Pathname)
+		if name == "libjvm.so" {
+			o.isJava = true
+			spans, unrenewed := findJavaGenerators(memory, o.pid, mapping, mappings)
+			renewed, callSites = append(renewed, spans...), append(callSites, unrenewed...)
+		}
+		if warning, isManaged := managedGenerators[name]; isManaged {
+			callSites = append(callSites, CallSite{Location: warning})
+		}
+		if !unreportedFile.MatchString(mapping.Pathname) {
+			callSites = append(callSites, o.listCallSites(mapping)...)
 		}
 	}
-	return nil, callSites
+	if o.hasClockSeed && !isClockSeedRenewed {
+		callSites = append(callSites, CallSite{"srand", "a generator that was seeded with the time"})
+	}
+	return renewed, callSites
+}
+
+func isLibc(mapping *procfs.ProcMap) bool {
+	return strings.HasPrefix(path.Base(mapping.Pathname), "libc.so")
 }
 
 // listMappings returns nothing if the process has exited.

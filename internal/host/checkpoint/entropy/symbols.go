@@ -12,11 +12,15 @@ import (
 
 const maxNameBytes = 200
 
-// readFunctions returns the functions of an executable mapping with their addresses in the process, or
+func getMappedPath(pid int, mapping *procfs.ProcMap) string {
+	return fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, mapping.StartAddr, mapping.EndAddr)
+}
+
+// readSymbols returns the symbols of an executable mapping's file with their addresses in the process, or
 // nothing if it is no ELF file.
-func readFunctions(pid int, mapping *procfs.ProcMap) (functions []elf.Symbol) {
+func readSymbols(pid int, mapping *procfs.ProcMap, symbolType elf.SymType) (symbols []elf.Symbol) {
 	defer func() { _ = recover() }() // debug/elf may panic on a damaged file
-	file, err := elf.Open(fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, mapping.StartAddr, mapping.EndAddr))
+	file, err := elf.Open(getMappedPath(pid, mapping))
 	if err != nil {
 		return nil
 	}
@@ -30,12 +34,12 @@ func readFunctions(pid int, mapping *procfs.ProcMap) (functions []elf.Symbol) {
 	loadBias := uint64(mapping.StartAddr) - uint64(mapping.Offset) + segment.Off - segment.Vaddr
 	static, _ := file.Symbols() // may be absent
 	for _, symbol := range slices.Concat(static, readDynamicSymbols(file)) {
-		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Section != elf.SHN_UNDEF {
+		if elf.ST_TYPE(symbol.Info) == symbolType && symbol.Section != elf.SHN_UNDEF {
 			symbol.Value += loadBias
-			functions = append(functions, symbol)
+			symbols = append(symbols, symbol)
 		}
 	}
-	return functions
+	return symbols
 }
 
 // readDynamicSymbols uses only segments, because a bundle drops the sections of the machine's libraries.

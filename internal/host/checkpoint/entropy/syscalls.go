@@ -31,13 +31,31 @@ func (t *Tracker) ObserveSyscall(thread *tracee.Thread) {
 	}
 	switch registers.Orig_rax {
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64:
-		var stat unix.Stat_t
-		if !t.readsDevice && unix.Stat(fmt.Sprintf("/proc/%d/fd/%d", thread.ID, int32(registers.Rdi)), &stat) == nil {
-			t.readsDevice = stat.Rdev == unix.Mkdev(memoryDeviceMajor, randomMinor) || stat.Rdev == unix.Mkdev(memoryDeviceMajor, urandomMinor)
+		if descriptor := int32(registers.Rdi); t.isRandomDevice(descriptor) {
+			t.deviceReads[descriptor] = registers.Rdx
 		}
 	case unix.SYS_GETRANDOM:
 		if libc, isLibc := t.observer.(*libcObserver); isLibc && registers.Rsi > 0 {
 			libc.recordSyscall(thread, registers)
 		}
 	}
+}
+
+func (t *Tracker) isRandomDevice(descriptor int32) bool {
+	var stat unix.Stat_t
+	return unix.Stat(fmt.Sprintf("/proc/%d/fd/%d", t.pid, descriptor), &stat) == nil &&
+		(stat.Rdev == unix.Mkdev(memoryDeviceMajor, randomMinor) || stat.Rdev == unix.Mkdev(memoryDeviceMajor, urandomMinor))
+}
+
+// describeDeviceBuffer returns "" unless a random device is still open after a read of a buffer's size.
+func (t *Tracker) describeDeviceBuffer() string {
+	if libc, isLibc := t.observer.(*libcObserver); isLibc && libc.isJava {
+		return "" // NativePRNG combines its buffer with the output of a SHA1PRNG, which is renewed
+	}
+	for descriptor, byteCount := range t.deviceReads {
+		if minPoolBytes <= byteCount && byteCount < minBulkBytes && t.isRandomDevice(descriptor) {
+			return fmt.Sprintf("an open file with a buffer of %d random bytes", byteCount)
+		}
+	}
+	return ""
 }

@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// maxHitCount bounds the time that one breakpoint adds to initialization.
-	maxHitCount      = 1024
+	defaultHitLimit  = 1024
 	maxCallSiteCount = 256
 	// maxTableBytes bounds the symbol tables that a function's files can make the host read.
 	maxTableBytes = 128 << 20
@@ -37,9 +36,11 @@ type breakpoints = [tracee.BreakpointCount]uint64
 // observer follows one kind of program.
 type observer interface {
 	getBreakpoints() breakpoints
+	// getHitLimit bounds the time that a breakpoint adds to initialization.
+	getHitLimit(index int) int
 	// handleHit may change the breakpoints and the thread's registers.
 	handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error
-	finish(memory *os.File) (renewed []Span, callSites []string)
+	finish(memory *os.File) (renewed []Span, callSites []CallSite)
 }
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
@@ -47,7 +48,9 @@ type Tracker struct {
 	observer         observer // nil until the process executes a program
 	hitCounts        [tracee.BreakpointCount]int
 	syscallStopCount int
-	readsDevice      bool // /dev/urandom or /dev/random
+	pid              int
+	// deviceReads has the length of the last read from each descriptor of /dev/urandom or /dev/random.
+	deviceReads map[int32]uint64
 }
 
 // Reset starts over, for a thread that has just executed a program.
@@ -64,7 +67,9 @@ func (t *Tracker) Reset(thread *tracee.Thread) error {
 	}
 	executable, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread.ID)) // fails only after an exit
 	isInterpreter := strings.HasPrefix(executable, "/var/lang/bin/")
-	*t = Tracker{observer: &libcObserver{pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}}}
+	*t = Tracker{pid: thread.ID, deviceReads: map[int32]uint64{}, observer: &libcObserver{
+		pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}, calls: map[uint64]*nativeCall{},
+	}}
 	if program := openProgram(fmt.Sprintf("/proc/%d/exe", thread.ID), entryPoint); program != nil {
 		t.observer = newGoObserver(program)
 	}
@@ -78,7 +83,7 @@ func (t *Tracker) SetBreakpoints(thread *tracee.Thread) error {
 	}
 	active := t.observer.getBreakpoints()
 	for index, hitCount := range t.hitCounts {
-		if hitCount >= maxHitCount {
+		if hitCount >= t.observer.getHitLimit(index) {
 			active[index] = 0
 		}
 	}
@@ -102,7 +107,7 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 	if err := t.observer.handleHit(thread, index, registers); err != nil {
 		return err
 	}
-	if t.hitCounts[index]++; t.hitCounts[index] >= maxHitCount || t.observer.getBreakpoints() != addresses {
+	if t.hitCounts[index]++; t.hitCounts[index] >= t.observer.getHitLimit(index) || t.observer.getBreakpoints() != addresses {
 		if err := t.SetBreakpoints(thread); err != nil {
 			return err
 		}
@@ -112,10 +117,10 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 
 // Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
 // The process must be stopped. memory is its /proc/PID/mem, which Finish may write to.
-func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []string) {
+func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []CallSite) {
 	renewed, callSites = t.observer.finish(memory)
-	if t.readsDevice {
-		callSites = append(callSites, "a read of /dev/urandom")
+	if len(t.deviceReads) > 0 {
+		callSites = append(callSites, CallSite{"a read of /dev/urandom", t.describeDeviceBuffer()})
 	}
 	return renewed, callSites
 }

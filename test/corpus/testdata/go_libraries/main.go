@@ -31,6 +31,7 @@ func draw() (map[string]string, error) {
 }
 
 func main() {
+	uuid.EnableRandPool()
 	if _, err := draw(); err != nil {
 		panic(err)
 	}

@@ -2,12 +2,16 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
@@ -74,11 +78,32 @@ public final class Main {
     var secure = new SecureRandom();
     var keys = KeyPairGenerator.getInstance("RSA");
     keys.initialize(512);
-    return step ->
-        """
-        {"UUID": "%s", "SecureRandom": "%d", "new Random": "%d", "KeyPairGenerator": "%s"}"""
-            .formatted(UUID.randomUUID(), secure.nextLong(), new Random().nextLong(),
-                HexFormat.of().formatHex(keys.generateKeyPair().getPublic().getEncoded()));
+    var draws = new HashMap<String, Callable<Object>>();
+    draws.put("UUID", UUID::randomUUID);
+    draws.put("SecureRandom", secure::nextLong);
+    draws.put("new Random", () -> new Random().nextLong());
+    draws.put("Math.random", Math::random);
+    draws.put("KeyPairGenerator", () -> HexFormat.of().formatHex(keys.generateKeyPair().getPublic().getEncoded()));
+    draws.put("SHA1PRNG", SecureRandom.getInstance("SHA1PRNG")::nextLong);
+    for (var mechanism : List.of("Hash_DRBG", "Hash_DRBG,SHA-512", "HMAC_DRBG", "CTR_DRBG")) {
+      Security.setProperty("securerandom.drbg.config", mechanism);
+      draws.put(mechanism, SecureRandom.getInstance("DRBG")::nextLong);
+    }
+    return step -> {
+      var fields = new StringJoiner(",", "{", "}");
+      for (var draw : draws.entrySet()) {
+        fields.add("\"%s\": \"%s\"".formatted(draw.getKey(), draw.getValue().call()));
+      }
+      System.gc(); // leaves unreachable copies of the generators
+      return fields;
+    };
+  }
+
+  /** The generator is seeded for a key that only a handler derives. */
+  static Handler newKeyDerivation() throws Exception {
+    var generator = SecureRandom.getInstance("SHA1PRNG");
+    generator.setSeed("password".getBytes());
+    return step -> step == 9 ? 0 : generator.nextLong();
   }
 
   static HttpURLConnection open(String path) throws Exception {
@@ -93,6 +118,7 @@ public final class Main {
           case "threads" -> newThreads();
           case "faults" -> newFaults();
           case "random" -> newRandom();
+          case "key_derivation" -> newKeyDerivation();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
           default -> throw new IllegalArgumentException("unknown _HANDLER");
         };

@@ -1,6 +1,7 @@
 // Draws from the common ID, token and crypto libraries, at import too. Timestamps are cut from the values.
 import { ed25519 } from "@noble/curves/ed25519";
 import { createId } from "@paralleldrive/cuid2";
+import { getCurrentScope } from "@sentry/core";
 import bcrypt from "bcryptjs";
 import { ObjectId } from "bson";
 import { ObjectId as ObjectId4 } from "bson4";
@@ -24,6 +25,7 @@ import * as uuid8 from "uuid8";
 
 const generators = {
   "@noble/curves": () => ed25519.utils.randomPrivateKey(),
+  "@sentry/core": () => getCurrentScope().getPropagationContext().traceId,
   bcryptjs: () => bcrypt.genSaltSync(),
   "bson 4": () => new ObjectId4().toHexString().slice(8),
   "bson 6": () => new ObjectId6().toHexString().slice(8),

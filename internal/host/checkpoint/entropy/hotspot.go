@@ -1,0 +1,132 @@
+package entropy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// Offsets in an entry of gHotSpotVMStructs.
+	entryTypeName, entryFieldName, entryIsStatic, entryOffset, entryAddress, entryBytes = 0, 8, 24, 32, 40, 48
+	// Offsets in an object with a compressed class pointer.
+	classPointerOffset, firstFieldOffset, arrayDataOffset = 8, 12, 16
+	// These bound the walks through structures that the function controls.
+	maxEntryCount, maxClassCount, maxObjectBytes = 1 << 13, 1 << 20, 512
+)
+
+// hotSpot reads the classes and the heap of a stopped Java virtual machine. It takes the layout of the machine's
+// structures from gHotSpotVMStructs, the table that HotSpot exports for debuggers. It finds objects only with
+// compressed references and class pointers, which are the default.
+type hotSpot struct {
+	memory io.ReaderAt
+	// fields has an offset, or the address of a static field, for each "Type::field".
+	fields  map[string]uint64
+	classes map[string]uint64
+	// The bases and shifts expand compressed pointers.
+	objectBase, objectShift, classBase, classShift uint64
+}
+
+func openHotSpot(memory io.ReaderAt, tableAddress uint64) *hotSpot {
+	vm := &hotSpot{memory: memory, fields: map[string]uint64{}, classes: map[string]uint64{}}
+	for index := range uint64(maxEntryCount) {
+		entry := tableAddress + index*entryBytes
+		typeName := vm.readString(entry + entryTypeName)
+		if typeName == "" {
+			break
+		}
+		value := readWord(memory, entry+entryOffset)
+		if vm.readUint32(entry+entryIsStatic) != 0 {
+			value = readWord(memory, entry+entryAddress)
+		}
+		vm.fields[typeName+"::"+vm.readString(entry+entryFieldName)] = value
+	}
+	// These fields have had three names since Java 8.
+	findStatic := func(typeName, structName, name string) uint64 {
+		return max(vm.fields[typeName+"::"+name], vm.fields[typeName+"::"+structName+"."+name], vm.fields["Universe::"+structName+"."+name])
+	}
+	vm.objectBase = readWord(memory, findStatic("CompressedOops", "_narrow_oop", "_base"))
+	vm.objectShift = vm.readUint32(findStatic("CompressedOops", "_narrow_oop", "_shift"))
+	vm.classBase = readWord(memory, findStatic("CompressedKlassPointers", "_narrow_klass", "_base"))
+	vm.classShift = vm.readUint32(findStatic("CompressedKlassPointers", "_narrow_klass", "_shift"))
+	vm.listClasses()
+	return vm
+}
+
+func (vm *hotSpot) listClasses() {
+	stepCount := 0
+	for loader := vm.readField(0, "ClassLoaderDataGraph::_head"); loader != 0 && stepCount < maxClassCount; stepCount++ {
+		for class := vm.readField(loader, "ClassLoaderData::_klasses"); class != 0 && stepCount < maxClassCount; stepCount++ {
+			symbol := vm.readField(class, "Klass::_name")
+			length := min(uint16(vm.readField(symbol, "Symbol::_length")), maxNameBytes)
+			vm.classes[string(readBytes(vm.memory, symbol+vm.fields["Symbol::_body"], int(length)))] = class
+			class = vm.readField(class, "Klass::_next_link")
+		}
+		loader = vm.readField(loader, "ClassLoaderData::_next")
+	}
+}
+
+// findInstances returns the objects of a class, unreachable ones included.
+func (vm *hotSpot) findInstances(className string, mappings []*procfs.ProcMap) (objects []uint64) {
+	class, isLoaded := vm.classes[className]
+	if !isLoaded {
+		return nil
+	}
+	region := vm.readField(0, "Universe::_collectedHeap") + vm.fields["CollectedHeap::_reserved"]
+	heapStart := vm.readField(region, "MemRegion::_start")
+	heapEnd := heapStart + 8*vm.readField(region, "MemRegion::_word_size")
+	classPointer := uint32((class - vm.classBase) >> vm.classShift)
+	for _, mapping := range mappings {
+		end := min(heapEnd, uint64(mapping.EndAddr))
+		for start := max(heapStart, uint64(mapping.StartAddr)); mapping.Perms.Write && start < end; start += heapBlockBytes {
+			block := readBytes(vm.memory, start, int(min(heapBlockBytes, end-start)))
+			for offset := 0; offset+8 <= len(block); offset += 8 {
+				if binary.LittleEndian.Uint32(block[offset:]) == classPointer {
+					objects = append(objects, start+uint64(offset)-classPointerOffset)
+				}
+			}
+		}
+	}
+	return objects
+}
+
+// listReferences returns the distinct objects of className that the first byteCount bytes of object refer to.
+func (vm *hotSpot) listReferences(object, byteCount uint64, className string) (targets []uint64) {
+	for offset := uint64(firstFieldOffset); offset < min(byteCount, maxObjectBytes); offset += 4 {
+		target := vm.objectBase + vm.readUint32(object+offset)<<vm.objectShift
+		if vm.classBase+vm.readUint32(target+classPointerOffset)<<vm.classShift == vm.classes[className] && !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// listByteArrays returns the contents of the byte arrays in the fields of an instance of className.
+func (vm *hotSpot) listByteArrays(object uint64, className string) (arrays []Span) {
+	for _, array := range vm.listReferences(object, vm.getInstanceBytes(className), "[B") {
+		arrays = append(arrays, Span{array + arrayDataOffset, vm.readUint32(array + firstFieldOffset)})
+	}
+	return arrays
+}
+
+func (vm *hotSpot) getInstanceBytes(className string) uint64 {
+	const flagMask = 7
+	return vm.readUint32(vm.classes[className]+vm.fields["Klass::_layout_helper"]) &^ flagMask
+}
+
+func (vm *hotSpot) readField(structure uint64, name string) uint64 {
+	return readWord(vm.memory, structure+vm.fields[name])
+}
+
+func (vm *hotSpot) readUint32(address uint64) uint64 {
+	return uint64(binary.LittleEndian.Uint32(readBytes(vm.memory, address, 4)))
+}
+
+// readString follows a pointer to a C string.
+func (vm *hotSpot) readString(pointerAddress uint64) string {
+	text, _, _ := bytes.Cut(readBytes(vm.memory, readWord(vm.memory, pointerAddress), maxNameBytes), []byte{0})
+	return string(text)
+}
