@@ -118,7 +118,7 @@ func (n *node) addTransport() error {
 	}
 	n.endpoint, err = transport.Listen(transport.Config{
 		Name: n.config.Name, ListenAddress: n.config.ListenAddress, AdvertiseAddress: address,
-		Credentials: credentials, Link: n.link, PaceBitsPerSecond: bitsPerSecond,
+		Credentials: credentials, Link: n.link, PaceBitsPerSecond: bitsPerSecond, Logger: n.logger,
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"sync"
@@ -70,6 +71,8 @@ type Config struct {
 	Link             *link.Link
 	// PaceBitsPerSecond is the link rate that WaitToSend stays below. Zero turns pacing off.
 	PaceBitsPerSecond int64
+	// Logger is slog.Default by default.
+	Logger *slog.Logger
 }
 
 // Endpoint is a node's server and its client connections. It is safe for concurrent use.
@@ -114,12 +117,13 @@ func Listen(config Config) (*Endpoint, error) {
 	e.listener = config.Link.WrapListener(listener, &e.isolation)
 
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
-	e.frameServices, e.frameTLSConfig = map[string]func(*FrameConn){}, config.Credentials.NewTLSConfig()
-	e.frameTLSConfig.NextProtos = []string{frameProtocol, "h2"}
+	logger := cmp.Or(config.Logger, slog.Default())
+	e.frameServices, e.frameTLSConfig = map[string]func(*FrameConn){}, newTLSConfig(config.Credentials, logger, frameProtocol)
+	serverTLSConfig := newTLSConfig(config.Credentials, logger, frameProtocol, grpcProtocol)
 
 	// The read buffer size is zero because the TLS layer below already buffers.
 	e.server = grpc.NewServer(
-		grpc.Creds(dispatchingCredentials{coalescingCredentials{credentials.NewTLS(e.frameTLSConfig)}, e}),
+		grpc.Creds(dispatchingCredentials{coalescingCredentials{credentials.NewTLS(serverTLSConfig)}, e}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
@@ -128,7 +132,7 @@ func Listen(config Config) (*Endpoint, error) {
 		grpc.NumStreamWorkers(streamWorkerCount),
 	)
 	e.dialOptions = []grpc.DialOption{
-		grpc.WithTransportCredentials(coalescingCredentials{credentials.NewTLS(config.Credentials.NewTLSConfig())}),
+		grpc.WithTransportCredentials(coalescingCredentials{credentials.NewTLS(newTLSConfig(config.Credentials, logger, grpcProtocol))}),
 		grpc.WithConnectParams(connectParameters),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// frameProtocol is the ALPN name, and the version, of connections that carry frames instead of gRPC.
-	frameProtocol = "burst-frames/1"
 	// A frame's header holds the length of its message and the three times of roundTripMeter.encodeTimes.
 	frameHeaderSize = 4 + 3*8
 	maxFrameSize    = 8 << 20

@@ -1,6 +1,6 @@
 //go:build upgrade
 
-// Package upgrade tests this checkout against the last release, which it builds from the git history.
+// Package upgrade tests this checkout against the releases, which it builds from the git history.
 package upgrade
 
 import (
@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	releasedCommit = "5f5ce0b"
 	// waitTimeout bounds every wait. It is long because no test here measures speed.
 	waitTimeout = 2 * time.Minute
 	stateMB     = 2
@@ -37,7 +36,7 @@ const (
 type build struct{ binary, exampleDirectory string }
 
 var (
-	released, current build
+	firstRelease, lastRelease, current build
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )
@@ -49,10 +48,14 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(directory)
 	const checkout = "../.."
-	archivePath, releasedSource := filepath.Join(directory, "source.tar"), filepath.Join(directory, "source")
-	mustRun(checkout, "git", "archive", "--prefix", "source/", "--output", archivePath, releasedCommit)
-	mustRun(directory, "tar", "-xf", archivePath)
-	released, current = mustBuild("released", releasedSource, directory), mustBuild("current", checkout, directory)
+	buildRelease := func(commit string) build {
+		source := "source-" + commit
+		archivePath := filepath.Join(directory, source+".tar")
+		mustRun(checkout, "git", "archive", "--prefix", source+"/", "--output", archivePath, commit)
+		mustRun(directory, "tar", "-xf", archivePath)
+		return mustBuild(commit, filepath.Join(directory, source), directory)
+	}
+	firstRelease, lastRelease, current = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), mustBuild("current", checkout, directory)
 	m.Run()
 }
 

@@ -5,48 +5,50 @@ package upgrade
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/examples"
-	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/bench/workload"
 )
 
-func TestURLsTokensAndUpdatesNameTheirUpgradeStep(t *testing.T) {
+func TestUpdateOfAVersionWithoutItsPackageNamesTheUpgradeStep(t *testing.T) {
 	t.Parallel()
-	c := released.startCluster(t, t.TempDir(), "--hosts", "1")
-	c.deployExample(t, released, examples.SeatHold, 1)
-	upgradeRole := func(role string, expectedClusterVersion int) {
-		for _, name := range c.NodeNames(role) {
-			require.NoError(t, c.Stop(t.Context(), name))
-			require.NoError(t, c.RestartWithBinary(t.Context(), name, current.binary))
-		}
-		require.Eventually(t, func() bool {
-			status, err := c.client.GetStatus(t.Context())
-			return err == nil && int(status.ClusterVersion) >= expectedClusterVersion
-		}, waitTimeout, 50*time.Millisecond)
-	}
-	functions, err := c.client.ListFunctions(t.Context())
-	require.NoError(t, err)
-	function, update := functions[0].Function, api.UpdateRequest{Config: map[string]any{"url": api.URLPublic}}
+	c := firstRelease.startCluster(t, t.TempDir(), "--hosts", "1")
+	d := c.deployExample(t, firstRelease, examples.SeatHold, 1)
+	require.NoError(t, c.Down())
+	c = current.startCluster(t, c.Directory())
 
-	// A released store ignores the caller's kind, so no anonymous request may reach it.
-	upgradeRole("gateway", 0)
-	response, err := http.Get(c.ClientConfig().Endpoints[0] + api.URLPathPrefix + function)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusNotFound, response.StatusCode)
-	_, err = c.client.CreateToken(t.Context(), api.TokenSpec{Functions: []string{function}, Scopes: []string{api.ScopeInvoke}})
-	require.ErrorContains(t, err, "upgrade every store")
-	_, err = c.client.Update(t.Context(), function, update)
-	require.ErrorContains(t, err, "upgrade every store")
-
-	upgradeRole("store", clusterversion.V2)
-	_, err = c.client.Update(t.Context(), function, update)
+	_, err := c.client.Update(newContext(t), d.Function, api.UpdateRequest{Config: map[string]any{"memory_mb": 300}})
 	require.ErrorContains(t, err, "once with all its settings")
-	diff, err := c.client.CompareSettings(t.Context(), function, "", functions[0].Version)
+	diff, err := c.client.CompareSettings(newContext(t), d.Function, "", d.Version.Version)
 	require.NoError(t, err)
 	require.True(t, diff.IsPartial)
+}
+
+func TestTokensURLsAndPackagesOfTheLastReleaseKeepWorking(t *testing.T) {
+	t.Parallel()
+	c := lastRelease.startCluster(t, t.TempDir(), "--hosts", "1")
+	d := c.deployExample(t, lastRelease, examples.SeatHold, 1, "--url", api.URLToken, "--max-concurrency", "2")
+	token := decodeJSON[api.Token](t, lastRelease.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeInvoke, "--json"))
+	require.NoError(t, c.Down())
+	c = current.startCluster(t, c.Directory())
+
+	caller, err := client.New(client.Config{Endpoints: c.ClientConfig().Endpoints, Token: token.Secret})
+	require.NoError(t, err)
+	defer caller.Close()
+	invocation, err := caller.Invoke(newContext(t), d.newRequest("scoped", workload.Event{}, 0))
+	require.NoError(t, err)
+	d.checkAnswer(t, "scoped", workload.Event{}, invocation)
+
+	response, err := http.Get(c.ClientConfig().Endpoints[0] + api.URLPathPrefix + d.Function)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusUnauthorized, response.StatusCode, "the URL exists and needs a token")
+
+	updated := decodeJSON[api.Version](t, current.run(t, c.environment, "update", d.Function, "--env", "STATE_SEED=2", "--json"))
+	require.EqualValues(t, 2, updated.Config.MaxConcurrency)
+	c.checkCurrent(t, deployment{updated, 2})
 }

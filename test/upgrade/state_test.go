@@ -63,7 +63,7 @@ func (c *testCluster) checkCurrent(t *testing.T, d deployment) (results []savedR
 	return results
 }
 
-func (c *testCluster) writeReleasedState(t *testing.T) releasedState {
+func (c *testCluster) writeReleasedState(t *testing.T, released build) releasedState {
 	state := releasedState{versions: map[string][]api.Version{}}
 	warmupPath := filepath.Join(t.TempDir(), "event.json")
 	require.NoError(t, os.WriteFile(warmupPath, []byte("{}"), 0o644))
@@ -126,7 +126,7 @@ func (c *testCluster) checkResults(t *testing.T, results []savedResult) {
 	}
 }
 
-func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
+func (c *testCluster) checkReleasedState(t *testing.T, released build, state releasedState) {
 	c.checkResults(t, state.results)
 	require.Equal(t, string(state.log), string(current.run(t, c.environment, "logs", "outcome", "id-0")))
 
@@ -153,14 +153,20 @@ func (c *testCluster) checkReleasedState(t *testing.T, state releasedState) {
 
 func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
 	t.Parallel()
+	t.Run("first release", func(t *testing.T) { checkDirectoryAndBackup(t, firstRelease) })
+	t.Run("last release", func(t *testing.T) { checkDirectoryAndBackup(t, lastRelease) })
+}
+
+func checkDirectoryAndBackup(t *testing.T, released build) {
+	t.Parallel()
 	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
-	state := c.writeReleasedState(t)
+	state := c.writeReleasedState(t, released)
 	backupPath := filepath.Join(t.TempDir(), "cluster.backup")
 	released.run(t, c.environment, "backup", backupPath)
 	released.run(t, nil, "cluster", "down", "--dir", c.Directory())
 
 	t.Run("directory", func(t *testing.T) {
-		current.startCluster(t, c.Directory()).checkReleasedState(t, state)
+		current.startCluster(t, c.Directory()).checkReleasedState(t, released, state)
 	})
 	t.Run("backup", func(t *testing.T) {
 		for _, node := range c.ListNodes() {
@@ -170,6 +176,6 @@ func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
 				current.run(t, nil, "restore", backupPath, "--name", node.Name, "--data-dir", c.DataDirectory(node.Name), "--stores", stores)
 			}
 		}
-		current.startCluster(t, c.Directory()).checkReleasedState(t, state)
+		current.startCluster(t, c.Directory()).checkReleasedState(t, released, state)
 	})
 }

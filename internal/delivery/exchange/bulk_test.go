@@ -1,18 +1,14 @@
 package exchange
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -38,20 +34,6 @@ func fetchInBulk(t *testing.T, address string, chunks chunktest.Set) (messageCou
 func TestBulkMessagesCarryManyChunks(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 1000, 1000)
 	require.Less(t, fetchInBulk(t, startServer(t, chunks).Address(), chunks), len(chunks.Hashes)/2)
-}
-
-func TestServerWithoutFramesIsReadOverGRPC(t *testing.T) {
-	chunks := chunktest.GenerateSet(1, 100, 5000)
-	var server *grpc.Server
-	_, service := startService(t, serveChunks(chunks), func(config *transport.Config) {
-		server = grpc.NewServer(grpc.Creds(credentials.NewTLS(config.Credentials.NewTLSConfig())))
-	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	wire.RegisterSwarmServer(server, service)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	require.Equal(t, len(chunks.Hashes), fetchInBulk(t, listener.Addr().String(), chunks))
 }
 
 func TestRepliesThatTrickleInShareAMessage(t *testing.T) {
