@@ -76,7 +76,7 @@ Flags after -- go to every "burst node".`,
 	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "number of schedulers")
 	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "number of stores: 1, or at least 3")
 	flags.BoolVar(&options.CombineRoles, "combine-roles", false, combineRolesUsage)
-	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default: that of \"burst node\")")
+	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default 1GiB)")
 	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "cap on each node's traffic in each direction, in Mbit/s")
 	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default: that of \"burst node\")")
 	flags.StringVar(&options.Origin, "origin", "", "s3://BUCKET/PREFIX for chunks (default: the stores' disks)")

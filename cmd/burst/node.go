@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/node"
@@ -78,8 +79,8 @@ func newNodeFlags(config *node.Config, logLevel *slog.Level) *pflag.FlagSet {
 
 	flags.IntVar(&config.HostNice, "host-nice", 0, "host: CPU priority, as for --nice; the host always ranks 5 steps above its sandboxes")
 	flags.IntVar(&config.Slots, "slots", host.DefaultSlots, "host: sandbox limit")
-	config.CacheBytes = host.DefaultCacheBytes
-	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "host: limit of the chunk cache on disk (default: half of the free space, at most the size of the memory)")
+	flags.Int64Var(&config.StoreAheadMbit, "store-ahead-mbit", swarm.DefaultStoreAheadMbit, "host: rate at which it fetches versions that have no traffic")
 	flags.IntVar(&config.ChunkSize, "chunk-size", host.DefaultChunkSize, "host: bytes per chunk in the versions that it builds")
 	flags.BoolVar(&config.DisableFill, "no-background-fill", false, "host: fetch no version whole, and leave its chunks to faults")
 	flags.StringVar(&config.Cell, "cell", "", "host: rack or zone label (default: assigned)")

@@ -49,10 +49,9 @@ func (h schedulerInterface) Advise(version *wire.Version, advice schedulerclient
 		h.versions.AskPeers(version, advice.Peers)
 	}
 	if advice.Fill {
-		h.versions.Fill(version)
-	}
-	if advice.Retain {
-		h.versions.Retain(version)
+		h.versions.UpdatePlan(false, []versions.PlanEntry{{Version: version, Level: versions.LevelResident}})
+	} else if advice.Retain {
+		h.versions.UpdatePlan(false, []versions.PlanEntry{{Version: version, Level: versions.LevelStored}})
 	}
 }
 
@@ -77,8 +76,8 @@ func (h schedulerInterface) GetLoad() schedulerclient.Load {
 	return schedulerclient.Load{
 		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
 		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
-		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
-		CacheBytes: uint64(h.config.CacheBytes), Fault: fault,
+		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.Cache().GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
+		CacheBytes: uint64(h.swarm.Cache().GetCapacityBytes()), Fault: fault,
 	}
 }
 
@@ -87,7 +86,7 @@ func (h schedulerInterface) GetVersionState(manifest chunk.Hash) schedulerclient
 	residency := h.versions.GetResidency(manifest)
 	return schedulerclient.VersionState{
 		BusyCount: counts.Busy(), IdleCount: counts.Idle,
-		Cached: state == versions.StateCached, Loading: state == versions.StateLoading,
+		Cached: state == versions.StateOpen || state == versions.StateStored, Loading: state == versions.StateLoading,
 		StoredPermille: residency.StoredPermille, InstalledPermille: residency.InstalledPermille,
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host/builder"
@@ -47,8 +46,6 @@ const (
 	DefaultSlots = 256
 	// DefaultChunkSize is the default number of bytes that a data chunk covers.
 	DefaultChunkSize = 16 << 10
-	// DefaultCacheBytes is the default size of a host's chunk cache.
-	DefaultCacheBytes = cache.DefaultCapacityBytes
 
 	maintenanceInterval = 250 * time.Millisecond
 )
@@ -62,8 +59,10 @@ type Config struct {
 	DataDirectory string
 	// Slots limits the sandboxes that exist at once.
 	Slots int
-	// CacheBytes limits the chunks on disk.
+	// CacheBytes limits the chunks on disk. Zero sizes the cache from the disk.
 	CacheBytes int64
+	// StoreAheadMbit limits the rate at which the host fetches versions that have no demand.
+	StoreAheadMbit int64
 	// ChunkSize applies to the versions that this host builds. A larger size moves more bytes per fault,
 	// but needs fewer requests for sequential reads and fills; see journal/fault-path.md.
 	ChunkSize int
@@ -109,7 +108,6 @@ type Host struct {
 // New mounts the image file system and registers the Host service. The caller must call Run, which
 // releases everything when it returns.
 func New(config Config) (*Host, error) {
-	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Slots = cmp.Or(config.Slots, DefaultSlots)
 	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -132,7 +130,7 @@ func New(config Config) (*Host, error) {
 	stageSeconds := newStageHistogram(config.Metrics)
 	h.versions = versions.New(versions.Config{
 		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, FetchSample: h.fetchSample,
-		Directory: filepath.Join(config.DataDirectory, "residency"), CacheBytes: config.CacheBytes, DisableFill: config.DisableFill,
+		Disk: h.swarm.Cache(), DisableFill: config.DisableFill,
 		Processors: h.processors, OnChange: h.sessions.MarkChanged, OnCongestionChange: h.sessions.MarkLoadChanged,
 		StageSeconds: stageSeconds, Logger: config.Logger,
 	})
@@ -168,7 +166,8 @@ func (h *Host) openMachineResources() (err error) {
 	}
 	h.swarm, err = swarm.New(swarm.Config{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
-		CacheBytes: config.CacheBytes, Logger: config.Logger, Metrics: config.Metrics,
+		CacheBytes: config.CacheBytes, StoreAheadBitsPerSecond: config.StoreAheadMbit * 1e6, MeasureUtilization: h.measureUtilization,
+		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return err
@@ -235,6 +234,14 @@ func (h *Host) DropCaches(context.Context) error {
 	return h.swarm.DropCache()
 }
 
+// measureUtilization is zero on a host without work, whose fills leave it to the kernel to share the processors with other programs.
+func (h *Host) measureUtilization() float64 {
+	if utilization := h.versions.MeasureUtilization(); h.slots.GetCounts().Busy() > 0 {
+		return utilization
+	}
+	return 0
+}
+
 func (h *Host) getLease() (epoch uint64, isValid bool) {
 	state := h.lease.State()
 	return state.Epoch, state.Valid
@@ -267,7 +274,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.versions.SampleCPU(now)
 		h.updateMemoryBudget()
 		h.relieveMemoryPressure()
-		isExhausted, evictedBytes := !h.canRestore(), h.swarm.GetEvictedOwnedBytes()
+		isExhausted, evictedBytes := !h.canRestore(), h.swarm.Cache().GetEvictedOwnedBytes()
 		if isExhausted != wasExhausted || evictedBytes != reportedEvictedBytes {
 			wasExhausted, reportedEvictedBytes = isExhausted, evictedBytes
 			h.sessions.MarkLoadChanged()

@@ -15,6 +15,9 @@ import (
 	"github.com/burst-runtime/burst/api"
 )
 
+// defaultCacheBytes replaces a node's own default, half of the disk, because the hosts share one.
+const defaultCacheBytes = 1 << 30
+
 // Defaults that survive the loss of any one node.
 const (
 	DefaultHosts      = 4
@@ -141,9 +144,7 @@ func (o Options) formatFlags() []string {
 	if o.Slots != 0 {
 		flags = append(flags, "--slots", strconv.Itoa(o.Slots))
 	}
-	if o.CacheBytes != 0 {
-		flags = append(flags, "--cache-size", strconv.FormatInt(o.CacheBytes, 10))
-	}
+	flags = append(flags, "--cache-size", strconv.FormatInt(cmp.Or(o.CacheBytes, defaultCacheBytes), 10))
 	if o.LinkMbit != 0 {
 		flags = append(flags, "--link-mbit", strconv.Itoa(o.LinkMbit))
 	}

@@ -54,12 +54,13 @@ type Config struct {
 	TrustDisk        bool
 
 	// Hosts.
-	Slots       int
-	CacheBytes  int64
-	ChunkSize   int
-	DisableFill bool
-	Cell        string
-	UseCgroups  bool
+	Slots          int
+	CacheBytes     int64
+	StoreAheadMbit int64
+	ChunkSize      int
+	DisableFill    bool
+	Cell           string
+	UseCgroups     bool
 	// InstanceID must differ for every start of a process.
 	InstanceID string
 }
@@ -80,6 +81,8 @@ func (c Config) validate() error {
 		return errors.New("--name must not be empty")
 	case strings.Contains(c.AdvertiseHost, ":") && net.ParseIP(c.AdvertiseHost) == nil:
 		return fmt.Errorf("--advertise %q must be a host name or IP address without a port", c.AdvertiseHost)
+	case c.StoreAheadMbit < 0:
+		return fmt.Errorf("--store-ahead-mbit %d must not be negative", c.StoreAheadMbit)
 	case c.LinkMbit < 0 || c.Slots < 0:
 		return fmt.Errorf("--link-mbit %d and --slots %d must not be negative", c.LinkMbit, c.Slots)
 	case min(c.Nice, c.HostNice) < -20 || max(c.Nice, c.HostNice) > 19:

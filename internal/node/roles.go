@@ -117,7 +117,7 @@ func (n *node) addGateway() error {
 func (n *node) addHost() error {
 	service, err := host.New(host.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, DataDirectory: n.config.DataDirectory,
-		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, ChunkSize: n.config.ChunkSize,
+		Slots: n.config.Slots, CacheBytes: n.config.CacheBytes, StoreAheadMbit: n.config.StoreAheadMbit, ChunkSize: n.config.ChunkSize,
 		DisableFill: n.config.DisableFill, OwnsProcess: len(n.config.Roles) == 1, Cell: n.config.Cell,
 		HTTPURL: n.httpURL, InstanceID: n.config.InstanceID, UseCgroups: n.config.UseCgroups, Logger: n.logger, Metrics: n.metrics,
 	})

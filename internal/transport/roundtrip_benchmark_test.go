@@ -13,21 +13,9 @@ import (
 
 var chunkReply = &wire.ChunkReply{Stored: make([]byte, 5000)}
 
-type replyingServer struct{ wire.UnimplementedSwarmServer }
-
-func (replyingServer) Exchange(stream wire.Swarm_ExchangeServer) (err error) {
-	for err == nil {
-		if _, err = stream.Recv(); err == nil {
-			err = stream.Send(chunkReply)
-		}
-	}
-	return err
-}
-
 // BenchmarkExchange compares the ways to send a small request and receive a chunk.
 func BenchmarkExchange(b *testing.B) {
 	server, client := transporttest.NewEndpoint(b, "server"), transporttest.NewEndpoint(b, "client")
-	wire.RegisterSwarmServer(server, replyingServer{})
 	server.RegisterFrames("reply", func(conn *transport.FrameConn) {
 		for {
 			if _, err := conn.Receive(&wire.ChunkRequests{}); err != nil || conn.Send(chunkReply) != nil {
@@ -50,11 +38,6 @@ func BenchmarkExchange(b *testing.B) {
 		context.AfterFunc(b.Context(), conn.Close)
 		return func() error { return conn.Send(request) }, func() error { _, err := conn.Receive(&wire.ChunkReply{}); return err }
 	}
-	b.Run("grpc", func(b *testing.B) {
-		stream, err := wire.NewSwarmClient(client.Conn(server.Address(), transport.ClassFault)).Exchange(b.Context())
-		require.NoError(b, err)
-		run(b, func() error { return stream.Send(request) }, func() error { _, err := stream.Recv(); return err })
-	})
 	b.Run("frames read by the caller", func(b *testing.B) {
 		send, receive := dial(b)
 		run(b, send, receive)

@@ -34,8 +34,6 @@ const (
 	ChunkStatus_CHUNK_STATUS_SEARCH ChunkStatus = 4
 	// The server failed to find out whether it has the chunk.
 	ChunkStatus_CHUNK_STATUS_UNAVAILABLE ChunkStatus = 5
-	// gRPC only: the answer to a probe.
-	ChunkStatus_CHUNK_STATUS_ALIVE ChunkStatus = 6
 )
 
 // Enum value maps for ChunkStatus.
@@ -47,7 +45,6 @@ var (
 		3: "CHUNK_STATUS_REDIRECT",
 		4: "CHUNK_STATUS_SEARCH",
 		5: "CHUNK_STATUS_UNAVAILABLE",
-		6: "CHUNK_STATUS_ALIVE",
 	}
 	ChunkStatus_value = map[string]int32{
 		"CHUNK_STATUS_UNSPECIFIED": 0,
@@ -56,7 +53,6 @@ var (
 		"CHUNK_STATUS_REDIRECT":    3,
 		"CHUNK_STATUS_SEARCH":      4,
 		"CHUNK_STATUS_UNAVAILABLE": 5,
-		"CHUNK_STATUS_ALIVE":       6,
 	}
 )
 
@@ -87,18 +83,15 @@ func (ChunkStatus) EnumDescriptor() ([]byte, []int) {
 	return file_delivery_proto_rawDescGZIP(), []int{0}
 }
 
+// ChunkRequests is one frame from a reader to a host or a store. Replies come in any order.
 type ChunkRequests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's address, in the first message of a stream.
 	Reader   string          `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
 	Requests []*ChunkRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
-	// gRPC only: requested chunks that a fault now waits for.
-	PromotedHashes []byte `protobuf:"bytes,3,opt,name=promoted_hashes,json=promotedHashes,proto3" json:"promoted_hashes,omitempty"`
 	// Requested chunks that are no longer needed.
 	CancelledHashes []byte `protobuf:"bytes,4,opt,name=cancelled_hashes,json=cancelledHashes,proto3" json:"cancelled_hashes,omitempty"`
-	// gRPC only: additional bytes of bulk chunks that the server may send.
-	BulkCredit int64 `protobuf:"varint,5,opt,name=bulk_credit,json=bulkCredit,proto3" json:"bulk_credit,omitempty"`
-	// Asks for an immediate reply with CHUNK_STATUS_ALIVE.
+	// Asks for an immediate frame without replies.
 	Probe         bool `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,25 +141,11 @@ func (x *ChunkRequests) GetRequests() []*ChunkRequest {
 	return nil
 }
 
-func (x *ChunkRequests) GetPromotedHashes() []byte {
-	if x != nil {
-		return x.PromotedHashes
-	}
-	return nil
-}
-
 func (x *ChunkRequests) GetCancelledHashes() []byte {
 	if x != nil {
 		return x.CancelledHashes
 	}
 	return nil
-}
-
-func (x *ChunkRequests) GetBulkCredit() int64 {
-	if x != nil {
-		return x.BulkCredit
-	}
-	return 0
 }
 
 func (x *ChunkRequests) GetProbe() bool {
@@ -355,13 +334,11 @@ func (x *ReaderReport) GetSearched() bool {
 }
 
 type ChunkReply struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status ChunkStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ChunkStatus" json:"status,omitempty"`
-	Hash   []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Stored []byte                 `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
-	// gRPC only: the reply consumed bulk credit.
-	Bulk          bool     `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	Holders       []string `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        ChunkStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ChunkStatus" json:"status,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Stored        []byte                 `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
+	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,13 +394,6 @@ func (x *ChunkReply) GetStored() []byte {
 	return nil
 }
 
-func (x *ChunkReply) GetBulk() bool {
-	if x != nil {
-		return x.Bulk
-	}
-	return false
-}
-
 func (x *ChunkReply) GetHolders() []string {
 	if x != nil {
 		return x.Holders
@@ -438,7 +408,9 @@ type ChunkReplies struct {
 	// Asks for a frame in return, even an empty one.
 	NeedsAcknowledgement bool `protobuf:"varint,2,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// All replies are to fill requests.
-	Fill          bool `protobuf:"varint,3,opt,name=fill,proto3" json:"fill,omitempty"`
+	Fill bool `protobuf:"varint,3,opt,name=fill,proto3" json:"fill,omitempty"`
+	// With fill: the share of the server's processors that is in use, if it has work of its own.
+	Utilization   float32 `protobuf:"fixed32,4,opt,name=utilization,proto3" json:"utilization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +464,13 @@ func (x *ChunkReplies) GetFill() bool {
 		return x.Fill
 	}
 	return false
+}
+
+func (x *ChunkReplies) GetUtilization() float32 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
 }
 
 type ChunkClaim struct {
@@ -963,15 +942,12 @@ var File_delivery_proto protoreflect.FileDescriptor
 
 const file_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x0edelivery.proto\x12\bburst.v1\x1a\fcommon.proto\"\xe6\x01\n" +
+	"\x0edelivery.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa8\x01\n" +
 	"\rChunkRequests\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\tR\x06reader\x122\n" +
-	"\brequests\x18\x02 \x03(\v2\x16.burst.v1.ChunkRequestR\brequests\x12'\n" +
-	"\x0fpromoted_hashes\x18\x03 \x01(\fR\x0epromotedHashes\x12)\n" +
-	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x1f\n" +
-	"\vbulk_credit\x18\x05 \x01(\x03R\n" +
-	"bulkCredit\x12\x14\n" +
-	"\x05probe\x18\x06 \x01(\bR\x05probe\"\xc6\x01\n" +
+	"\brequests\x18\x02 \x03(\v2\x16.burst.v1.ChunkRequestR\brequests\x12)\n" +
+	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x14\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xc6\x01\n" +
 	"\fChunkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
@@ -986,18 +962,18 @@ const file_delivery_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\x12\x14\n" +
 	"\x05hedge\x18\x06 \x01(\bR\x05hedge\x12\x1a\n" +
-	"\bsearched\x18\x04 \x01(\bR\bsearchedJ\x04\b\x05\x10\x06\"\x95\x01\n" +
+	"\bsearched\x18\x04 \x01(\bR\bsearchedJ\x04\b\x05\x10\x06\"\x87\x01\n" +
 	"\n" +
 	"ChunkReply\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.burst.v1.ChunkStatusR\x06status\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
-	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\x87\x01\n" +
+	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x18\n" +
+	"\aholders\x18\x05 \x03(\tR\aholdersJ\x04\b\x04\x10\x05\"\xa9\x01\n" +
 	"\fChunkReplies\x12.\n" +
 	"\areplies\x18\x01 \x03(\v2\x14.burst.v1.ChunkReplyR\areplies\x123\n" +
 	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\x12\x12\n" +
-	"\x04fill\x18\x03 \x01(\bR\x04fill\"\xb4\x01\n" +
+	"\x04fill\x18\x03 \x01(\bR\x04fill\x12 \n" +
+	"\vutilization\x18\x04 \x01(\x02R\vutilization\"\xb4\x01\n" +
 	"\n" +
 	"ChunkClaim\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
@@ -1036,19 +1012,15 @@ const file_delivery_proto_rawDesc = "" +
 	"\x18synchronized_generations\x18\x03 \x03(\v2>.burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntryR\x17synchronizedGenerations\x1aJ\n" +
 	"\x1cSynchronizedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xa9\x01\n" +
 	"\vChunkStatus\x12\x1c\n" +
 	"\x18CHUNK_STATUS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHUNK_STATUS_OK\x10\x01\x12\x15\n" +
 	"\x11CHUNK_STATUS_MISS\x10\x02\x12\x19\n" +
 	"\x15CHUNK_STATUS_REDIRECT\x10\x03\x12\x17\n" +
 	"\x13CHUNK_STATUS_SEARCH\x10\x04\x12\x1c\n" +
-	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x05\x12\x16\n" +
-	"\x12CHUNK_STATUS_ALIVE\x10\x062F\n" +
-	"\x05Swarm\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x012\xa5\x04\n" +
-	"\x06Origin\x12=\n" +
-	"\bExchange\x12\x17.burst.v1.ChunkRequests\x1a\x14.burst.v1.ChunkReply(\x010\x01\x12;\n" +
+	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\xe6\x03\n" +
+	"\x06Origin\x12;\n" +
 	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
 	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x121\n" +
 	"\x06Upload\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty(\x01\x12?\n" +
@@ -1099,28 +1071,24 @@ var file_delivery_proto_depIdxs = []int32{
 	7,  // 5: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
 	11, // 6: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
 	14, // 7: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	1,  // 8: burst.v1.Swarm.Exchange:input_type -> burst.v1.ChunkRequests
-	1,  // 9: burst.v1.Origin.Exchange:input_type -> burst.v1.ChunkRequests
-	6,  // 10: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
-	8,  // 11: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
-	10, // 12: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
-	9,  // 13: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	10, // 14: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
-	8,  // 15: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
-	12, // 16: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	15, // 17: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	4,  // 18: burst.v1.Swarm.Exchange:output_type -> burst.v1.ChunkReply
-	4,  // 19: burst.v1.Origin.Exchange:output_type -> burst.v1.ChunkReply
-	7,  // 20: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	8,  // 21: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	15, // 22: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	8,  // 23: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	15, // 24: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	10, // 25: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	12, // 26: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	13, // 27: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
+	6,  // 8: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
+	8,  // 9: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
+	10, // 10: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	9,  // 11: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
+	10, // 12: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	8,  // 13: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
+	12, // 14: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	15, // 15: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	7,  // 16: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	8,  // 17: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	15, // 18: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	8,  // 19: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	15, // 20: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	10, // 21: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	12, // 22: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	13, // 23: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1140,7 +1108,7 @@ func file_delivery_proto_init() {
 			NumEnums:      1,
 			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_delivery_proto_goTypes,
 		DependencyIndexes: file_delivery_proto_depIdxs,

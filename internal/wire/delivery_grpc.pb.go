@@ -19,111 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Swarm_Exchange_FullMethodName = "/burst.v1.Swarm/Exchange"
-)
-
-// SwarmClient is the client API for Swarm service.
-//
-// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
-//
-// Swarm serves chunks from one host to another.
-type SwarmClient interface {
-	// Exchange is a long-lived stream of requests and replies. Replies come in any order. It serves nodes of
-	// cluster version 1; others send ChunkRequests and ChunkReplies as frames.
-	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error)
-}
-
-type swarmClient struct {
-	cc grpc.ClientConnInterface
-}
-
-func NewSwarmClient(cc grpc.ClientConnInterface) SwarmClient {
-	return &swarmClient{cc}
-}
-
-func (c *swarmClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Swarm_ServiceDesc.Streams[0], Swarm_Exchange_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ChunkRequests, ChunkReply]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Swarm_ExchangeClient = grpc.BidiStreamingClient[ChunkRequests, ChunkReply]
-
-// SwarmServer is the server API for Swarm service.
-// All implementations must embed UnimplementedSwarmServer
-// for forward compatibility.
-//
-// Swarm serves chunks from one host to another.
-type SwarmServer interface {
-	// Exchange is a long-lived stream of requests and replies. Replies come in any order. It serves nodes of
-	// cluster version 1; others send ChunkRequests and ChunkReplies as frames.
-	Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error
-	mustEmbedUnimplementedSwarmServer()
-}
-
-// UnimplementedSwarmServer must be embedded to have
-// forward compatible implementations.
-//
-// NOTE: this should be embedded by value instead of pointer to avoid a nil
-// pointer dereference when methods are called.
-type UnimplementedSwarmServer struct{}
-
-func (UnimplementedSwarmServer) Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error {
-	return status.Error(codes.Unimplemented, "method Exchange not implemented")
-}
-func (UnimplementedSwarmServer) mustEmbedUnimplementedSwarmServer() {}
-func (UnimplementedSwarmServer) testEmbeddedByValue()               {}
-
-// UnsafeSwarmServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to SwarmServer will
-// result in compilation errors.
-type UnsafeSwarmServer interface {
-	mustEmbedUnimplementedSwarmServer()
-}
-
-func RegisterSwarmServer(s grpc.ServiceRegistrar, srv SwarmServer) {
-	// If the following call panics, it indicates UnimplementedSwarmServer was
-	// embedded by pointer and is nil.  This will cause panics if an
-	// unimplemented method is ever invoked, so we test this at initialization
-	// time to prevent it from happening at runtime later due to I/O.
-	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
-		t.testEmbeddedByValue()
-	}
-	s.RegisterService(&Swarm_ServiceDesc, srv)
-}
-
-func _Swarm_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(SwarmServer).Exchange(&grpc.GenericServerStream[ChunkRequests, ChunkReply]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Swarm_ExchangeServer = grpc.BidiStreamingServer[ChunkRequests, ChunkReply]
-
-// Swarm_ServiceDesc is the grpc.ServiceDesc for Swarm service.
-// It's only intended for direct use with grpc.RegisterService,
-// and not to be introspected or modified (even as a copy)
-var Swarm_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "burst.v1.Swarm",
-	HandlerType: (*SwarmServer)(nil),
-	Methods:     []grpc.MethodDesc{},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Exchange",
-			Handler:       _Swarm_Exchange_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
-	Metadata: "delivery.proto",
-}
-
-const (
-	Origin_Exchange_FullMethodName             = "/burst.v1.Origin/Exchange"
 	Origin_DecideClaim_FullMethodName          = "/burst.v1.Origin/DecideClaim"
 	Origin_Retain_FullMethodName               = "/burst.v1.Origin/Retain"
 	Origin_Upload_FullMethodName               = "/burst.v1.Origin/Upload"
@@ -140,8 +35,6 @@ const (
 //
 // Origin is served by every store. Hash lists are concatenated 32-byte hashes.
 type OriginClient interface {
-	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
-	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error)
 	// DecideClaim applies this store's read budget to a request that reached another store.
 	DecideClaim(ctx context.Context, in *ChunkClaim, opts ...grpc.CallOption) (*ClaimVerdict, error)
 	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
@@ -169,19 +62,6 @@ func NewOriginClient(cc grpc.ClientConnInterface) OriginClient {
 	return &originClient{cc}
 }
 
-func (c *originClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ChunkRequests, ChunkReply], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Origin_ServiceDesc.Streams[0], Origin_Exchange_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ChunkRequests, ChunkReply]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Origin_ExchangeClient = grpc.BidiStreamingClient[ChunkRequests, ChunkReply]
-
 func (c *originClient) DecideClaim(ctx context.Context, in *ChunkClaim, opts ...grpc.CallOption) (*ClaimVerdict, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClaimVerdict)
@@ -204,7 +84,7 @@ func (c *originClient) Retain(ctx context.Context, in *HashList, opts ...grpc.Ca
 
 func (c *originClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ChunkBatch, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Origin_ServiceDesc.Streams[1], Origin_Upload_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Origin_ServiceDesc.Streams[0], Origin_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -271,8 +151,6 @@ func (c *originClient) GetReplicationStatus(ctx context.Context, in *Empty, opts
 //
 // Origin is served by every store. Hash lists are concatenated 32-byte hashes.
 type OriginServer interface {
-	// Exchange is the same protocol as Swarm.Exchange, subject to the read budget.
-	Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error
 	// DecideClaim applies this store's read budget to a request that reached another store.
 	DecideClaim(context.Context, *ChunkClaim) (*ClaimVerdict, error)
 	// Retain returns the chunks that are not durable on a majority of their replicas, and restarts the
@@ -300,9 +178,6 @@ type OriginServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOriginServer struct{}
 
-func (UnimplementedOriginServer) Exchange(grpc.BidiStreamingServer[ChunkRequests, ChunkReply]) error {
-	return status.Error(codes.Unimplemented, "method Exchange not implemented")
-}
 func (UnimplementedOriginServer) DecideClaim(context.Context, *ChunkClaim) (*ClaimVerdict, error) {
 	return nil, status.Error(codes.Unimplemented, "method DecideClaim not implemented")
 }
@@ -347,13 +222,6 @@ func RegisterOriginServer(s grpc.ServiceRegistrar, srv OriginServer) {
 	}
 	s.RegisterService(&Origin_ServiceDesc, srv)
 }
-
-func _Origin_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(OriginServer).Exchange(&grpc.GenericServerStream[ChunkRequests, ChunkReply]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Origin_ExchangeServer = grpc.BidiStreamingServer[ChunkRequests, ChunkReply]
 
 func _Origin_DecideClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChunkClaim)
@@ -525,12 +393,6 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Exchange",
-			Handler:       _Origin_Exchange_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "Upload",
 			Handler:       _Origin_Upload_Handler,

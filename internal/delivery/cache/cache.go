@@ -1,11 +1,8 @@
 // Package cache is a host's size-bounded chunk cache on disk.
 //
-// The chunks that the host owns are the fleet's copy and have their own chunk log, which is evicted only
-// while the other chunks have less than their reserve. Those follow S3-FIFO with one log for
-// each queue. A chunk enters the probation log. When its segment is evicted, it moves to the protected log
-// if it was read in the meantime, and is dropped otherwise. A scan of chunks that are used once therefore
-// cycles through probation and leaves the protected log alone. The protected log is first in, first out,
-// since second passes for older chunks would evict a version while it is being filled.
+// It has one chunk log for each Class, and evicts a segment at a time. The chunks of the versions that the
+// host is to keep are pinned, up to three quarters of the capacity. The rest of the space goes to the chunks
+// that the host relays and to those that it has read; one that was read again gets another pass through its log.
 //
 // Put never waits for the disk: chunks are served from a bounded queue until they are written. Bulk
 // readers call WaitForRoom, so only a failing disk or a flood of faults overflows the queue.
@@ -15,44 +12,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
 )
 
 const (
-	// DefaultCapacityBytes is the capacity of a cache whose configuration names none.
-	DefaultCapacityBytes = 1 << 30
-
 	// The capacity is divided into about targetSegmentCount segments, the unit of eviction.
 	targetSegmentCount = 32
 	maxSegmentBytes    = 16 << 20
-	// probationDivisor reserves a fifth of the unowned chunks' space for new ones.
-	probationDivisor = 5
-	// maxCredit is the most passes through the owned log that earlier reads can pay for.
-	maxCredit = 3
-	// ownedFlag is set beside the credit in the tag of a chunk that moves to the owned log on eviction.
-	ownedFlag = 1 << 8
-	// maxGhostCount bounds the list of chunks recently dropped from probation.
-	maxGhostCount = 1 << 15
+	// readShareDivisor reserves a third of the space outside the filled log for ClassRead.
+	readShareDivisor = 3
+
+	// A chunk's tag holds its credit, the number of further passes through its log that reads have paid for,
+	// and above that the last generation in which it was pinned.
+	creditBits = 2
+	maxCredit  = 1<<creditBits - 1
 )
 
 // Class is the reason for which a chunk is cached, and selects the log that it enters.
 type Class int
 
 const (
-	// ClassRead is a chunk that a reader on this host needed. It enters probation.
+	// ClassRead is a chunk that a reader on this host needed.
 	ClassRead Class = iota
-	// ClassFilled is part of a version that is fetched whole. It is protected, since the version may be
-	// larger than the probation log.
+	// ClassFilled is part of a version that is fetched whole.
 	ClassFilled
 	// ClassOwned is a chunk for which other hosts depend on this one.
 	ClassOwned
@@ -64,7 +58,9 @@ var logNames = [classCount]string{"probation", "protected", "owned"}
 
 // Config configures a Cache.
 type Config struct {
-	Directory     string
+	Directory string
+	// CapacityBytes defaults to half of the disk space that the cache could take, or to the size of the machine's
+	// memory if that is less, because the index takes about 2% of the cache's size in memory.
 	CapacityBytes int64
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
@@ -81,26 +77,25 @@ type Cache struct {
 
 	evictedOwnedBytes atomic.Uint64
 
-	// diskMu is held while the logs are modified, and guards reserve and ghosts. It is taken before the queue's mutex.
-	diskMu  sync.Mutex
-	reserve *reserve
-	// ghosts lists chunks recently dropped from probation. One that returns is protected at once.
-	ghosts *simplelru.LRU[chunk.Hash, struct{}]
+	// diskMu is held while the logs are modified, and guards pins. It is taken before the queue's mutex.
+	diskMu sync.Mutex
+	pins   pins
 }
 
 // Open opens the cache with the chunks of an earlier process, evicting any excess over the capacity.
-func Open(config Config) (*Cache, error) {
+func Open(config Config) (c *Cache, err error) {
 	if config.CapacityBytes <= 0 {
-		config.CapacityBytes = DefaultCapacityBytes
+		if config.CapacityBytes, err = measureDefaultCapacity(config.Directory); err != nil {
+			return nil, fmt.Errorf("size the cache: %w", err)
+		}
 	}
-	segmentBytes := min(config.CapacityBytes/targetSegmentCount, maxSegmentBytes)
-	c := &Cache{config: config, reserve: newReserve(), queue: newWriteQueue(int(min(segmentBytes, maxBatchBytes)))}
-	var err error
-	if c.ghosts, err = simplelru.NewLRU[chunk.Hash, struct{}](int(min(config.CapacityBytes/chunk.Size+1, maxGhostCount)), nil); err != nil {
-		return nil, err
+	segmentBytes, openLog := config.CapacityBytes/targetSegmentCount, chunklog.Open
+	if segmentBytes >= maxSegmentBytes {
+		segmentBytes, openLog = maxSegmentBytes, chunklog.OpenIndexed
 	}
+	c = &Cache{config: config, pins: pins{generation: 1, oldestGeneration: 1}, queue: newWriteQueue(int(min(segmentBytes, maxBatchBytes)))}
 	for class, name := range logNames {
-		if c.logs[class], err = chunklog.Open(filepath.Join(config.Directory, name), segmentBytes); err != nil {
+		if c.logs[class], err = openLog(filepath.Join(config.Directory, name), segmentBytes); err != nil {
 			return nil, errors.Join(err, c.close())
 		}
 	}
@@ -110,6 +105,25 @@ func Open(config Config) (*Cache, error) {
 	}
 	return c, nil
 }
+
+func measureDefaultCapacity(directory string) (int64, error) {
+	var disk unix.Statfs_t
+	var machine unix.Sysinfo_t
+	if err := errors.Join(os.MkdirAll(directory, 0o700), unix.Statfs(directory, &disk), unix.Sysinfo(&machine)); err != nil {
+		return 0, err
+	}
+	usableBytes := int64(disk.Bavail) * disk.Bsize
+	err := filepath.Walk(directory, func(_ string, file fs.FileInfo, err error) error {
+		if err == nil {
+			usableBytes += file.Size()
+		}
+		return err
+	})
+	return min(usableBytes/2, int64(machine.Totalram)*int64(machine.Unit)), err
+}
+
+// GetCapacityBytes returns the limit of SizeBytes.
+func (c *Cache) GetCapacityBytes() int64 { return c.config.CapacityBytes }
 
 // Run writes queued chunks until ctx ends, then closes the cache.
 func (c *Cache) Run(ctx context.Context) error {
@@ -162,7 +176,7 @@ func (c *Cache) GetBatch(hashes []chunk.Hash) [][]byte {
 	return stored
 }
 
-func addCredit(tag uint32) uint32 { return tag&ownedFlag | min(tag&^ownedFlag+1, maxCredit) }
+func addCredit(tag uint32) uint32 { return min(tag+1, tag|maxCredit) }
 
 func (c *Cache) read(buffer []byte, log *chunklog.Log, hash chunk.Hash) ([]byte, bool) {
 	stored, err := log.ReadInto(buffer, hash)
@@ -192,20 +206,12 @@ func (c *Cache) enqueue(queued queuedChunk) {
 	}
 }
 
-// MarkOwned makes a cached chunk ClassOwned, lets it outlast the owned chunks that have been neither read
-// nor marked since they were written, and reports whether the chunk is cached.
-func (c *Cache) MarkOwned(hash chunk.Hash) bool {
-	return c.queue.markOwned(hash) || slices.ContainsFunc(c.logs[:], func(log *chunklog.Log) bool {
-		return log.UpdateTag(hash, func(tag uint32) uint32 { return ownedFlag | max(tag&^ownedFlag, 1) })
-	})
-}
-
 // WaitForRoom returns when the write queue is short, or at once while the disk fails.
 func (c *Cache) WaitForRoom(ctx context.Context) error {
 	return c.queue.waitForRoom(ctx)
 }
 
-// SizeBytes returns the total size of the cache's files, which never exceeds the capacity.
+// SizeBytes returns the total size of the cache's segments, which never exceeds the capacity.
 func (c *Cache) SizeBytes() (total int64) {
 	for _, log := range c.logs {
 		total += log.SizeBytes()
@@ -213,7 +219,8 @@ func (c *Cache) SizeBytes() (total int64) {
 	return total
 }
 
-// GetEvictedOwnedBytes returns the total size of the owned chunks that were evicted.
+// GetEvictedOwnedBytes returns the total size of the owned chunks that were evicted, and of the chunks that
+// Pin had no room for.
 func (c *Cache) GetEvictedOwnedBytes() uint64 { return c.evictedOwnedBytes.Load() }
 
 // Clear discards every chunk.
@@ -221,8 +228,7 @@ func (c *Cache) Clear() error {
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
 	c.queue.clear()
-	c.ghosts.Purge()
-	c.reserve = newReserve()
+	c.pins.byteCount, c.pins.released = 0, nil
 	for _, log := range c.logs {
 		for _, segment := range log.ListSegments() {
 			if err := log.DeleteSegment(segment.ID); err != nil {

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
@@ -56,18 +58,24 @@ func countHits(t *testing.T, c *Cache, chunks chunktest.Set) (count int) {
 	return count
 }
 
-func TestScanEvictsNeitherReadNorOwnedChunks(t *testing.T) {
+func TestScanEvictsNeitherPinnedNorOwnedChunks(t *testing.T) {
 	c := openCache(t, t.TempDir(), testCapacity)
-	read, owned, unused := chunktest.GenerateSet(1, 64, testChunkSize), chunktest.GenerateSet(2, 64, testChunkSize), chunktest.GenerateSet(3, 64, testChunkSize)
-	putAndWrite(t, c, read, ClassRead)
+	pinned, owned, unused := chunktest.GenerateSet(1, 64, testChunkSize), chunktest.GenerateSet(2, 64, testChunkSize), chunktest.GenerateSet(3, 64, testChunkSize)
+	putAndWrite(t, c, pinned, ClassRead)
 	putAndWrite(t, c, owned, ClassOwned)
 	putAndWrite(t, c, unused, ClassRead)
-	require.Equal(t, 64, countHits(t, c, read))
+	pinAll(t, c, pinned)
 
 	putAndWrite(t, c, chunktest.GenerateSet(4, 10*testCapacity/testChunkSize, testChunkSize), ClassRead)
-	require.Equal(t, 64, countHits(t, c, read))
+	require.Equal(t, 64, countHits(t, c, pinned))
 	require.Equal(t, 64, countHits(t, c, owned))
 	require.Zero(t, countHits(t, c, unused))
+}
+
+func pinAll(t require.TestingT, c *Cache, chunks chunktest.Set) {
+	missing, err := c.Pin(chunks.Hashes)
+	require.NoError(t, err)
+	require.Empty(t, missing)
 }
 
 func TestChunksInUseOutlastAScanOfOwnedChunks(t *testing.T) {
@@ -80,40 +88,62 @@ func TestChunksInUseOutlastAScanOfOwnedChunks(t *testing.T) {
 	}
 }
 
-func TestFillsEvictNoOwnedChunkAndSurviveTheirArrival(t *testing.T) {
+// Each round redeploys one of two functions, and the cache holds only a few of its versions.
+func TestReleasedVersionsAreEvictedBeforeAnyOtherChunk(t *testing.T) {
 	directory := t.TempDir()
 	c := openCache(t, directory, testCapacity)
-	owned, marked := chunktest.GenerateSet(1, 96, testChunkSize), chunktest.GenerateSet(2, 16, testChunkSize)
+	owned, stable := chunktest.GenerateSet(1, 40, testChunkSize), chunktest.GenerateSet(2, 48, testChunkSize)
 	putAndWrite(t, c, owned, ClassOwned)
-	putAndWrite(t, c, marked, ClassRead)
-	for _, hash := range marked.Hashes {
-		require.True(t, c.MarkOwned(hash))
-	}
-	for round := range uint64(12) {
-		putAndWrite(t, c, chunktest.GenerateSet(100+round, 64, testChunkSize), ClassRead)
-		filled := chunktest.GenerateSet(10+round, 64, testChunkSize)
-		putAndWrite(t, c, filled, ClassFilled)
-		require.Equal(t, 64, countHits(t, c, filled), "round %d", round)
+	putAndWrite(t, c, stable, ClassFilled)
+	for round := range uint64(20) {
+		current := chunktest.GenerateSet(10+round, 48, testChunkSize)
+		c.UnpinAll()
+		putAndWrite(t, c, current, ClassFilled)
+		pinAll(t, c, current)
+		pinAll(t, c, stable)
+		c.ReleaseUnpinned()
 		if round == 8 {
 			require.NoError(t, c.close())
 			c = openCache(t, directory, testCapacity)
+			pinAll(t, c, current)
+			pinAll(t, c, stable)
+			c.ReleaseUnpinned()
 		}
 	}
-	require.Equal(t, 96+16, countHits(t, c, owned)+countHits(t, c, marked))
 	require.Zero(t, c.GetEvictedOwnedBytes())
+	require.Equal(t, 40, countHits(t, c, owned))
 }
 
-func TestOwnedChunksThatAreNeededAgainGetMoreSpace(t *testing.T) {
+func TestPinnedChunksSurviveAnyTraffic(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
 	c := openCache(t, t.TempDir(), testCapacity)
-	owned := chunktest.GenerateSet(1, 216, testChunkSize)
-	putAndWrite(t, c, owned, ClassOwned)
-	putAndWrite(t, c, chunktest.GenerateSet(2, 256, testChunkSize), ClassFilled)
-	require.NotZero(t, c.GetEvictedOwnedBytes())
-	for round := range uint64(3) {
-		putAndWrite(t, c, owned, ClassOwned)
-		putAndWrite(t, c, chunktest.GenerateSet(3+round, 256, testChunkSize), ClassFilled)
+	var pinned []chunk.Hash
+	for round := range uint64(300) {
+		chunks := chunktest.GenerateSet(round+1, 1+random.IntN(40), testChunkSize)
+		putAndWrite(t, c, chunks, Class(random.IntN(int(classCount))))
+		switch random.IntN(12) {
+		case 0:
+			c.UnpinAll()
+			pinned = nil
+		case 1, 2:
+			c.ReleaseUnpinned()
+		default:
+			if missing, err := c.Pin(chunks.Hashes); err == nil {
+				pinned = append(pinned, slices.DeleteFunc(chunks.Hashes, func(hash chunk.Hash) bool { return slices.Contains(missing, hash) })...)
+			}
+		}
+		require.False(t, slices.ContainsFunc(pinned, func(hash chunk.Hash) bool { return !c.Has(hash) }), "round %d", round)
+		require.LessOrEqual(t, int64(len(pinned)-1)*testChunkSize, c.GetPinCapacityBytes())
 	}
-	require.Equal(t, 216, countHits(t, c, owned))
+}
+
+func TestDefaultCapacityLeavesHalfOfTheDisk(t *testing.T) {
+	directory := t.TempDir()
+	var disk unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &disk))
+	capacity := openCache(t, directory, 0).GetCapacityBytes()
+	require.Positive(t, capacity)
+	require.LessOrEqual(t, capacity, int64(disk.Blocks)*disk.Bsize/2)
 }
 
 func TestEvictionOfOwnedChunksIsCounted(t *testing.T) {

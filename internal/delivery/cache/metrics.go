@@ -18,7 +18,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		Name: "burst_chunk_cache_capacity_bytes", Help: "Size limit of the chunk cache.",
 	}).Set(float64(cache.config.CapacityBytes))
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "burst_chunk_cache_evicted_owned_bytes_total", Help: "Bytes of chunks that this host owned and had to evict.",
+		Name: "burst_chunk_cache_evicted_owned_bytes_total", Help: "Bytes of chunks that this host owned and had to evict, or was to store and had no room for.",
 	}, func() float64 { return float64(cache.GetEvictedOwnedBytes()) })
 	return metrics{
 		evictedChunks: factory.NewCounter(prometheus.CounterOpts{

@@ -84,14 +84,16 @@ func (q *writeQueue) has(hash chunk.Hash) bool {
 	return q.chunks[hash] != nil
 }
 
-func (q *writeQueue) markOwned(hash chunk.Hash) bool {
+// updateTag is that of chunklog.Log. It finds nothing while the writer is stalled.
+func (q *writeQueue) updateTag(hash chunk.Hash, update func(tag uint32) uint32) (recordBytes int64, found bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	queued := q.chunks[hash]
-	if queued != nil {
-		queued.class = ClassOwned
+	if queued == nil || q.isStalled {
+		return 0, false
 	}
-	return queued != nil
+	queued.Tag = update(queued.Tag)
+	return int64(chunklog.RecordOverhead + len(queued.Stored)), true
 }
 
 // peekBatch returns copies of the oldest chunks, up to batchBytes but at least one.

@@ -68,12 +68,6 @@ func (c *Cache) writeBatch() (isEmpty bool, err error) {
 		if byteCount+recordBytes > c.config.CapacityBytes || c.isWritten(queued.Hash) {
 			continue
 		}
-		if queued.class == ClassOwned {
-			c.reserve.observeArrival(queued.Hash)
-		}
-		if c.ghosts.Remove(queued.Hash) {
-			queued.class = max(queued.class, ClassFilled)
-		}
 		entries[queued.class] = append(entries[queued.class], queued.Entry)
 		byteCount += recordBytes
 	}
@@ -103,51 +97,57 @@ func (c *Cache) evictFor(byteCount int64) error {
 	return nil
 }
 
-// selectVictim returns the class of the log to evict from.
-func (c *Cache) selectVictim() Class {
-	probationBytes, protectedBytes, ownedBytes := c.logs[ClassRead].SizeBytes(), c.logs[ClassFilled].SizeBytes(), c.logs[ClassOwned].SizeBytes()
-	switch unownedBytes := probationBytes + protectedBytes; {
-	case unownedBytes*c.reserve.getDivisor() < unownedBytes+ownedBytes:
-		return ClassOwned
-	case probationBytes*probationDivisor < unownedBytes:
-		return ClassFilled
-	default:
-		return ClassRead
+// selectVictim returns the oldest segment of the log that exceeds its share.
+func (c *Cache) selectVictim() (victim segmentName, found bool) {
+	readBytes, ownedBytes := c.logs[ClassRead].SizeBytes(), c.logs[ClassOwned].SizeBytes()
+	switch {
+	// Half of the space that cannot be pinned is for fills that are not pinned yet, and for partly released segments.
+	case c.logs[ClassFilled].SizeBytes() > (c.config.CapacityBytes+c.GetPinCapacityBytes())/2, readBytes+ownedBytes == 0:
+		victim.class = ClassFilled
+	case readBytes*readShareDivisor < readBytes+ownedBytes:
+		victim.class = ClassOwned
 	}
+	segments := c.logs[victim.class].ListSegments()
+	if len(segments) > 0 {
+		victim.id = segments[0].ID
+	}
+	return victim, len(segments) > 0
 }
 
-// evictSegment deletes the oldest segment of one log, and queues its chunks that have credit for another
-// pass. It requires diskMu.
+// evictSegment deletes one segment, and queues its chunks that are pinned or have credit. It requires diskMu.
 func (c *Cache) evictSegment() error {
-	class := c.selectVictim()
-	log := c.logs[class]
-	segments := log.ListSegments()
-	if len(segments) == 0 {
+	victim, found := c.selectVictim()
+	keptGeneration := c.pins.oldestGeneration
+	switch {
+	case len(c.pins.released) > 0:
+		victim, c.pins.released = c.pins.released[0], c.pins.released[1:]
+	case !found:
 		return nil
+	case victim.class == ClassFilled: // Two generations together may not fit.
+		keptGeneration = c.pins.generation
 	}
-	evictedBytes := segments[0].LiveBytes
-	for _, record := range log.ListRecords(segments[0].ID) {
-		credit, destination := record.Tag&^ownedFlag, ClassFilled
-		if class == ClassOwned || record.Tag&ownedFlag != 0 {
-			destination = ClassOwned
-		}
-		if credit > 0 && (class != ClassFilled || destination == ClassOwned) {
-			if stored, found := c.read(nil, log, record.Hash); found {
-				c.enqueue(queuedChunk{Entry: chunklog.Entry{Record: chunklog.Record{Hash: record.Hash, Tag: credit - 1}, Stored: stored}, class: destination})
-				evictedBytes -= int64(chunklog.RecordOverhead + len(stored))
+	log := c.logs[victim.class]
+	for _, record := range log.ListRecords(victim.id) {
+		destination, generation := victim.class, getGeneration(record.Tag)
+		switch {
+		case generation >= keptGeneration:
+			destination = ClassFilled
+		// Installing a version gives all of its chunks credit, which says nothing about their future.
+		case generation > 0, victim.class == ClassFilled:
+			c.metrics.evictedChunks.Inc()
+			continue
+		case record.Tag&maxCredit > 0:
+			record.Tag--
+		default:
+			c.metrics.evictedChunks.Inc()
+			if victim.class == ClassOwned {
+				c.evictedOwnedBytes.Add(uint64(record.SizeBytes))
 			}
 			continue
 		}
-		if class == ClassRead {
-			c.ghosts.Add(record.Hash, struct{}{})
+		if stored, found := c.read(nil, log, record.Hash); found {
+			c.enqueue(queuedChunk{Entry: chunklog.Entry{Record: record, Stored: stored}, class: destination})
 		}
-		if class == ClassOwned {
-			c.reserve.observeEviction(record.Hash)
-		}
-		c.metrics.evictedChunks.Inc()
 	}
-	if class == ClassOwned {
-		c.evictedOwnedBytes.Add(uint64(evictedBytes))
-	}
-	return log.DeleteSegment(segments[0].ID)
+	return log.DeleteSegment(victim.id)
 }

@@ -53,6 +53,8 @@ type location struct {
 type Record struct {
 	Hash chunk.Hash
 	Tag  uint32
+	// SizeBytes is set by ListRecords.
+	SizeBytes int64
 }
 
 // SegmentInfo describes a segment. LiveBytes excludes removed and superseded records.
@@ -191,8 +193,8 @@ func (l *Log) Has(hash chunk.Hash) bool {
 	return found
 }
 
-// UpdateTag replaces a chunk's tag by the result of update, and reports whether the chunk is present.
-func (l *Log) UpdateTag(hash chunk.Hash, update func(tag uint32) uint32) bool {
+// UpdateTag replaces a chunk's tag by the result of update, and returns the size of its record if it is present.
+func (l *Log) UpdateTag(hash chunk.Hash, update func(tag uint32) uint32) (recordBytes int64, found bool) {
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
 	position, found := l.index[hash]
@@ -200,7 +202,7 @@ func (l *Log) UpdateTag(hash chunk.Hash, update func(tag uint32) uint32) bool {
 		position.tag = update(position.tag)
 		l.index[hash] = position
 	}
-	return found
+	return RecordOverhead + int64(position.length), found
 }
 
 // Remove takes a chunk out of the index. Its space is reclaimed with its segment.
@@ -239,7 +241,7 @@ func (l *Log) ListRecords(segmentID uint64) []Record {
 	records := make([]Record, 0, len(listed.hashes))
 	for _, hash := range listed.hashes {
 		if position := l.index[hash]; position.segmentID == segmentID {
-			records = append(records, Record{Hash: hash, Tag: position.tag})
+			records = append(records, Record{Hash: hash, Tag: position.tag, SizeBytes: RecordOverhead + int64(position.length)})
 		}
 	}
 	return records

@@ -90,7 +90,7 @@ func TestDeleteSegmentKeepsCopiesElsewhere(t *testing.T) {
 	require.NoError(t, log.Sync())
 	oldest := log.ListSegments()[0]
 	require.Equal(t, oldest.SizeBytes/2, oldest.LiveBytes)
-	require.Equal(t, []chunklog.Record{{Hash: chunks.Hashes[1], Tag: 7}}, log.ListRecords(oldest.ID))
+	require.Equal(t, []chunklog.Record{{Hash: chunks.Hashes[1], Tag: 7, SizeBytes: chunklog.RecordOverhead + int64(len(chunks.Stored[1]))}}, log.ListRecords(oldest.ID))
 
 	require.NoError(t, log.DeleteSegment(oldest.ID))
 	require.True(t, log.Has(chunks.Hashes[0]))

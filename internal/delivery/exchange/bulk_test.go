@@ -69,7 +69,7 @@ func TestFillRepliesGoLastAndInTheirOwnMessage(t *testing.T) {
 func TestFaultOvertakesItsBulkRequest(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 1, 100)
 	requests := make(chan Request, 2)
-	server, _ := startService(t, func(handled []Request) { requests <- handled[0] })
+	server := startService(t, func(handled []Request) { requests <- handled[0] })
 	client, messages, _ := startClient(t)
 	peer := client.GetPeer(server.Address())
 	peer.Send(Query{Hash: chunks.Hashes[0], IsBulk: true})

@@ -8,8 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
@@ -20,17 +18,9 @@ import (
 
 const waitTimeout = 60 * time.Second
 
-type testService struct {
-	wire.UnimplementedSwarmServer
-	server Server
-}
-
-func (s *testService) Exchange(stream ServerStream) error { return s.server.ServeGRPC(stream) }
-
 // startServer serves the stored bytes of chunks under their hashes, and leaves other requests open.
 func startServer(t *testing.T, chunks chunktest.Set) *transport.Endpoint {
-	endpoint, _ := startService(t, serveChunks(chunks))
-	return endpoint
+	return startService(t, serveChunks(chunks))
 }
 
 func serveChunks(chunks chunktest.Set) func([]Request) {
@@ -53,51 +43,20 @@ func enqueueChunk(request Request, stored []byte) {
 	})
 }
 
-func startService(t *testing.T, handle func([]Request), options ...transporttest.Option) (*transport.Endpoint, *testService) {
-	endpoint, service := transporttest.NewEndpoint(t, "server", options...), &testService{server: Server{Handle: handle}}
-	service.server.Register(endpoint, HostService)
-	wire.RegisterSwarmServer(endpoint, service)
+func startService(t *testing.T, handle func([]Request)) *transport.Endpoint {
+	endpoint := transporttest.NewEndpoint(t, "server")
+	(&Server{Handle: handle}).Register(endpoint, HostService)
 	transporttest.Start(t, endpoint.Serve)
-	return endpoint, service
+	return endpoint
 }
 
-func openRawStream(t *testing.T, server *transport.Endpoint) wire.Swarm_ExchangeClient {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	t.Cleanup(cancel)
-	stream, err := wire.NewSwarmClient(transporttest.NewEndpoint(t, "reader").Conn(server.Address(), transport.ClassFault)).Exchange(ctx)
+func TestMalformedRequestEndsTheConnection(t *testing.T) {
+	server := startServer(t, chunktest.Set{})
+	conn, err := transporttest.NewEndpoint(t, "reader").DialFrames(t.Context(), server.Address(), HostService.GetLaneName(false))
 	require.NoError(t, err)
-	return stream
-}
-
-func TestBulkWaitsForCreditAndFaultsDoNot(t *testing.T) {
-	chunks := chunktest.GenerateSet(1, 5, 1000)
-	stream := openRawStream(t, startServer(t, chunks))
-	version := make([]byte, chunk.HashSize)
-	steps := []struct {
-		name          string
-		message       *wire.ChunkRequests
-		expectedIndex int
-	}{
-		{"credit for one chunk", &wire.ChunkRequests{
-			Requests: []*wire.ChunkRequest{{Version: version, Hashes: chunk.JoinHashes(chunks.Hashes[:4]), Bulk: true}}, BulkCredit: 1000,
-		}, 0},
-		{"fault", &wire.ChunkRequests{Requests: []*wire.ChunkRequest{{Version: version, Hashes: chunks.Hashes[4][:]}}}, 4},
-		{"promotion", &wire.ChunkRequests{PromotedHashes: chunks.Hashes[2][:]}, 2},
-		{"cancellation and more credit", &wire.ChunkRequests{CancelledHashes: chunks.Hashes[1][:], BulkCredit: 5000}, 3},
-	}
-	for _, step := range steps {
-		require.NoError(t, stream.Send(step.message))
-		reply, err := stream.Recv()
-		require.NoError(t, err)
-		require.Equal(t, chunks.Hashes[step.expectedIndex][:], reply.Hash, step.name)
-	}
-}
-
-func TestMalformedRequestEndsTheStream(t *testing.T) {
-	stream := openRawStream(t, startServer(t, chunktest.Set{}))
-	require.NoError(t, stream.Send(&wire.ChunkRequests{CancelledHashes: []byte("short")}))
-	_, err := stream.Recv()
-	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	require.NoError(t, conn.Send(&wire.ChunkRequests{CancelledHashes: []byte("short")}))
+	_, err = conn.Receive(&wire.ChunkReplies{})
+	require.Error(t, err)
 }
 
 // recorder is a Listener that queues the replies of each message.

@@ -1,9 +1,6 @@
 package exchange
 
 import (
-	"context"
-	"time"
-
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -11,36 +8,6 @@ import (
 
 // maxInlineCount is the most unanswered requests, 16 kB of hashes, with which a write still fits the socket's buffer.
 const maxInlineCount = 512
-
-// clientStream is the reader's end of one connection.
-type clientStream interface {
-	// send leaves it to receive to report a failure.
-	send(message *wire.ChunkRequests)
-	receive() (*wire.ChunkReplies, transport.RoundTrip, error)
-	// isWritable reports whether send would return at once for a small message.
-	isWritable() bool
-}
-
-type frameClientStream struct{ conn *transport.FrameConn }
-
-func openFrameStream(ctx context.Context, endpoint *transport.Endpoint, address, service string) (clientStream, error) {
-	conn, err := endpoint.DialFrames(ctx, address, service)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, conn.Close)
-	return frameClientStream{conn}, nil
-}
-
-func (s frameClientStream) send(message *wire.ChunkRequests) { _ = s.conn.Send(message) }
-
-func (s frameClientStream) isWritable() bool { return s.conn.IsWritable() }
-
-func (s frameClientStream) receive() (*wire.ChunkReplies, transport.RoundTrip, error) {
-	message := &wire.ChunkReplies{}
-	roundTrip, err := s.conn.Receive(message)
-	return message, roundTrip, err
-}
 
 type openQuery struct {
 	Query
@@ -53,7 +20,7 @@ type openQuery struct {
 type lane struct {
 	peer          *Peer
 	isBulk        bool
-	stream        clientStream // nil while connecting
+	conn          *transport.FrameConn // nil while connecting
 	queries       map[chunk.Hash]*openQuery
 	releasedCount int
 	// The next message consists of unsent and outbox.
@@ -72,7 +39,6 @@ func (l *lane) addLocked(query Query) {
 	if l.isBulk {
 		l.peer.client.window.enqueue(l.peer, opened)
 	} else {
-		l.peer.client.window.faultTime = time.Now()
 		l.releaseLocked(opened)
 	}
 }
@@ -115,7 +81,7 @@ func (l *lane) getOutboxLocked() *wire.ChunkRequests {
 	if l.outbox == nil {
 		l.outbox = &wire.ChunkRequests{}
 	}
-	if !l.hasWriter && l.stream != nil {
+	if !l.hasWriter && l.conn != nil {
 		l.hasWriter = true
 		l.peer.client.unflushed = append(l.peer.client.unflushed, l)
 	}
@@ -124,14 +90,14 @@ func (l *lane) getOutboxLocked() *wire.ChunkRequests {
 
 // canWriteInlineLocked reports whether the next message can be written without blocking.
 func (l *lane) canWriteInlineLocked() bool {
-	return l.peer.loadHealth() == Healthy && l.releasedCount <= maxInlineCount && l.stream != nil && l.stream.isWritable()
+	return l.peer.loadHealth() == Healthy && l.releasedCount <= maxInlineCount && l.conn != nil && l.conn.IsWritable()
 }
 
 func (l *lane) writeMessages() {
 	client := l.peer.client
 	client.mu.Lock()
 	defer client.mu.Unlock()
-	for l.outbox != nil && l.stream != nil {
+	for l.outbox != nil && l.conn != nil {
 		l.writeMessageLocked()
 	}
 	l.hasWriter = false
@@ -139,7 +105,7 @@ func (l *lane) writeMessages() {
 
 // writeMessageLocked releases the lock during the write.
 func (l *lane) writeMessageLocked() {
-	message, stream := l.outbox, l.stream
+	message, conn := l.outbox, l.conn
 	var group *wire.ChunkRequest
 	var groupOptions Query
 	for _, query := range l.unsent {
@@ -158,5 +124,5 @@ func (l *lane) writeMessageLocked() {
 	l.unsent, l.outbox = nil, nil
 	l.peer.client.mu.Unlock()
 	defer l.peer.client.mu.Lock()
-	stream.send(message)
+	_ = conn.Send(message) // Receive reports the failure.
 }

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -198,20 +197,19 @@ func (p *Peer) run(ctx context.Context) {
 // receiveReplies opens a lane's connection and returns when it fails.
 func (p *Peer) receiveReplies(ctx context.Context, from *lane) error {
 	config := p.client.config
-	stream, err := openFrameStream(ctx, config.Endpoint, p.address, config.Service.getLaneName(from.isBulk))
-	if errors.Is(err, transport.ErrNoFrames) {
-		stream, err = openGRPCStream(ctx, config.Endpoint.Conn(p.address, transport.ClassFault), config.Service)
-	}
+	conn, err := config.Endpoint.DialFrames(ctx, p.address, config.Service.GetLaneName(from.isBulk))
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(ctx, conn.Close)
 	p.client.mu.Lock()
-	from.stream = stream
+	from.conn = conn
 	outbox := from.getOutboxLocked()
 	outbox.Reader, outbox.Probe = config.Endpoint.Address(), true
 	p.client.flushAndUnlock()
 	for {
-		message, roundTrip, err := stream.receive()
+		message := &wire.ChunkReplies{}
+		roundTrip, err := conn.Receive(message)
 		if err != nil {
 			return err
 		}
@@ -252,6 +250,9 @@ func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip t
 		other = &p.fault
 		p.client.window.observeReplies(now, message.Replies, roundTrip)
 	}
+	if message.Fill {
+		p.client.config.Pacer.observeSender(float64(message.Utilization))
+	}
 	if message.NeedsAcknowledgement {
 		from.getOutboxLocked()
 	}
@@ -283,7 +284,7 @@ func (p *Peer) disconnect() (hadAnswered bool) {
 		replies = append(replies, &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, Hash: hash[:]})
 	}
 	for _, failed := range []*lane{&p.fault, &p.bulk} {
-		failed.stream, failed.unsent, failed.outbox = nil, nil, nil
+		failed.conn, failed.unsent, failed.outbox = nil, nil, nil
 	}
 	p.health.Store(int32(Disconnected))
 	hadAnswered = p.watchdog.hasAnswered

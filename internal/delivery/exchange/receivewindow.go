@@ -14,11 +14,6 @@ const (
 	minChunkBytes = 4 << 10
 	// chunkSizeMemory is the number of recent chunks whose mean size is expected of the next.
 	chunkSizeMemory = 64
-	// Until yieldDuration after a fault, fills use at most yieldingFillBytes of the window. On a host that is short
-	// of CPU, more only queues work ahead of the next fault, and much less prolongs the time in which faults
-	// are remote. journal/chunk-exchange.md has the measurements.
-	yieldDuration     = 100 * time.Millisecond
-	yieldingFillBytes = 640 << 10
 )
 
 // receiveWindow releases a client's bulk requests, a batch for one server at a time, as fast as the
@@ -30,8 +25,6 @@ const (
 type receiveWindow struct {
 	window
 	meanChunkBytes float64
-	// faultTime is when the last fault was sent.
-	faultTime time.Time
 	// flows take turns, and so do the servers of a flow.
 	flows  []*flow
 	leases []*receiveLease // oldest first
@@ -80,9 +73,9 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 		return lease.openCount == 0 || now.Sub(lease.startTime) >= leaseDuration
 	})
 	for len(w.flows) > 0 {
-		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.flowKey, now) })
+		index := slices.IndexFunc(w.flows, func(queued *flow) bool { return w.hasRoom(queued.flowKey) })
 		if index < 0 {
-			w.round.isLimiting = w.round.isLimiting || w.getLimitBytes(w.flows[0].flowKey, now) == w.limitBytes
+			w.round.isLimiting = true
 			return w.leases[0].startTime.Add(leaseDuration).Sub(now)
 		}
 		next := w.flows[index]
@@ -96,28 +89,21 @@ func (w *receiveWindow) releaseBatches(now time.Time) time.Duration {
 
 func (w *receiveWindow) estimateChunkBytes() int { return max(int(w.meanChunkBytes), minChunkBytes) }
 
-func (w *receiveWindow) getLimitBytes(key flowKey, now time.Time) int {
-	if key.isFill && now.Sub(w.faultTime) < yieldDuration {
-		return min(w.limitBytes, yieldingFillBytes)
-	}
-	return w.limitBytes
-}
-
-func (w *receiveWindow) hasRoom(key flowKey, now time.Time) bool {
+func (w *receiveWindow) hasRoom(key flowKey) bool {
 	openCount := 0
 	for _, lease := range w.leases {
 		if lease.level <= key.level && (key.isFill || !lease.isFill) {
 			openCount += lease.openCount
 		}
 	}
-	return openCount*w.estimateChunkBytes() < w.getLimitBytes(key, now)
+	return openCount*w.estimateChunkBytes() < w.limitBytes
 }
 
 func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
 	queue, lease := from.queues[peer], &receiveLease{startTime: now, flowKey: from.flowKey}
 	// A remainder of up to half a batch is not worth a message of its own.
-	count := computeBatchBytes(w.getLimitBytes(from.flowKey, now))/w.estimateChunkBytes() + 1
+	count := w.getBatchBytes()/w.estimateChunkBytes() + 1
 	if len(queue) <= count+count/2 {
 		count = len(queue)
 	}

@@ -11,22 +11,24 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Service names a kind of server, by its gRPC method.
+// Service names a kind of server.
 type Service string
 
 // The services.
 const (
-	HostService  Service = wire.Swarm_Exchange_FullMethodName
-	StoreService Service = wire.Origin_Exchange_FullMethodName
+	HostService  Service = "host-chunks"
+	StoreService Service = "store-chunks"
 )
 
-func (s Service) getLaneName(isBulk bool) string {
+// GetLaneName returns the frame service of the fault connection or the bulk connection.
+func (s Service) GetLaneName(isBulk bool) string {
 	if isBulk {
 		return string(s) + "/bulk"
 	}
@@ -44,9 +46,10 @@ type Server struct {
 	// HasFastLoads is set if load functions wait for nothing but the local disk. The goroutine that has read
 	// a fault then loads and sends its reply, while the reader's probes wait, and fill loads use runFillWork.
 	HasFastLoads bool
+	// Pacer, if set, tells the readers of fills how busy this node is.
+	Pacer *Pacer
 
-	endpoint *transport.Endpoint
-	window   sendWindow
+	window sendWindow
 }
 
 // Request is a reader's request for one chunk.
@@ -73,11 +76,11 @@ type loadBuffer [maxBatchBytes * 3 / 2]byte
 
 var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffer) }}
 
-// Register makes endpoint serve the framed connections of service. Its gRPC method must call ServeGRPC.
+// Register makes endpoint serve the connections of service.
 func (s *Server) Register(endpoint *transport.Endpoint, service Service) {
-	s.endpoint, s.window.window = endpoint, newWindow()
+	s.window.window = newWindow()
 	for _, isBulk := range []bool{false, true} {
-		endpoint.RegisterFrames(service.getLaneName(isBulk), func(conn *transport.FrameConn) { s.serveFrames(conn, isBulk) })
+		endpoint.RegisterFrames(service.GetLaneName(isBulk), func(conn *transport.FrameConn) { s.serveFrames(conn, isBulk) })
 	}
 }
 
@@ -125,7 +128,9 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		lease, batchBytes := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
-				message.Fill = !from.isUrgent.Load()
+				if message.Fill = !from.isUrgent.Load(); message.Fill && s.Pacer != nil {
+					message.Utilization = float32(s.Pacer.getUtilization(time.Now()))
+				}
 				message.Replies = from.loadReplies(buffer, batchBytes)
 			})
 		}

@@ -51,8 +51,7 @@ type serverConn struct {
 
 type pendingRequest struct {
 	Request
-	load      Load // nil unless the request is ready
-	isLoading bool
+	load Load // nil unless the request is ready
 }
 
 func (s *Server) newServerConn(isBulk bool) *serverConn {
@@ -156,18 +155,6 @@ func (s *serverConn) applyMessage(message *wire.ChunkRequests) ([]Request, error
 	return requests, nil
 }
 
-// withdrawRequest removes a request unless its reply is being loaded or has been sent.
-func (s *serverConn) withdrawRequest(hash chunk.Hash) (Request, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	pending := s.pending[hash]
-	if pending == nil || pending.isLoading {
-		return Request{}, false
-	}
-	delete(s.pending, hash)
-	return pending.Request, true
-}
-
 // startSendersLocked starts goroutines on demand, so that an idle connection has none but its receiver.
 func (s *serverConn) startSendersLocked() {
 	for !s.isHandling && s.senderCount < min(len(s.ready), max(s.server.LoadConcurrency, 1)) && s.isMessageDueLocked() {
@@ -226,11 +213,11 @@ func (s *serverConn) loadReplies(buffer []byte, byteLimit int) (replies []*wire.
 		if load == nil || s.pending[pending.Hash] != pending {
 			continue
 		}
-		pending.load, pending.isLoading = nil, true
+		pending.load = nil
 		s.mu.Unlock()
 		reply := load(s.ctx, buffer[min(byteCount, len(buffer)):])
 		s.mu.Lock()
-		if pending.isLoading = false; reply == nil {
+		if reply == nil {
 			continue
 		}
 		delete(s.pending, pending.Hash)

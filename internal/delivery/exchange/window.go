@@ -59,9 +59,7 @@ type round struct {
 
 func newWindow() window { return window{limitBytes: initialWindowBytes} }
 
-func computeBatchBytes(limitBytes int) int { return min(limitBytes/batchesPerWindow, maxBatchBytes) }
-
-func (w *window) getBatchBytes() int { return computeBatchBytes(w.limitBytes) }
+func (w *window) getBatchBytes() int { return min(w.limitBytes/batchesPerWindow, maxBatchBytes) }
 
 func (w *window) getLeaseDuration() time.Duration {
 	return max(leaseRoundCount*w.roundTrip, minLeaseDuration)

@@ -155,16 +155,3 @@ func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
 	require.Equal(t, []int{windowCount * 3 / 2, windowCount / 2}, release(now.Add(minLeaseDuration), fill, otherFill))
 }
-
-func TestFillYieldsAfterAFault(t *testing.T) {
-	client := NewClient(ClientConfig{Congestion: new(Congestion), Listener: make(recorder)})
-	client.window.limitBytes, client.window.roundTrip = maxWindowBytes, time.Hour // No lease expires.
-	fill := queueFlow(client, Query{IsFill: true}, 1000)
-	fill.Send(Query{Hash: chunk.Hash{31: 1}})
-	client.mu.Lock()
-	defer client.mu.Unlock()
-	client.window.releaseBatches(client.window.faultTime)
-	require.InDelta(t, yieldingFillBytes, fill.bulk.releasedCount*initialChunkBytes, yieldingFillBytes/2)
-	client.window.releaseBatches(client.window.faultTime.Add(yieldDuration))
-	require.GreaterOrEqual(t, fill.bulk.releasedCount*initialChunkBytes, maxWindowBytes)
-}

@@ -8,7 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// WalkChunks calls visit for every chunk of a version, including its manifest and working sets.
+// WalkChunks calls visit for every chunk of a version, first those of its manifest and working sets.
 // It may visit a chunk more than once. It reads the roots and the chunk table, but no data chunk.
 func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version, visit func(chunk.Hash)) error {
 	hash, err := chunk.HashFromBytes(version.GetManifest())
@@ -23,7 +23,7 @@ func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version,
 	if err != nil {
 		return err
 	}
-	hashes := slices.Concat([]chunk.Hash{hash}, root.TreeChunks, root.TableChunks, root.digestChunks, dataChunks)
+	hashes := slices.Concat([]chunk.Hash{hash}, root.TreeChunks, root.TableChunks, root.digestChunks)
 	for _, encoded := range version.GetWorkingSets() {
 		setHash, err := chunk.HashFromBytes(encoded)
 		if err != nil {
@@ -35,7 +35,7 @@ func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version,
 		}
 		hashes = slices.Concat(hashes, []chunk.Hash{setHash}, set.IndexChunks, set.PackChunks)
 	}
-	for _, hash := range hashes {
+	for _, hash := range append(hashes, dataChunks...) {
 		visit(hash)
 	}
 	return nil

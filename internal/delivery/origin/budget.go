@@ -87,8 +87,7 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	})
 	isEvicted := len(state.holders) == 0 && c.report.GetSearched() && now.Sub(state.lastReadTime) > evictionAge
 	decision := judgeClaim(state, c.report, isEvicted)
-	// An overtaken request may also carry a report, but not one that lists its own reader. Neither does
-	// the report of a host of cluster version 1, which a redirect would keep in a loop.
+	// An overtaken request may also carry a report, but not one that lists its own reader.
 	if isRepeat && decision > grantFirstRead && !c.report.Searched && !slices.Contains(c.report.LostHolders, c.reader) {
 		decision = searchHolders
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/chunklog"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
@@ -206,6 +207,22 @@ func TestAddedStoresTakeOverTheirShare(t *testing.T) {
 	}, origintest.WaitTimeout, 50*time.Millisecond)
 }
 
+// requestChunks returns the replies of store to a reader that asks no other store. The first hash names the version.
+func requestChunks(t *testing.T, cluster *origintest.Cluster, store *wire.Store, chunks chunktest.Set) (replies []*wire.ChunkReply) {
+	conn, err := cluster.Client.DialFrames(t.Context(), store.Address, exchange.StoreService.GetLaneName(false))
+	require.NoError(t, err)
+	defer conn.Close()
+	request := &wire.ChunkRequest{Version: chunks.Hashes[0][:], Hashes: chunk.JoinHashes(chunks.Hashes)}
+	require.NoError(t, conn.Send(&wire.ChunkRequests{Reader: "reader of " + store.Name, Requests: []*wire.ChunkRequest{request}}))
+	for len(replies) < len(chunks.Hashes) {
+		var message wire.ChunkReplies
+		_, err := conn.Receive(&message)
+		require.NoError(t, err)
+		replies = append(replies, message.Replies...)
+	}
+	return replies
+}
+
 func TestReadCountSurvivesStoreLoss(t *testing.T) {
 	t.Parallel()
 	cluster := origintest.StartCluster(t, origintest.Config{})
@@ -213,12 +230,7 @@ func TestReadCountSurvivesStoreLoss(t *testing.T) {
 	cluster.Upload(chunks)
 	cluster.WaitFullyReplicated()
 	version := chunks.Hashes[0]
-	stream, err := wire.NewOriginClient(cluster.Client.Conn(cluster.Nodes[0].Endpoint.Address(), transport.ClassFault)).Exchange(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&wire.ChunkRequests{Reader: "reader", Requests: []*wire.ChunkRequest{{Version: version[:], Hashes: version[:]}}}))
-	reply, err := stream.Recv()
-	require.NoError(t, err)
-	require.Equal(t, chunks.Stored[0], reply.Stored)
+	require.Equal(t, chunks.Stored[0], requestChunks(t, cluster, cluster.Stores()[0], chunks)[0].Stored)
 
 	require.Eventually(t, func() bool {
 		shared, err := origin.GetReadBytes(t.Context(), cluster.Client, storeList(cluster.Stores()[1:]), version)
@@ -255,14 +267,7 @@ func TestStoresShareOneReadBudget(t *testing.T) {
 	cluster.Upload(chunks)
 	cluster.WaitFullyReplicated()
 	for _, store := range cluster.Stores() {
-		stream, err := wire.NewOriginClient(cluster.Client.Conn(store.Address, transport.ClassFault)).Exchange(t.Context())
-		require.NoError(t, err)
-		request := &wire.ChunkRequest{Version: chunks.Hashes[0][:], Hashes: chunk.JoinHashes(chunks.Hashes)}
-		require.NoError(t, stream.Send(&wire.ChunkRequests{Reader: "reader of " + store.Name, Requests: []*wire.ChunkRequest{request}}))
-		for range chunks.Hashes {
-			_, err := stream.Recv()
-			require.NoError(t, err)
-		}
+		requestChunks(t, cluster, store, chunks)
 	}
 	require.Less(t, cluster.GetReadBytes(chunks.Hashes[0]), 2*chunks.StoredBytes)
 }

@@ -83,7 +83,7 @@ func (r *replica) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 
 // retainChunk restarts a chunk's grace period and reports whether it is present and valid.
 func (r *replica) retainChunk(hash chunk.Hash) bool {
-	if !r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() }) {
+	if _, found := r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() }); !found {
 		return false
 	}
 	if verifiedTime, found := r.verifiedTimes.Get(hash); found && time.Since(verifiedTime) < verificationLifetime {

@@ -45,10 +45,6 @@ func newServer(service *Service) *server {
 	}
 }
 
-func (s *server) Exchange(stream exchange.ServerStream) error {
-	return s.exchange.ServeGRPC(stream)
-}
-
 func (s *server) DecideClaim(_ context.Context, request *wire.ChunkClaim) (*wire.ClaimVerdict, error) {
 	hash, hashErr := chunk.HashFromBytes(request.Hash)
 	version, versionErr := chunk.HashFromBytes(request.Version)

@@ -202,7 +202,7 @@ func BenchmarkLoneSubscriber(b *testing.B) {
 func runFaults(b *testing.B, chunkBytes int, fail func(*testHost)) {
 	const readerCount, faultCount, faultInterval = 16, 50, 40 * time.Millisecond
 	f, deployed := startBenchmarkFleet(b, tree.DefaultShape, 2300*chunkBytes, chunkBytes)
-	f.runReads(f.hosts, deployed, retainAll)
+	f.fillOwners(deployed)
 	time.Sleep(4 * time.Second) // lets the congestion estimates decay
 	failedHost := f.findTopRoot(deployed.id)
 	failedPlan := failedHost.fetcher.getTopology().plan

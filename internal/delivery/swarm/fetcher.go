@@ -193,6 +193,19 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 	f.advanceLocked(current)
 }
 
+// getCacheClassLocked returns the class of a chunk that has arrived. The host keeps it as its owner also if
+// it stood in for the owner, or if the origin now names it as a holder.
+func (f *fetcher) getCacheClassLocked(current *fetch, isFromStore bool) cache.Class {
+	switch {
+	case isFromStore, current.level != tree.LocalLevel, f.getTopology().plan.GetStripe(current.hash).Owner == f.self:
+		return cache.ClassOwned
+	case current.isFill:
+		return cache.ClassFilled
+	default:
+		return cache.ClassRead
+	}
+}
+
 // HandleSilence implements exchange.Listener.
 func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 	f.metrics.silentPeers.Inc()

@@ -32,12 +32,14 @@ const (
 )
 
 type fleetConfig struct {
-	origin            origintest.Config
-	hostCount         int
-	cellSize          int // defaults to hostCount
-	cacheBytes        int64
-	linkBitsPerSecond int64
-	shape             tree.Shape
+	origin                  origintest.Config
+	hostCount               int
+	cellSize                int // defaults to hostCount
+	cacheBytes              int64
+	linkBitsPerSecond       int64
+	shape                   tree.Shape
+	storeAheadBitsPerSecond int64
+	measureUtilization      func() float64
 }
 
 // fleet is a set of hosts and stores in the test's process, on loopback.
@@ -89,6 +91,7 @@ func (f *fleet) startHost(host *testHost) {
 	var err error
 	host.Node, err = New(Config{
 		Endpoint: host.endpoint, Router: host.stores, Members: host.members, DataDirectory: host.directory, CacheBytes: f.config.cacheBytes,
+		StoreAheadBitsPerSecond: f.config.storeAheadBitsPerSecond, MeasureUtilization: f.config.measureUtilization,
 		Shape: f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry,
 	})
 	require.NoError(f.t, err)

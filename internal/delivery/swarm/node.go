@@ -25,7 +25,6 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -40,8 +39,12 @@ type Config struct {
 	Router        origin.StoreLister
 	Members       *membership.Watcher
 	DataDirectory string
-	// CacheBytes limits the disk cache. The default is cache.DefaultCapacityBytes.
+	// CacheBytes limits the disk cache. See cache.Config for the default.
 	CacheBytes int64
+	// StoreAheadBitsPerSecond limits StoreAhead. The default is DefaultStoreAheadMbit.
+	StoreAheadBitsPerSecond int64
+	// MeasureUtilization is the argument of exchange.NewPacer. Without it, fills do not yield to other work.
+	MeasureUtilization func() float64
 	// Shape defaults to tree.DefaultShape.
 	Shape   tree.Shape
 	Logger  *slog.Logger
@@ -54,11 +57,12 @@ type Node struct {
 	cache   *cache.Cache
 	fetcher *fetcher
 	metrics *metrics
+	fills   *fillSet
 	// subscriptionCount is the number of Subscribe calls so far.
 	subscriptionCount atomic.Uint64
 }
 
-// New opens the cache and registers the Swarm service.
+// New opens the cache and starts to serve other hosts from it.
 func New(config Config) (*Node, error) {
 	config.Shape = cmp.Or(config.Shape, tree.DefaultShape)
 	hashFailures := exchange.RegisterHashFailures(config.Metrics)
@@ -72,12 +76,13 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open chunk cache: %w", err)
 	}
-	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics)}
+	n := &Node{config: config, cache: chunkCache, metrics: newMetrics(config.Metrics), fills: newFillSet(config)}
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 	}
 	n.fetcher.setTopology(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
+	clientConfig.Pacer = n.fills.pacer
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
@@ -87,10 +92,8 @@ func New(config Config) (*Node, error) {
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}
-	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true}
+	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, Pacer: n.fills.pacer}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
-	wire.RegisterSwarmServer(config.Endpoint, service)
-	wire.RegisterRetentionServer(config.Endpoint, retentionServer{node: n})
 	return n, nil
 }
 
@@ -107,6 +110,9 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) HasChunk(hash chunk.Hash) bool {
 	return n.cache.Has(hash)
 }
+
+// Cache returns the host's disk cache.
+func (n *Node) Cache() *cache.Cache { return n.cache }
 
 // DropCache discards every cached chunk. To the origin that is an eviction like any other.
 func (n *Node) DropCache() error {

@@ -83,31 +83,12 @@ func TestDropCacheCostsOneMoreRead(t *testing.T) {
 	}
 }
 
-func retainAll(ctx context.Context, host *testHost, deployed version) error {
-	return host.Retain(ctx, deployed.id, deployed.Hashes)
-}
-
-func TestRetainFetchesEachChunkOnlyOnItsOwner(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 8})
-	deployed := f.deploy(1, 256, 4<<10)
-	f.runReads(f.hosts[:1], deployed, retainAll)
-	for _, host := range f.hosts {
-		for _, hash := range deployed.Hashes {
-			require.True(t, host.HasChunk(hash) || !host.isOwner(hash))
-		}
-	}
-	require.Less(t, len(slices.DeleteFunc(slices.Clone(deployed.Hashes), func(hash chunk.Hash) bool { return !f.hosts[0].HasChunk(hash) })), 128)
-}
-
-func TestRetainUsesTheBackupsOfADeadOwner(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 8})
-	deployed := f.deploy(1, 256, 4<<10)
-	f.hosts[7].stop()
-	f.runReads(f.hosts[:1], deployed, retainAll)
-	for _, hash := range deployed.Hashes {
-		require.True(t, slices.ContainsFunc(f.hosts[:7], func(host *testHost) bool { return host.HasChunk(hash) }))
-	}
-	require.Error(t, f.hosts[0].Retain(t.Context(), deployed.id, chunktest.GenerateSet(2, 1, 16).Hashes))
+// fillOwners has each host fetch the chunks that it owns.
+func (f *fleet) fillOwners(deployed version) {
+	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, share version) error {
+		share.Hashes = slices.DeleteFunc(slices.Clone(share.Hashes), func(hash chunk.Hash) bool { return !host.isOwner(hash) })
+		return discardAll(ctx, host, share)
+	})
 }
 
 func TestHostsWithConflictingViewsFinish(t *testing.T) {

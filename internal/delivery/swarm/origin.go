@@ -14,7 +14,7 @@ import (
 const (
 	// A search asks firstSearchWidth hosts at once, since each that has the chunk sends it, and four times as
 	// many in each further round.
-	firstSearchWidth = 6
+	firstSearchWidth = 2
 	// searchSilence is how long a host must be silent, discounted for congestion, before a search ends without it.
 	searchSilence = 200 * time.Millisecond
 	// searchLifetime is how long a search counts as evidence that no host has the chunk.
@@ -29,8 +29,24 @@ const (
 	lastStoreSilence = 2 * time.Second
 )
 
-// originPhase is the state of a fetch that has no parent left. It alternates between a store and the
-// hosts that the store redirects it to.
+// originPhase is the state of a fetch that has no parent left. advanceOriginLocked runs whenever the fetch has
+// no working source, and takes the first of these states that applies:
+//
+//	asking hosts    hostGroups is not empty. One group at a time is asked for its own copies.
+//	ending a search isSearching, and a searched host is silent but may still answer.
+//	backing off     notBefore is in the future.
+//	not found       every store has reported a miss. The fetch fails.
+//	asking a store  the best-ranked usable store gets a report of what the hosts have answered. It sends the
+//	                chunk, or its redirect or its demand for a search refills hostGroups.
+//	unreachable     no store is usable. The fetch backs off, and asks proxies; see partition.go.
+//
+// Invariants:
+//   - Only the stores decide whether the origin is read. A timeout here changes a report, never the budget.
+//   - A request stays open when the next source is asked, and the first verified chunk ends the fetch.
+//   - A host is asked at tree.OriginLevel, so it waits for no third host, and no cycle can form.
+//   - A holder is reported as lost only if it has said so, or has both stopped answering and left the cluster.
+//   - In every state a working request or the retry timer is pending, so the fetch ends within fetchTimeout
+//     of its last working source.
 type originPhase struct {
 	// holders are the hosts of the last redirect.
 	holders []string
@@ -187,7 +203,9 @@ func (f *fetcher) handleStoreReplyLocked(current *fetch, address string, reply *
 		if phase.holders == nil {
 			phase.hostGroups = [][]string{f.getTopology().plan.GetStripe(current.hash).Alternates}
 			// A holder that has left did not evict the chunk, and the hosts that it served probably have it.
-			if !slices.ContainsFunc(reply.Holders, f.getTopology().isMember) {
+			// So do those that this host served before it lost its copy, and a bulk request has the time to ask.
+			isOwnCopyLost := current.isBulk && slices.Contains(reply.Holders, f.self) && !current.isReadingOrigin()
+			if isOwnCopyLost || !slices.ContainsFunc(reply.Holders, f.getTopology().isMember) {
 				f.startSearchLocked(current)
 			}
 		}

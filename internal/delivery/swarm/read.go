@@ -70,6 +70,7 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 			}
 			if !fetchMode.isBulk {
 				n.metrics.faultSeconds.Observe(time.Since(startTime).Seconds())
+				n.fills.countFault(hash)
 			}
 			return arrived.stored, nil
 		case <-ctx.Done():
@@ -81,17 +82,13 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 // Subscribe fetches chunks in bulk. It requests them in the given order, a bounded number ahead of deliver,
 // and takes turns with other subscriptions. It calls deliver on the caller's goroutine, once for each index,
 // in the order of arrival. The bytes are verified and must not be modified. A slow deliver does not delay
-// forwarding to other hosts, and a nil one fetches only into the cache, behind all other reads.
+// forwarding to other hosts.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
-	return n.subscribe(ctx, version, hashes, deliver == nil, deliver)
-}
-
-func (n *Node) subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, isFill bool, deliver func(index int, stored []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &subscription{
 		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
-		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), isFill: isFill, flow: n.subscriptionCount.Add(1)},
+		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), flow: n.subscriptionCount.Add(1)},
 	}
 	for current.nextIndex < len(hashes) || current.pendingCount > 0 {
 		step := current.receiveChunk
@@ -139,13 +136,10 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	}
 	var cachedIndexes []int
 	end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount)
-	for _, share := range s.groupByOwner(s.nextIndex, end) {
+	for _, share := range s.node.groupByOwner(s.hashes, s.nextIndex, end) {
 		cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, share)...)
 	}
 	s.nextIndex = end
-	if s.deliver == nil {
-		return nil
-	}
 	slices.Sort(cachedIndexes)
 	for indexes := range slices.Chunk(cachedIndexes, cachedBatchCount) {
 		if err := s.deliverCached(ctx, indexes); err != nil {
@@ -157,10 +151,10 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 
 // groupByOwner divides the indexes from start until end, in the order of each owner's first chunk.
 // An owner's requests are then queued together, and so share a message whenever the window releases them.
-func (s *subscription) groupByOwner(start, end int) (shares [][]int) {
-	plan, positions := s.node.fetcher.getTopology().plan, map[string]int{}
+func (n *Node) groupByOwner(hashes []chunk.Hash, start, end int) (shares [][]int) {
+	plan, positions := n.fetcher.getTopology().plan, map[string]int{}
 	for index := start; index < end; index++ {
-		owner := plan.GetStripe(s.hashes[index]).Owner
+		owner := plan.GetStripe(hashes[index]).Owner
 		position, found := positions[owner]
 		if !found {
 			position, positions[owner], shares = len(shares), len(shares), append(shares, nil)
@@ -202,9 +196,8 @@ func (s *subscription) receiveChunk(ctx context.Context) error {
 		if arrived.err != nil {
 			return fmt.Errorf("fetch chunk %s: %w", s.hashes[arrived.index], arrived.err)
 		}
-		if s.pendingCount--; s.deliver != nil {
-			s.deliver(arrived.index, arrived.stored)
-		}
+		s.pendingCount--
+		s.deliver(arrived.index, arrived.stored)
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("fetch chunks of version %s: %w", s.version, context.Cause(ctx))

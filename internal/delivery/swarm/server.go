@@ -11,14 +11,8 @@ import (
 
 // server answers other hosts from the cache, or as soon as this host's own fetch ends.
 type server struct {
-	wire.UnimplementedSwarmServer
 	fetcher  *fetcher
 	exchange exchange.Server
-}
-
-// Exchange implements wire.SwarmServer.
-func (s *server) Exchange(stream exchange.ServerStream) error {
-	return s.exchange.ServeGRPC(stream)
 }
 
 func (s *server) handleRequests(requests []exchange.Request) {

@@ -24,14 +24,6 @@ func TestBlockedSubscriptionIsBoundedAndDelaysNoOther(t *testing.T) {
 	wait()
 }
 
-func TestSubscriptionWithoutDeliverFillsTheCache(t *testing.T) {
-	f := startFleet(t, fleetConfig{hostCount: 3})
-	deployed, host := f.deploy(1, maxSubscribedCount+100, 100), f.hosts[0]
-	require.NoError(t, host.Subscribe(t.Context(), deployed.id, deployed.Hashes, nil))
-	require.True(t, hasAllChunks(host, deployed.Hashes))
-	f.runReads(f.hosts[:1], deployed, subscribeAll)
-}
-
 func TestOwnerCountsOnlyTheFaultsThatItPassesOn(t *testing.T) {
 	const metric = "burst_chunk_forwarded_faults_total"
 	f := startFleet(t, fleetConfig{hostCount: 2})

@@ -10,8 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -20,7 +21,7 @@ import (
 const heapChunkBytes = 5000
 
 func fillCache(ctx context.Context, host *testHost, deployed version) error {
-	return host.Subscribe(ctx, deployed.id, deployed.Hashes, func(int, []byte) {})
+	return host.Fill(ctx, deployed.id, deployed.Hashes, FillNow)
 }
 
 // BenchmarkFill reports the processor time of all nodes for each megabyte that a host receives.
@@ -29,7 +30,7 @@ func BenchmarkFill(b *testing.B) {
 	cases := []struct {
 		name                   string
 		hostCount, readerCount int
-		isRetained             bool
+		areOwnersFilled        bool
 	}{
 		{"from the stores", 1, 1, false},
 		{"from owners", *benchmarkHostCount, 1, true},
@@ -43,8 +44,8 @@ func BenchmarkFill(b *testing.B) {
 			var messageCount int64
 			for round := uint64(1); b.Loop(); round++ {
 				deployed := f.deploy(round, megabytes*1e6/heapChunkBytes, heapChunkBytes)
-				if each.isRetained {
-					require.NoError(b, f.hosts[0].Retain(b.Context(), deployed.id, deployed.Hashes))
+				if each.areOwnersFilled {
+					f.fillOwners(deployed)
 					time.Sleep(time.Second) // lets the owners write their caches
 				}
 				messageCount -= f.getMetric(f.hosts[0], "burst_chunk_received_messages_total")
@@ -110,11 +111,14 @@ func BenchmarkLinkQueue(b *testing.B) {
 		f.restartWithStores(reader, f.origin)
 		f.runReads(f.hosts, f.deploy(0, 1024, 100), fillCache)
 		deployed := f.deploy(1, 2*bytesPerSecond/heapChunkBytes, heapChunkBytes)
-		require.NoError(b, reader.Retain(b.Context(), deployed.id, deployed.Hashes))
-		client := wire.NewRetentionClient(f.origin.Client.Conn(reader.endpoint.Address(), transport.ClassControl))
+		f.fillOwners(deployed)
+		// Hosts do not serve this call, but their refusal crosses the link too.
+		client := wire.NewOriginClient(f.origin.Client.Conn(reader.endpoint.Address(), transport.ClassControl))
 		measureLinkQueue(b, deployed.StoredBytes*int64(len(f.hosts)-1)/int64(len(f.hosts)), func() error {
-			_, err := client.Hold(b.Context(), &wire.HoldRequest{Version: deployed.id[:]})
-			return err
+			if _, err := client.GetReplicationStatus(b.Context(), &wire.Empty{}); status.Code(err) != codes.Unimplemented {
+				return err
+			}
+			return nil
 		}, func() { f.runReads(f.hosts[:1], deployed, fillCache) })
 	})
 	b.Run("many readers", func(b *testing.B) {
@@ -126,12 +130,7 @@ func BenchmarkLinkQueue(b *testing.B) {
 		measureLinkQueue(b, deployed.StoredBytes/int64(len(f.origin.Nodes)), func() error {
 			_, err := client.GetReplicationStatus(b.Context(), &wire.Empty{})
 			return err
-		}, func() {
-			f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, share version) error {
-				share.Hashes = slices.DeleteFunc(slices.Clone(share.Hashes), func(hash chunk.Hash) bool { return !host.isOwner(hash) })
-				return fillCache(ctx, host, share)
-			})
-		})
+		}, func() { f.fillOwners(deployed) })
 	})
 }
 
@@ -168,7 +167,7 @@ func BenchmarkReadsDuringFill(b *testing.B) {
 	f.runReads(f.hosts, f.deploy(0, 1024, 100), fillCache)
 	filled, read, host := f.deploy(1, 40_000, heapChunkBytes), f.deploy(2, 20_000, heapChunkBytes), f.hosts[0]
 	for _, deployed := range []version{filled, read} {
-		require.NoError(b, host.Retain(b.Context(), deployed.id, deployed.Hashes))
+		f.fillOwners(deployed)
 	}
 	time.Sleep(time.Second) // lets the owners write their caches
 	var faultTimes, workingSetTimes []float64
@@ -178,7 +177,7 @@ func BenchmarkReadsDuringFill(b *testing.B) {
 		*milliseconds = append(*milliseconds, time.Since(startTime).Seconds()*1e3)
 	}
 	fillResult, startTime := make(chan error, 1), time.Now()
-	go func() { fillResult <- host.Subscribe(b.Context(), filled.id, filled.Hashes, nil) }()
+	go func() { fillResult <- host.Fill(b.Context(), filled.id, filled.Hashes, FillNow) }()
 	for hashes := range slices.Chunk(slices.DeleteFunc(read.Hashes, host.HasChunk), workingSetCount+20) {
 		if len(fillResult) > 0 || len(hashes) < workingSetCount {
 			break

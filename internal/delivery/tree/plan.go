@@ -243,6 +243,9 @@ func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
 // chunk's owners in the highest other cells of its tree.
 func (p *Plan) ListPossibleHolders(hash chunk.Hash) []string {
 	stripe, addresses := p.getStripeIndex(hash), p.listCellPeers()
+	// Each stripe starts with another host, so that a lost share comes from the whole cell.
+	first := stripe % max(len(addresses), 1)
+	addresses = slices.Concat(addresses[first:], addresses[:first])
 	cellTree := p.cellTrees[stripe%cellTreeCount]
 	for _, cell := range cellTree[:min(len(cellTree), maxSearchedCellCount)] {
 		if cell != p.ownCell {

@@ -13,7 +13,7 @@ import (
 )
 
 // SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives: once, in any
-// order, and one call at a time. If deliver is nil, it only brings the chunks to the host's disk.
+// order, and one call at a time.
 type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 
 // VolumeConfig names a version and says where its chunks come from.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -46,7 +47,16 @@ type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	HasChunk(hash chunk.Hash) bool
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
-	Retain(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
+	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
+	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
+}
+
+// Disk is the cache that Delivery fills. *cache.Cache implements it.
+type Disk interface {
+	SizeBytes() int64
+	GetPinCapacityBytes() int64
+	UnpinAll()
+	ReleaseUnpinned()
 }
 
 // ImageOpener is implemented by *sandbox.Manager.
@@ -59,12 +69,9 @@ type Config struct {
 	FileSystem *imagefs.FileSystem
 	Sandboxes  ImageOpener
 	Delivery   Delivery
+	Disk       Disk
 	// Processors, if set, is boosted while a version opens, or a fill fetches it.
 	Processors *parallelism.Controller
-	// Directory holds a small file for each filled version.
-	Directory string
-	// CacheBytes is the capacity of the disk cache.
-	CacheBytes int64
 	// DisableFill makes the cache fetch no version whole.
 	DisableFill bool
 	// FetchSample calls GetSample on the host at address.
@@ -84,34 +91,41 @@ type State int
 // The states, in order.
 const (
 	StateAbsent State = iota
+	// StateStored is a closed version that is on disk, at least in part.
+	StateStored
 	StateLoading
-	StateCached
+	// StateOpen is a version whose working sets are in the page cache.
+	StateOpen
 )
 
 // Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
 type Cache struct {
-	config         Config
-	goroutines     sync.WaitGroup
-	starts         *startQueue
-	cpu            cpuMonitor
-	memoryBudget   atomic.Int64
-	retentionMutex sync.Mutex
+	config           Config
+	goroutines       sync.WaitGroup
+	starts           *startQueue
+	cpu              cpuMonitor
+	memoryBudget     atomic.Int64
+	plan             plan
+	utilizationTimes cpuTimes
+	stopStoring      context.CancelFunc
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
 	// stored holds the closed or filled versions that were in the disk cache when last checked.
 	stored map[chunk.Hash]*storedVersion
-	// retentions holds the Retain calls that are in progress, or wait for retentionMutex.
-	retentions map[chunk.Hash]context.CancelFunc
 }
 
 // New returns a cache with no open version.
 func New(config Config) *Cache {
 	c := &Cache{
 		config: config, starts: newStartQueue(config.OnCongestionChange),
-		entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{}, retentions: map[chunk.Hash]context.CancelFunc{},
+		entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{},
+		plan: plan{items: map[chunk.Hash]*planItem{}, changed: make(chan struct{}, 1)},
 	}
-	c.loadProbes()
+	var ctx context.Context
+	if ctx, c.stopStoring = context.WithCancel(context.Background()); !config.DisableFill {
+		c.goroutines.Go(func() { c.storePlannedVersions(ctx) })
+	}
 	return c
 }
 
@@ -161,6 +175,18 @@ func (c *Cache) SampleCPU(now time.Time) {
 	c.starts.setCPUSaturated(c.cpu.addSample(times, now), now)
 }
 
+// MeasureUtilization returns the share of the processors' time that was in use since its previous call, apart from
+// that of installers. Calls must not overlap.
+func (c *Cache) MeasureUtilization() float64 {
+	previous := c.utilizationTimes
+	c.utilizationTimes = readCPUTimes()
+	c.utilizationTimes.idle += c.config.FileSystem.GetInstallerCPUTime().Seconds()
+	if elapsed := c.utilizationTimes.total - previous.total; elapsed > 0 {
+		return 1 - (c.utilizationTimes.idle-previous.idle)/elapsed
+	}
+	return 0
+}
+
 // GetState returns the state of one version.
 func (c *Cache) GetState(manifest chunk.Hash) State {
 	c.mutex.Lock()
@@ -168,14 +194,14 @@ func (c *Cache) GetState(manifest chunk.Hash) State {
 	_, isStored := c.stored[manifest]
 	c.mutex.Unlock()
 	switch {
+	case e != nil && isClosed(e.installed):
+		return StateOpen
+	case e != nil:
+		return StateLoading
 	case isStored:
-		return StateCached
-	case e == nil:
-		return StateAbsent
-	case isClosed(e.installed):
-		return StateCached
+		return StateStored
 	}
-	return StateLoading
+	return StateAbsent
 }
 
 // GetResidency returns zero for a version that has not been measured.
@@ -201,7 +227,7 @@ func (c *Cache) ListVersions() []chunk.Hash {
 // EvictUnused closes the versions without a sandbox that have expired or exceed their limit.
 func (c *Cache) EvictUnused(now time.Time) {
 	c.mutex.Lock()
-	unused := c.listUnusedLocked(now)
+	unused := c.listUnusedLocked()
 	evictedCount := max(0, len(unused)-maxUnusedCount)
 	for evictedCount < len(unused) && now.Sub(unused[evictedCount].getCreditedTime()) > unusedTimeout {
 		evictedCount++
@@ -209,12 +235,13 @@ func (c *Cache) EvictUnused(now time.Time) {
 	c.mutex.Unlock()
 	c.evictEntries(unused[:evictedCount])
 	c.checkStored(storedChecksPerCall, c.measureRecord)
+	c.openResidentVersions(now)
 }
 
 // listUnusedLocked returns the versions that may be closed, the least valuable first.
-func (c *Cache) listUnusedLocked(now time.Time) (unused []*entry) {
+func (c *Cache) listUnusedLocked() (unused []*entry) {
 	for _, e := range c.entries {
-		if e.referenceCount == 0 && (!e.isReplica.Load() || now.Sub(e.lastUsedAt) > fillHoldTime) {
+		if e.referenceCount == 0 && !c.plan.isResident(e.manifest) {
 			unused = append(unused, e)
 		}
 	}
@@ -228,7 +255,7 @@ func (c *Cache) evictEntries(entries []*entry) {
 		if isClosed(e.installed) {
 			sample := e.volume.GetSample()
 			c.mutex.Lock()
-			record, _ := c.rememberLocked(e.manifest)
+			record := c.rememberLocked(e.manifest)
 			record.sample, record.storedPermille = sample, max(record.storedPermille, e.residency.StoredPermille)
 			c.mutex.Unlock()
 		}
@@ -245,9 +272,6 @@ func (c *Cache) Drop() {
 func (c *Cache) retireAll() {
 	c.mutex.Lock()
 	entries := slices.Collect(maps.Values(c.entries))
-	for _, cancel := range c.retentions {
-		cancel()
-	}
 	c.mutex.Unlock()
 	for _, e := range entries {
 		c.retireEntry(e)
@@ -256,6 +280,7 @@ func (c *Cache) retireAll() {
 
 // Close closes every version. All sandboxes must have exited, and no other call may be in progress.
 func (c *Cache) Close() {
+	c.stopStoring()
 	c.retireAll()
 	c.goroutines.Wait()
 }
@@ -316,5 +341,12 @@ func isClosed(channel <-chan struct{}) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }

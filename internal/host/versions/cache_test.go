@@ -35,7 +35,7 @@ func addInstalledEntry(cache *Cache, id byte, startCount int, lastUsedAt time.Ti
 
 func TestOneOffVersionsAreClosedFirstAndStayCachedOnDisk(t *testing.T) {
 	disk, now := &fakeDisk{}, time.Now()
-	cache := New(Config{Delivery: disk, Directory: t.TempDir(), OnChange: func(chunk.Hash) {}})
+	cache := New(Config{Delivery: disk, DisableFill: true, OnChange: func(chunk.Hash) {}})
 	running := addInstalledEntry(cache, 0, 1, now.Add(-time.Hour))
 	running.referenceCount++
 	hot, oldest := addInstalledEntry(cache, 1, 1000, now.Add(-time.Minute)), addInstalledEntry(cache, 2, 1, now.Add(-time.Second))
@@ -48,7 +48,7 @@ func TestOneOffVersionsAreClosedFirstAndStayCachedOnDisk(t *testing.T) {
 	require.NoError(t, running.ctx.Err())
 	require.NoError(t, hot.ctx.Err())
 	require.Error(t, oldest.ctx.Err())
-	require.Equal(t, StateCached, cache.GetState(oldest.manifest))
+	require.Equal(t, StateStored, cache.GetState(oldest.manifest))
 
 	disk.evicted.Store(oldest.manifest, nil)
 	cache.EvictUnused(now)

@@ -24,11 +24,12 @@ type entry struct {
 	startable, installed chan struct{}
 	volume               *imagefs.Volume
 	image                atomic.Pointer[sandbox.Image]
-	fillRequested        chan struct{}
+	// fillChanged is signalled when the version may have come to need a fill.
+	fillChanged chan struct{}
 	// probes belongs to the run goroutine. It is nil until the first measurement.
 	probes *probeSet
-	// isReplica is set once a scheduler has asked for a fill.
-	isReplica, hasAskedPeers atomic.Bool
+	// isScanned is set from a scan until the end of its fill.
+	isScanned, hasAskedPeers atomic.Bool
 
 	// The fields below are guarded by Cache.mutex.
 	referenceCount, startCount int
@@ -41,7 +42,7 @@ type entry struct {
 
 func newEntry(cache *Cache, version *wire.Version) *entry {
 	e := &entry{
-		cache: cache, manifest: chunk.Hash(version.Manifest), version: version, fillRequested: make(chan struct{}, 1),
+		cache: cache, manifest: chunk.Hash(version.Manifest), version: version, fillChanged: make(chan struct{}, 1),
 		startable: make(chan struct{}), installed: make(chan struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
@@ -88,7 +89,7 @@ func (e *entry) open() (err error) {
 		},
 		HasChunk:    config.Delivery.HasChunk,
 		OnReadError: e.fail,
-		OnScan:      e.requestFill,
+		OnScan:      e.handleScan,
 	})
 	if err != nil {
 		return err

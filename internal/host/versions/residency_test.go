@@ -9,9 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
+	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -44,8 +45,12 @@ func TestMain(m *testing.M) {
 
 // fakeDelivery is an origin, and a disk cache that keeps every chunk until a test deletes it.
 type fakeDelivery struct {
-	origin         chunktest.Store
-	disk, retained sync.Map
+	Disk
+	origin           chunktest.Store
+	disk             sync.Map
+	pinCapacityBytes atomic.Int64
+	// fillGate, if set, receives the context of each Fill, which then waits for it to end.
+	fillGate chan context.Context
 }
 
 func (d *fakeDelivery) Source(chunk.Hash) chunk.Source { return d }
@@ -66,17 +71,29 @@ func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chu
 		if err != nil {
 			return err
 		}
-		if deliver != nil {
-			deliver(index, stored)
-		}
+		deliver(index, stored)
 	}
 	return nil
 }
 
-func (d *fakeDelivery) Retain(_ context.Context, version chunk.Hash, hashes []chunk.Hash) error {
-	d.retained.Store(version, hashes)
-	return nil
+func (d *fakeDelivery) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, _ swarm.Priority) error {
+	if d.fillGate != nil {
+		d.fillGate <- ctx
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return d.Subscribe(ctx, version, hashes, func(int, []byte) {})
 }
+
+// StoreAhead fetches nothing, so that the tests of this fixture see only the work of fills.
+func (*fakeDelivery) StoreAhead(ctx context.Context, _ chunk.Hash, _ []chunk.Hash) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (*fakeDelivery) SizeBytes() int64 { return 0 }
+
+func (d *fakeDelivery) GetPinCapacityBytes() int64 { return d.pinCapacityBytes.Load() }
 
 // fixture is a cache whose versions have a volume and no process image.
 type fixture struct {
@@ -100,10 +117,11 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f := &fixture{T: t, delivery: &fakeDelivery{}}
 	f.Cache = New(Config{
-		FileSystem: fileSystem, Sandboxes: f, Delivery: f.delivery, Directory: t.TempDir(), CacheBytes: 1 << 30,
+		FileSystem: fileSystem, Sandboxes: f, Delivery: f.delivery, Disk: f.delivery,
 		OnChange: func(chunk.Hash) {}, StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		Logger: slog.Default(),
 	})
+	f.delivery.pinCapacityBytes.Store(1 << 30)
 	f.SetMemoryBudget(1 << 30)
 	t.Cleanup(func() {
 		f.Close()
@@ -147,10 +165,8 @@ func (f *fixture) waitResidency(version testVersion, expected Residency) {
 	f.waitUntil(func() bool { return f.GetResidency(version.hash) == expected })
 }
 
-// fillToEnd waits for the last step of a fill.
-func (f *fixture) fillToEnd(version testVersion) {
-	f.Fill(version.Version)
-	f.waitUntil(func() bool { return f.measureStored(version.unusedChunks) == 1000 })
+func (f *fixture) setLevel(version testVersion, level Level) {
+	f.UpdatePlan(false, []PlanEntry{{Version: version.Version, Level: level}})
 }
 
 func (f *fixture) evictFromDisk(hashes []chunk.Hash) {
@@ -159,72 +175,76 @@ func (f *fixture) evictFromDisk(hashes []chunk.Hash) {
 	}
 }
 
-func TestResidencyFollowsEvictionAndAFillRepairsIt(t *testing.T) {
+func TestResidentVersionIsFilledAgainAfterEviction(t *testing.T) {
 	f := newFixture(t)
 	version := f.buildVersion(1, 125*testChunkBytes)
-	f.fillToEnd(version)
+	f.setLevel(version, LevelResident)
 	f.waitResidency(version, fullResidency)
 
 	f.evictFromDisk(version.stateChunks[:25])
-	f.waitResidency(version, Residency{StoredPermille: 800, InstalledPermille: 1000})
 	path := filepath.Join(f.getEntry(version).volume.Directory(), "state")
 	require.NoError(t, exec.Command("dd", "if="+path, "iflag=nocache", "count=0", "status=none").Run())
-	f.waitUntil(func() bool { return f.GetResidency(version.hash).InstalledPermille < 500 })
-
+	e := f.getEntry(version)
+	pages := []manifest.Page{{Node: 1, Index: 0}, {Node: 1, Index: 400}}
 	f.waitUntil(func() bool {
-		f.Fill(version.Version)
-		return f.GetResidency(version.hash) == fullResidency
+		return f.measureStored(version.stateChunks) == 1000 && e.volume.CountCachedPages(pages) == len(pages)
 	})
 }
 
-func TestDiskShareSurvivesClosingAndRestartUntilChunksAreEvicted(t *testing.T) {
+func TestResidencyFollowsEvictionAndOutlivesTheOpening(t *testing.T) {
 	f := newFixture(t)
 	version := f.buildVersion(1, 125*testChunkBytes)
-	f.fillToEnd(version)
+	f.setLevel(version, LevelResident)
 	f.waitResidency(version, fullResidency)
 	f.EvictUnused(time.Now().Add(time.Hour))
-	require.Equal(t, Residency{StoredPermille: 1000}, f.GetResidency(version.hash))
+	require.Equal(t, StateOpen, f.GetState(version.hash))
 
-	f.Close()
-	f.evictFromDisk(version.stateChunks[:50])
-	require.NoError(t, os.WriteFile(f.getProbePath(chunk.Hash{1}), []byte("burst probes 2\n"), 0o644))
-	f.Cache = New(f.config)
-	require.Equal(t, []chunk.Hash{version.hash}, f.ListVersions())
-	require.Equal(t, Residency{StoredPermille: 600}, f.GetResidency(version.hash))
+	f.setLevel(version, LevelNone)
+	f.evictFromDisk(version.stateChunks[:25])
+	f.waitResidency(version, Residency{StoredPermille: 800, InstalledPermille: 1000})
+	f.EvictUnused(time.Now().Add(time.Hour))
+	require.Equal(t, Residency{StoredPermille: 800}, f.GetResidency(version.hash))
 
 	f.delivery.disk.Clear()
 	f.EvictUnused(time.Now())
 	require.Equal(t, StateAbsent, f.GetState(version.hash))
-	files, err := os.ReadDir(f.config.Directory)
-	require.NoError(t, err)
-	require.Empty(t, files)
+}
+
+func TestLowerLevelStopsTheFillAndLeavesTheVersionOpen(t *testing.T) {
+	f := newFixture(t)
+	f.delivery.fillGate = make(chan context.Context)
+	version := f.buildVersion(1, largeBytes)
+	for range 2 {
+		f.setLevel(version, LevelResident)
+		fillCtx := <-f.delivery.fillGate
+		f.setLevel(version, LevelStored)
+		<-fillCtx.Done()
+		require.Equal(t, StateOpen, f.GetState(version.hash))
+	}
 }
 
 func TestFillsShareTheMemoryBudgetAndDisplaceOnlyVersionsOutOfUse(t *testing.T) {
 	f := newFixture(t)
 	f.SetMemoryBudget(150 * testChunkBytes)
 	first, second, third := f.buildVersion(1, 125*testChunkBytes), f.buildVersion(2, 125*testChunkBytes), f.buildVersion(3, 125*testChunkBytes)
-	f.fillToEnd(first)
-	f.fillToEnd(second)
+	f.setLevel(first, LevelResident)
 	f.waitResidency(first, fullResidency)
+	f.setLevel(second, LevelResident)
 	f.waitResidency(second, Residency{StoredPermille: 1000, InstalledPermille: 200})
 
-	outOfUse := f.getEntry(first)
-	f.mutex.Lock()
-	outOfUse.lastUsedAt = time.Now().Add(-2 * fillHoldTime)
-	f.mutex.Unlock()
-	f.fillToEnd(third)
+	f.setLevel(first, LevelStored)
+	f.setLevel(third, LevelResident)
 	f.waitResidency(third, fullResidency)
 	require.Equal(t, Residency{StoredPermille: 1000}, f.GetResidency(first.hash))
 	require.Equal(t, 200, f.GetResidency(second.hash).InstalledPermille)
 }
 
-func TestFillTakesAtMostHalfOfTheDiskCache(t *testing.T) {
+func TestFillStaysWithinThePlansPartOfTheDiskCache(t *testing.T) {
 	f := newFixture(t)
 	version := f.buildVersion(1, largeBytes)
-	f.config.CacheBytes = largeBytes
+	f.delivery.pinCapacityBytes.Store(largeBytes / 2)
 	f.SetMemoryBudget(0)
-	f.Fill(version.Version)
+	f.setLevel(version, LevelResident)
 	f.waitUntil(func() bool { return f.GetResidency(version.hash).StoredPermille > 450 })
 	f.Close()
 	require.InDelta(t, 500, f.measureStored(version.stateChunks), 10)
@@ -263,14 +283,4 @@ func TestSampleComesFromAnyPeerThatAnswersAndOutlivesTheOpening(t *testing.T) {
 	require.Nil(t, f.getEntry(version))
 	require.Equal(t, expected, f.GetSample(version.hash))
 	f.waitUntil(isInstalled)
-}
-
-func TestRetainNamesEveryChunkAndFetchesNoData(t *testing.T) {
-	f := newFixture(t)
-	version := f.buildVersion(1, 1<<20)
-	f.Retain(version.Version)
-	f.goroutines.Wait()
-	retained, _ := f.delivery.retained.Load(version.hash)
-	require.Subset(t, retained, slices.Concat(version.stateChunks, version.unusedChunks, []chunk.Hash{version.hash}))
-	require.Zero(t, f.measureStored(version.stateChunks))
 }

@@ -1,10 +1,6 @@
 package versions
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
-
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
@@ -14,8 +10,6 @@ const (
 	// storedChecksPerCall of them are checked against the disk cache in each EvictUnused.
 	maxStoredCount      = 8192
 	storedChecksPerCall = 8
-	// probeFileHeader precedes the joined hashes in a filled version's file, which is named after its manifest.
-	probeFileHeader = "burst probes 1\n"
 )
 
 // storedVersion is what the host knows of a version beyond one opening. Cache.mutex guards it.
@@ -28,54 +22,23 @@ type storedVersion struct {
 }
 
 // rememberLocked returns the record of a version, which the cache keeps if it has room.
-func (c *Cache) rememberLocked(version chunk.Hash) (record *storedVersion, isKept bool) {
-	if record = c.stored[version]; record != nil {
-		return record, true
-	}
-	record = &storedVersion{}
-	if isKept = len(c.stored) < maxStoredCount; isKept {
-		c.stored[version] = record
-	}
-	return record, isKept
-}
-
-func (c *Cache) getProbePath(version chunk.Hash) string {
-	return filepath.Join(c.config.Directory, version.String())
-}
-
-// saveProbes lets the host report a version's share on disk after it is closed, and after a restart.
-func (c *Cache) saveProbes(e *entry, probes []chunk.Hash) {
-	c.mutex.Lock()
-	isKept := false
-	if c.entries[e.manifest] == e {
-		var record *storedVersion
-		record, isKept = c.rememberLocked(e.manifest)
-		record.probes = probes
-	}
-	c.mutex.Unlock()
-	if isKept {
-		// Without the file, a restarted host only reports less than it has.
-		_ = os.MkdirAll(c.config.Directory, 0o755)
-		_ = os.WriteFile(c.getProbePath(e.manifest), append([]byte(probeFileHeader), chunk.JoinHashes(probes)...), 0o644)
-	}
-}
-
-// loadProbes restores the records of the versions that an earlier process filled, and deletes any other file.
-func (c *Cache) loadProbes() {
-	files, _ := os.ReadDir(c.config.Directory)
-	for _, file := range files {
-		path := filepath.Join(c.config.Directory, file.Name())
-		content, _ := os.ReadFile(path)
-		joined, hasHeader := bytes.CutPrefix(content, []byte(probeFileHeader))
-		probes, _ := chunk.SplitHashes(joined)
-		version, err := chunk.ParseHash(file.Name())
-		record := &storedVersion{probes: probes}
-		if err == nil && hasHeader && len(probes) > 0 && c.measureRecord(version, record) {
+func (c *Cache) rememberLocked(version chunk.Hash) *storedVersion {
+	record := c.stored[version]
+	if record == nil {
+		if record = new(storedVersion); len(c.stored) < maxStoredCount {
 			c.stored[version] = record
-		} else {
-			_ = os.Remove(path)
 		}
 	}
+	return record
+}
+
+// saveProbes lets the host report a version's share on disk while it is closed.
+func (c *Cache) saveProbes(version chunk.Hash, probes []chunk.Hash) {
+	c.mutex.Lock()
+	record := c.rememberLocked(version)
+	record.probes, record.storedPermille = probes, c.measureStored(probes)
+	c.mutex.Unlock()
+	c.config.OnChange(version)
 }
 
 // measureRecord updates storedPermille and reports whether the version is still cached. The manifest's
@@ -89,24 +52,26 @@ func (c *Cache) measureRecord(version chunk.Hash, record *storedVersion) (isCach
 
 // checkStored passes up to count stored versions, chosen at random, to isKept, and forgets those that fail it.
 func (c *Cache) checkStored(count int, isKept func(chunk.Hash, *storedVersion) bool) {
-	var changed, forgotten []chunk.Hash
+	var changed []chunk.Hash
 	c.mutex.Lock()
 	for version, record := range c.stored {
 		if count--; count < 0 {
 			break
 		}
-		if previousPermille := record.storedPermille; !isKept(version, record) {
+		previousPermille := record.storedPermille
+		isForgotten := !isKept(version, record)
+		if isForgotten {
 			delete(c.stored, version)
-			forgotten = append(forgotten, version)
-		} else if record.storedPermille != previousPermille {
+		}
+		if isForgotten || record.storedPermille < previousPermille {
+			c.plan.markIncomplete(version)
+		}
+		if isForgotten || record.storedPermille != previousPermille {
 			changed = append(changed, version)
 		}
 	}
 	c.mutex.Unlock()
-	for _, version := range forgotten {
-		_ = os.Remove(c.getProbePath(version))
-	}
-	for _, version := range append(changed, forgotten...) {
+	for _, version := range changed {
 		c.config.OnChange(version)
 	}
 }

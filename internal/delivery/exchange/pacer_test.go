@@ -1,0 +1,72 @@
+package exchange
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// simulatedFill is a fill on a node whose processors it shares with other work.
+type simulatedFill struct {
+	*Pacer
+	now                                time.Time
+	foregroundShare, senderUtilization float64
+	// saturatingRate is the rate that takes all processor time.
+	saturatingRate  float64
+	measureTime     time.Time
+	unmeasuredBytes int
+}
+
+func newSimulatedFill(saturatingRate float64) *simulatedFill {
+	f := &simulatedFill{now: time.Unix(10, 0), saturatingRate: saturatingRate}
+	f.Pacer = NewPacer(func() float64 {
+		share := float64(f.unmeasuredBytes) / f.now.Sub(f.measureTime).Seconds() / f.saturatingRate
+		f.unmeasuredBytes, f.measureTime = 0, f.now
+		return min(f.foregroundShare+share, 1)
+	})
+	return f
+}
+
+// run returns the mean rate in bytes per second.
+func (f *simulatedFill) run(duration time.Duration) float64 {
+	const batchBytes = 128 << 10
+	totalBytes := 0
+	for endTime := f.now.Add(duration); f.now.Before(endTime); {
+		delay := f.GetDelay(f.now)
+		if f.now = f.now.Add(delay); delay == 0 {
+			f.Charge(batchBytes)
+			f.observeSender(f.senderUtilization)
+			f.unmeasuredBytes, totalBytes = f.unmeasuredBytes+batchBytes, totalBytes+batchBytes
+		}
+	}
+	return float64(totalBytes) / duration.Seconds()
+}
+
+func getMinRate() float64 { return float64(minFillRate * runtime.NumCPU()) }
+
+func TestPacerTakesTheSpareProcessorTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newSimulatedFill(rapid.Float64Range(40, 400).Draw(t, "multipleOfMinRate") * getMinRate())
+		for range 3 {
+			f.foregroundShare = rapid.Float64Range(0, 0.6).Draw(t, "foregroundShare")
+			f.run(time.Second)
+			require.InDelta(t, targetUtilization, f.foregroundShare+f.run(time.Second)/f.saturatingRate, 0.1)
+		}
+	})
+}
+
+func TestPacerYieldsToItsOwnNodeAndToSenders(t *testing.T) {
+	for name, saturate := range map[string]func(*simulatedFill){
+		"reader": func(f *simulatedFill) { f.foregroundShare = 1 },
+		"sender": func(f *simulatedFill) { f.senderUtilization = 1 },
+	} {
+		f := newSimulatedFill(200 * getMinRate())
+		f.run(time.Second)
+		saturate(f)
+		f.run(time.Second)
+		require.InEpsilon(t, getMinRate(), f.run(10*time.Second), 0.1, name)
+	}
+}

@@ -1,0 +1,217 @@
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/exchange"
+	"github.com/burst-runtime/burst/internal/delivery/tree"
+)
+
+const (
+	// DefaultStoreAheadMbit is a tenth of a 1 Gbit/s link, and stores 750 MB a minute.
+	DefaultStoreAheadMbit = 100
+	// fillRoundCount chunks are grouped by owner at a time, which makes one large message for each host of a cell.
+	fillRoundCount = 2048
+	fillBatchCount = 64
+	// estimatedChunkBytes is charged to the pacer until a chunk has arrived.
+	estimatedChunkBytes = 8 << 10
+	// chunksPerFault chunks in a fill cost the two hosts as much CPU time as one remote fault; see journal/fills-yield.md.
+	chunksPerFault = 10
+)
+
+// Priority says what a fill may take. At every priority it goes after faults and subscriptions on each link.
+type Priority int
+
+const (
+	// fillAhead is for a version without demand. It is FillSpare within the store-ahead budget, and waits for other fills.
+	fillAhead Priority = iota
+	// FillSpare takes the CPU time that nothing else uses. It takes more only for a round of chunks whose remote
+	// faults have already cost as much as fetching the round, which bounds the loss against either choice to half.
+	FillSpare
+	// FillNow is for a version that a running handler is reading whole.
+	FillNow
+)
+
+// fillSet holds what a node's fills share.
+type fillSet struct {
+	pacer               *exchange.Pacer
+	aheadBytesPerSecond int64
+
+	mu sync.Mutex
+	// demanded holds the running fills above fillAhead.
+	demanded []*fill
+	// aheadTime is when the store-ahead budget has paid for the bytes requested so far.
+	aheadTime time.Time
+}
+
+func newFillSet(config Config) *fillSet {
+	return &fillSet{
+		pacer:               exchange.NewPacer(config.MeasureUtilization),
+		aheadBytesPerSecond: cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6) / 8,
+	}
+}
+
+// fill is the state of one call of Fill.
+type fill struct {
+	priority Priority
+	// rounds maps a chunk to its round, and faultCounts holds the remote faults of each round.
+	rounds      map[chunk.Hash]int32
+	faultCounts []atomic.Int32
+}
+
+// add registers a fill of hashes until remove is called.
+func (s *fillSet) add(priority Priority, hashes []chunk.Hash) (added *fill, remove func()) {
+	added = &fill{priority: priority, faultCounts: make([]atomic.Int32, len(hashes)/fillRoundCount+1)}
+	if priority == fillAhead {
+		return added, func() {}
+	}
+	added.rounds = make(map[chunk.Hash]int32, len(hashes))
+	for index, hash := range hashes {
+		added.rounds[hash] = int32(index / fillRoundCount)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.demanded = append(s.demanded, added)
+	return added, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.demanded = slices.DeleteFunc(s.demanded, func(other *fill) bool { return other == added })
+	}
+}
+
+func (s *fillSet) countFault(hash chunk.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, running := range s.demanded {
+		if round, found := running.rounds[hash]; found {
+			running.faultCounts[round].Add(1)
+		}
+	}
+}
+
+// getDelay returns zero if a fill may request a batch of a round of chunkCount chunks, and otherwise when to ask again.
+func (s *fillSet) getDelay(asking *fill, round, chunkCount int) time.Duration {
+	now := time.Now()
+	switch {
+	case asking.priority == FillNow, int(asking.faultCounts[round].Load())*chunksPerFault >= chunkCount:
+		return 0
+	case asking.priority == fillAhead:
+		s.mu.Lock()
+		delay := s.aheadTime.Sub(now)
+		if len(s.demanded) > 0 {
+			delay = exchange.PaceInterval
+		}
+		s.mu.Unlock()
+		if delay > 0 {
+			return delay
+		}
+	}
+	return s.pacer.GetDelay(now)
+}
+
+// charge accounts for byteCount bytes of a fill. A negative count corrects an estimate.
+func (s *fillSet) charge(priority Priority, byteCount int) {
+	s.pacer.Charge(byteCount)
+	if priority == fillAhead {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if earliest := time.Now().Add(-exchange.PaceInterval); s.aheadTime.Before(earliest) {
+			s.aheadTime = earliest
+		}
+		s.aheadTime = s.aheadTime.Add(time.Duration(int64(byteCount) * int64(time.Second) / s.aheadBytesPerSecond))
+	}
+}
+
+// Fill brings chunks to the cache, in about the given order. Origin reads are counted for version.
+func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority) error {
+	hashes = slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)
+	current, remove := n.fills.add(priority, hashes)
+	defer remove()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pendingCount := semaphore.NewWeighted(fillRoundCount)
+	joining := waiter{
+		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: true, flow: n.subscriptionCount.Add(1)},
+		isPending: func() bool { return ctx.Err() == nil },
+		finish: func(stored []byte, err error) {
+			if err != nil {
+				cancel(err)
+			}
+			n.fills.charge(priority, len(stored)-estimatedChunkBytes)
+			pendingCount.Release(1)
+		},
+	}
+	for start := 0; start < len(hashes) && ctx.Err() == nil; start += fillRoundCount {
+		end := min(start+fillRoundCount, len(hashes))
+		for _, batch := range n.listBatches(hashes, start, end) {
+			waitUntilDue(ctx, func() time.Duration { return n.fills.getDelay(current, start/fillRoundCount, end-start) })
+			if n.cache.WaitForRoom(ctx) != nil || pendingCount.Acquire(ctx, int64(len(batch))) != nil {
+				break
+			}
+			n.fills.charge(priority, len(batch)*estimatedChunkBytes)
+			for _, index := range batch {
+				if !n.fetcher.joinUnflushed(version, hashes[index], joining) {
+					joining.finish(nil, nil)
+				}
+			}
+			n.fetcher.flush()
+		}
+	}
+	if pendingCount.Acquire(ctx, fillRoundCount) != nil {
+		return fmt.Errorf("fill chunks of version %s: %w", version, context.Cause(ctx))
+	}
+	return nil
+}
+
+// StoreAhead pins chunks in the cache, in about the given order, and fetches those that are missing within the
+// store-ahead budget. It stops with cache.ErrFull.
+func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
+	// A round is not pinned until it has arrived, so it must fit beside the pinned chunks.
+	unpinnedBytes := n.cache.GetCapacityBytes() - n.cache.GetPinCapacityBytes()
+	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
+		// Listing and pinning a chunk costs about as much as receiving its hash.
+		n.fills.pacer.Charge(len(round) * chunk.HashSize)
+		waitUntilDue(ctx, func() time.Duration { return n.fills.pacer.GetDelay(time.Now()) })
+		missing, err := n.cache.Pin(round)
+		if err == nil {
+			err = n.Fill(ctx, version, missing, fillAhead)
+		}
+		if err == nil {
+			missing, err = n.cache.Pin(missing)
+		}
+		if err != nil {
+			return err
+		}
+		if len(missing) > 0 {
+			return fmt.Errorf("the cache did not keep %d chunks of version %s", len(missing), version)
+		}
+	}
+	return nil
+}
+
+// waitUntilDue returns when getDelay returns zero, or ctx has ended.
+func waitUntilDue(ctx context.Context, getDelay func() time.Duration) {
+	for delay := getDelay(); delay > 0 && ctx.Err() == nil; delay = getDelay() {
+		time.Sleep(min(delay, exchange.PaceInterval))
+	}
+}
+
+// listBatches divides the indexes from start until end by owner. The order is random, so that hosts which fill
+// one version together do not all ask one owner.
+func (n *Node) listBatches(hashes []chunk.Hash, start, end int) (batches [][]int) {
+	for _, share := range n.groupByOwner(hashes, start, end) {
+		batches = slices.AppendSeq(batches, slices.Chunk(share, fillBatchCount))
+	}
+	rand.Shuffle(len(batches), func(a, b int) { batches[a], batches[b] = batches[b], batches[a] })
+	return batches
+}

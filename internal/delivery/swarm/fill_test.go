@@ -1,0 +1,83 @@
+package swarm
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/cache"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+)
+
+func storeAhead(ctx context.Context, host *testHost, deployed version) error {
+	return host.StoreAhead(ctx, deployed.id, deployed.Hashes)
+}
+
+func TestFillFetchesEveryChunkOrFails(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 3})
+	deployed, host := f.deploy(1, fillRoundCount+100, 100), f.hosts[0]
+	require.NoError(t, host.Fill(t.Context(), deployed.id, deployed.Hashes, FillSpare))
+	require.True(t, hasAllChunks(host, deployed.Hashes))
+	require.ErrorIs(t, host.Fill(t.Context(), deployed.id, chunktest.GenerateSet(2, 1, 16).Hashes, FillSpare), chunk.ErrNotFound)
+}
+
+func TestStoreAheadStaysWithinItsBudgetAndTheCache(t *testing.T) {
+	const bytesPerSecond, chunkBytes = 2 << 20, 8 << 10
+	f := startFleet(t, fleetConfig{hostCount: 1, storeAheadBitsPerSecond: 8 * bytesPerSecond, cacheBytes: 4 << 20})
+	first, second, host := f.deploy(1, bytesPerSecond/chunkBytes, chunkBytes), f.deploy(2, bytesPerSecond/chunkBytes, chunkBytes), f.hosts[0]
+	startTime := time.Now()
+	f.runReads(f.hosts, first, storeAhead)
+	require.Greater(t, time.Since(startTime), 750*time.Millisecond)
+
+	require.ErrorIs(t, storeAhead(t.Context(), host, second), cache.ErrFull)
+	f.runReads(f.hosts, f.deploy(3, 1024, chunkBytes), subscribeAll)
+	require.True(t, hasAllChunks(host, first.Hashes))
+}
+
+func TestWipedHostsFetchTheirSharesFromTheirPeers(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 3})
+	deployed := f.deploy(1, 256, 4<<10)
+	f.runReads(f.hosts, deployed, storeAhead)
+	for round := range 12 {
+		wiped := f.hosts[round%len(f.hosts)]
+		wiped.stop()
+		require.NoError(t, os.RemoveAll(wiped.directory))
+		f.startHost(wiped)
+		f.publishView(f.hosts, f.hosts)
+		f.runReads([]*testHost{wiped}, deployed, storeAhead)
+	}
+	require.LessOrEqual(t, f.getOriginRatio(deployed), originGoal)
+}
+
+func TestOwnerThatDroppedItsShareFetchesItFromItsPeers(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 3})
+	deployed := f.deploy(1, 256, 4<<10)
+	f.runReads(f.hosts, deployed, storeAhead)
+	for _, host := range f.hosts {
+		require.NoError(t, host.DropCache())
+		f.runReads([]*testHost{host}, deployed, storeAhead)
+	}
+	require.LessOrEqual(t, f.getOriginRatio(deployed), originGoal)
+}
+
+func TestOnlyARoundThatFaultsHavePaidForIgnoresThePacer(t *testing.T) {
+	fills, hashes := newFillSet(Config{}), chunktest.GenerateSet(1, 2*fillRoundCount, 8).Hashes
+	spare, remove := fills.add(FillSpare, hashes)
+	ahead, _ := fills.add(fillAhead, hashes)
+	require.Positive(t, fills.getDelay(ahead, 0, fillRoundCount), "a version in demand goes first")
+	require.Zero(t, fills.getDelay(spare, 0, fillRoundCount))
+
+	fills.charge(FillSpare, 1<<40)
+	for _, hash := range hashes[:fillRoundCount/chunksPerFault+1] {
+		require.Positive(t, fills.getDelay(spare, 0, fillRoundCount))
+		fills.countFault(hash)
+	}
+	require.Zero(t, fills.getDelay(spare, 0, fillRoundCount))
+	require.Positive(t, fills.getDelay(spare, 1, fillRoundCount))
+	remove()
+	require.Empty(t, fills.demanded)
+}
