@@ -49,10 +49,12 @@ type FunctionConfig struct {
 	MemoryMB  uint32 `json:"memory_mb,omitempty"`
 	TimeoutMs uint32 `json:"timeout_ms,omitempty"`
 	// MaxConcurrency is a cluster-wide cap on running invocations; zero means none.
-	MaxConcurrency uint32   `json:"max_concurrency,omitempty"`
-	AllowEgress    []string `json:"allow_egress,omitempty"`
-	NoReuse        bool     `json:"no_reuse,omitempty"`
-	NoPreseed      bool     `json:"no_preseed,omitempty"`
+	MaxConcurrency uint32 `json:"max_concurrency,omitempty"`
+	// ReservedConcurrency is the number of slots that no other function may take.
+	ReservedConcurrency uint32   `json:"reserved_concurrency,omitempty"`
+	AllowEgress         []string `json:"allow_egress,omitempty"`
+	NoReuse             bool     `json:"no_reuse,omitempty"`
+	NoPreseed           bool     `json:"no_preseed,omitempty"`
 	// URL is URLPublic, URLToken, or empty for a function without a URL.
 	URL string `json:"url,omitempty"`
 	// With CORSOrigins, the gateway answers CORS requests in place of the function.
@@ -87,6 +89,8 @@ func (s *DeploySpec) Normalize() error {
 		return fmt.Errorf("memory %d MB must be between %d and %d", s.MemoryMB, MinMemoryMB, MaxMemoryMB)
 	case timeout > MaxTimeout:
 		return fmt.Errorf("timeout %s exceeds %s", timeout, MaxTimeout)
+	case s.MaxConcurrency != 0 && s.ReservedConcurrency > s.MaxConcurrency:
+		return fmt.Errorf("reserved concurrency %d exceeds the maximum concurrency %d", s.ReservedConcurrency, s.MaxConcurrency)
 	case len(s.WarmupEvents) > MaxWarmupEvents:
 		return fmt.Errorf("%d warm-up events exceed the limit of %d", len(s.WarmupEvents), MaxWarmupEvents)
 	}

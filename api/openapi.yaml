@@ -444,6 +444,7 @@ components:
         memory_mb: {type: integer, default: 1024}
         timeout_ms: {type: integer, default: 30000}
         max_concurrency: {type: integer}
+        reserved_concurrency: {type: integer}
         allow_egress: {type: array, items: {type: string}}
         no_reuse: {type: boolean}
         no_preseed: {type: boolean}

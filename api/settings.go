@@ -19,6 +19,19 @@ type UpdateRequest struct {
 	WarmupEvents [][]byte `json:"warmup_events"`
 }
 
+// controlFields are the settings that no sandbox can observe.
+var controlFields = []string{"max_concurrency", "reserved_concurrency", "url", "cors_origins", "cors_credentials"}
+
+// NeedsInitialization reports whether the update builds a new version. Otherwise it changes the current one.
+func (u UpdateRequest) NeedsInitialization() bool {
+	for name := range u.Config {
+		if !slices.Contains(controlFields, name) {
+			return true
+		}
+	}
+	return len(u.Config) == 0 || len(u.Env) > 0 || len(u.UnsetEnv) > 0 || u.WarmupEvents != nil
+}
+
 // ApplyTo returns the normalized spec that results from the update.
 func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 	fields := current.EncodeFields()

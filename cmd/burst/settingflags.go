@@ -32,6 +32,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.Uint32Var(&config.MemoryMB, "memory", api.DefaultMemoryMB, "memory limit in MB")
 	flags.DurationVar(&f.timeout, "timeout", api.DefaultTimeout, "time limit of one invocation")
 	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on running invocations")
+	flags.Uint32Var(&config.ReservedConcurrency, "reserved-concurrency", 0, "slots that no other function may take")
 	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
 	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host ahead of demand")

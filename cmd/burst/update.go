@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -19,8 +21,9 @@ func newUpdateCommand() *cobra.Command {
 		Short: "Change a function's settings, and keep its package and all that are not named",
 		Long: `Change a function's settings, and keep its package and all that are not named.
 
-The function initializes again, and the result is a new version. A repeatable flag other than
---env and --env-file replaces its whole list, and an empty value clears the list.`,
+A change of only the concurrency or the URL applies to the current version and runs no code.
+Otherwise the function initializes again, and the result is a new version. A repeatable flag
+other than --env and --env-file replaces its whole list, and an empty value clears the list.`,
 		Example:           "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFunctionName,
@@ -29,7 +32,13 @@ The function initializes again, and the result is a new version. A repeatable fl
 			if err != nil {
 				return err
 			}
-			return runVersionChange(ctx, c, arguments[0], writeDeployed, func() (api.Version, error) { return c.Update(ctx, arguments[0], request) })
+			writeVersion := writeDeployed
+			if !request.NeedsInitialization() {
+				writeVersion = func(w io.Writer, version api.Version) {
+					fmt.Fprintf(w, "Updated %s, which keeps version %s\n", version.Function, version.Version)
+				}
+			}
+			return runVersionChange(ctx, c, arguments[0], writeVersion, func() (api.Version, error) { return c.Update(ctx, arguments[0], request) })
 		}),
 	}
 	settings.addTo(command)

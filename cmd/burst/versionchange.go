@@ -31,7 +31,9 @@ func runVersionChange(ctx context.Context, c *client.Client, function string, wr
 		return err
 	}
 	output := versionChange{Version: version}
-	if len(previous) > 0 {
+	if len(previous) > 0 && previous[0].Version == version.Version {
+		output.Settings = &api.SettingsDiff{Changes: api.CompareSettings(api.DeploySpec{FunctionConfig: previous[0].Config}, api.DeploySpec{FunctionConfig: version.Config})}
+	} else if len(previous) > 0 {
 		var diff api.SettingsDiff
 		if diff, compareErr = c.CompareSettings(ctx, function, previous[0].Version, version.Version); compareErr == nil {
 			output.Settings = &diff

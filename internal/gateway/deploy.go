@@ -34,14 +34,27 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// runDeploy makes the version that build returns current. If build also returns a base, that must still be current.
-func (g *Gateway) runDeploy(w http.ResponseWriter, r *http.Request, build func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)) (err error) {
-	ctx := r.Context()
-	release, err := g.deploys.acquire(ctx, w.Header())
+// prepareVersion returns a version to make current. If it also returns a base, that must still be current.
+type prepareVersion func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)
+
+// runDeploy is commitVersion for a version that a host builds.
+func (g *Gateway) runDeploy(w http.ResponseWriter, r *http.Request, build prepareVersion) error {
+	release, err := g.deploys.acquire(r.Context(), w.Header())
 	if err != nil {
 		return err
 	}
 	defer release()
+	return g.commitVersion(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		built, base, err := build(ctx)
+		if err == nil && !built.Version.GetConfig().GetNoPreseed() {
+			g.preseed(ctx, built.Version)
+		}
+		return built, base, err
+	})
+}
+
+func (g *Gateway) commitVersion(w http.ResponseWriter, r *http.Request, prepare prepareVersion) (err error) {
+	ctx := r.Context()
 	intent, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: r.PathValue("function")})
 	if err != nil {
 		return err
@@ -56,14 +69,11 @@ func (g *Gateway) runDeploy(w http.ResponseWriter, r *http.Request, build func(c
 			go callCatalog(context.WithoutCancel(ctx), g.Router, wire.CatalogClient.AbortDeploy, intent) //nolint:errcheck // as above
 		}
 	}()
-	built, base, err := build(ctx)
+	built, base, err := prepare(ctx)
 	if err != nil {
 		return err
 	}
-	if !built.Version.GetConfig().GetNoPreseed() {
-		g.preseed(ctx, built.Version)
-	}
-	commit := &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseManifest: base.GetManifest()}
+	commit := &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration()}
 	version, err := callCatalog(ctx, g.Router, wire.CatalogClient.CommitDeploy, commit)
 	if err != nil {
 		return err

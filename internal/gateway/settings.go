@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/buildinput"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -18,6 +20,9 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) error {
 	var request api.UpdateRequest
 	if err := readLimitedJSON(w, r, api.MaxDeploySpecBytes, &request); err != nil {
 		return err
+	}
+	if !request.NeedsInitialization() {
+		return g.updateControls(w, r, request)
 	}
 	function := r.PathValue("function")
 	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
@@ -47,6 +52,24 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) error {
 			err = context.Cause(ctx)
 		}
 		return built, base, err
+	})
+}
+
+// updateControls commits the current snapshot again with other settings. It has to work during an incident, so
+// it needs only the stores: no host, no chunk and no place in the deploy queue.
+func (g *Gateway) updateControls(w http.ResponseWriter, r *http.Request, request api.UpdateRequest) error {
+	return g.commitVersion(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		base, err := callCatalog(ctx, g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: r.PathValue("function")})
+		if err != nil {
+			return nil, nil, err
+		}
+		spec, err := request.ApplyTo(api.DeploySpec{FunctionConfig: describeVersion(base).Config})
+		if err != nil {
+			return nil, nil, problem.New(http.StatusBadRequest, "%v", err)
+		}
+		version := proto.CloneOf(base)
+		version.Config = encodeSpec(base.Function, spec).Config
+		return &wire.BuildResponse{Version: version}, base, nil
 	})
 }
 

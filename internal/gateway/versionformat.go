@@ -16,7 +16,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 		Config: &wire.FunctionConfig{
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
-			Url: encodeURL(spec.FunctionConfig),
+			Url: encodeURL(spec.FunctionConfig), ReservedConcurrency: spec.ReservedConcurrency,
 		},
 	}
 }
@@ -40,7 +40,7 @@ func describeVersion(version *wire.Version) api.Version {
 		Config: api.FunctionConfig{
 			Runtime: config.GetRuntime(), Handler: config.GetHandler(),
 			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
-			MaxConcurrency: config.GetMaxConcurrency(), AllowEgress: config.GetAllowEgress(),
+			MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
 			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
 		},

@@ -238,10 +238,12 @@ type CommitDeployRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IntentId uint64                 `protobuf:"varint,1,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
 	Version  *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	// If set, the commit is Aborted unless this version is current. Cluster version 2.
-	BaseManifest  []byte `protobuf:"bytes,3,opt,name=base_manifest,json=baseManifest,proto3" json:"base_manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Logs of earlier releases have this in place of base_generation.
+	BaseManifest []byte `protobuf:"bytes,3,opt,name=base_manifest,json=baseManifest,proto3" json:"base_manifest,omitempty"`
+	// If set, the commit is Aborted unless this generation is current.
+	BaseGeneration uint64 `protobuf:"varint,4,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitDeployRequest) Reset() {
@@ -293,6 +295,13 @@ func (x *CommitDeployRequest) GetBaseManifest() []byte {
 		return x.BaseManifest
 	}
 	return nil
+}
+
+func (x *CommitDeployRequest) GetBaseGeneration() uint64 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
 }
 
 type VersionKey struct {
@@ -716,11 +725,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\x84\x01\n" +
+	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xad\x01\n" +
 	"\x13CommitDeployRequest\x12\x1b\n" +
 	"\tintent_id\x18\x01 \x01(\x04R\bintentId\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
-	"\rbase_manifest\x18\x03 \x01(\fR\fbaseManifest\"D\n" +
+	"\rbase_manifest\x18\x03 \x01(\fR\fbaseManifest\x12'\n" +
+	"\x0fbase_generation\x18\x04 \x01(\x04R\x0ebaseGeneration\"D\n" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +

@@ -634,6 +634,8 @@ type CatalogFunction struct {
 	// The last change that the shards must learn, and the last that all of them have.
 	Sequence           uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PropagatedSequence uint64 `protobuf:"varint,4,opt,name=propagated_sequence,json=propagatedSequence,proto3" json:"propagated_sequence,omitempty"`
+	// The generation with which the current version's snapshot became current, if that is not the version's own.
+	SnapshotGeneration uint64 `protobuf:"varint,5,opt,name=snapshot_generation,json=snapshotGeneration,proto3" json:"snapshot_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -692,6 +694,13 @@ func (x *CatalogFunction) GetSequence() uint64 {
 func (x *CatalogFunction) GetPropagatedSequence() uint64 {
 	if x != nil {
 		return x.PropagatedSequence
+	}
+	return 0
+}
+
+func (x *CatalogFunction) GetSnapshotGeneration() uint64 {
+	if x != nil {
+		return x.SnapshotGeneration
 	}
 	return 0
 }
@@ -1200,12 +1209,13 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xcb\x01\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xfc\x01\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12/\n" +
-	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\"\xb0\x01\n" +
+	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\x12/\n" +
+	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\"\xb0\x01\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +

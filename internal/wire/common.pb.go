@@ -122,7 +122,15 @@ type FunctionConfig struct {
 	NoReuse        bool     `protobuf:"varint,7,opt,name=no_reuse,json=noReuse,proto3" json:"no_reuse,omitempty"`
 	NoPreseed      bool     `protobuf:"varint,8,opt,name=no_preseed,json=noPreseed,proto3" json:"no_preseed,omitempty"`
 	// Unset if the function has no URL. Cluster version 2.
-	Url           *FunctionURL `protobuf:"bytes,12,opt,name=url,proto3" json:"url,omitempty"`
+	Url *FunctionURL `protobuf:"bytes,12,opt,name=url,proto3" json:"url,omitempty"`
+	// Slots that no other function may take.
+	ReservedConcurrency uint32 `protobuf:"varint,13,opt,name=reserved_concurrency,json=reservedConcurrency,proto3" json:"reserved_concurrency,omitempty"`
+	// Further runs of an asynchronous invocation whose handler fails. Unset selects the default.
+	AsyncRetries *uint32 `protobuf:"varint,14,opt,name=async_retries,json=asyncRetries,proto3,oneof" json:"async_retries,omitempty"`
+	// Before the first of them. Zero selects the default.
+	AsyncRetryDelayMs uint32 `protobuf:"varint,15,opt,name=async_retry_delay_ms,json=asyncRetryDelayMs,proto3" json:"async_retry_delay_ms,omitempty"`
+	// The functions that a handler may call.
+	AllowInvoke   []string `protobuf:"bytes,16,rep,name=allow_invoke,json=allowInvoke,proto3" json:"allow_invoke,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +228,34 @@ func (x *FunctionConfig) GetUrl() *FunctionURL {
 	return nil
 }
 
+func (x *FunctionConfig) GetReservedConcurrency() uint32 {
+	if x != nil {
+		return x.ReservedConcurrency
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetAsyncRetries() uint32 {
+	if x != nil && x.AsyncRetries != nil {
+		return *x.AsyncRetries
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetAsyncRetryDelayMs() uint32 {
+	if x != nil {
+		return x.AsyncRetryDelayMs
+	}
+	return 0
+}
+
+func (x *FunctionConfig) GetAllowInvoke() []string {
+	if x != nil {
+		return x.AllowInvoke
+	}
+	return nil
+}
+
 // FunctionURL holds the settings of /fn/NAME.
 type FunctionURL struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +325,8 @@ type Version struct {
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	// SHA-256 of the manifest. Its hexadecimal form is the version ID.
 	Manifest []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// Assigned by the catalog. The highest generation of a function is its current version.
+	// Assigned by the catalog. The highest generation of a function is its current version. One manifest
+	// has several if it is rolled back to, or if its cap, reservation, URL or retries change.
 	Generation    uint64          `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Config        *FunctionConfig `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
 	SnapshotBytes uint64          `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
@@ -769,7 +806,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\xaf\x02\n" +
+	"\x05Empty\"\xf2\x03\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -781,7 +818,12 @@ const file_common_proto_rawDesc = "" +
 	"\bno_reuse\x18\a \x01(\bR\anoReuse\x12\x1d\n" +
 	"\n" +
 	"no_preseed\x18\b \x01(\bR\tnoPreseed\x12'\n" +
-	"\x03url\x18\f \x01(\v2\x15.burst.v1.FunctionURLR\x03url\"x\n" +
+	"\x03url\x18\f \x01(\v2\x15.burst.v1.FunctionURLR\x03url\x121\n" +
+	"\x14reserved_concurrency\x18\r \x01(\rR\x13reservedConcurrency\x12(\n" +
+	"\rasync_retries\x18\x0e \x01(\rH\x00R\fasyncRetries\x88\x01\x01\x12/\n" +
+	"\x14async_retry_delay_ms\x18\x0f \x01(\rR\x11asyncRetryDelayMs\x12!\n" +
+	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvokeB\x10\n" +
+	"\x0e_async_retries\"x\n" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +
 	"\fcors_origins\x18\x02 \x03(\tR\vcorsOrigins\x12)\n" +
@@ -880,6 +922,7 @@ func file_common_proto_init() {
 	if File_common_proto != nil {
 		return
 	}
+	file_common_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

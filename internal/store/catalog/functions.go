@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,14 +64,14 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 	case intent.CommittedVersion != nil:
 		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
 	}
-	version.CreatedUnixMs = unixMs
+	version.CreatedUnixMs = cmp.Or(version.CreatedUnixMs, unixMs)
 	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), nil, func() outcome {
-		versions := s.functions.rows[version.Function].GetVersions()
-		if base := request.BaseManifest; len(base) > 0 && (len(versions) == 0 || !bytes.Equal(versions[0].Manifest, base)) {
-			return outcome{err: status.Errorf(codes.Aborted,
-				"version %x of function %q was replaced during the update, which changed nothing; run it again", base, version.Function)}
+		current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil matches no base
+		if request.BaseGeneration != 0 && request.BaseGeneration != current.GetGeneration() ||
+			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {
+			return outcome{err: status.Errorf(codes.Aborted, "function %q was changed during the update, which had no effect; run it again", version.Function)}
 		}
-		return s.makeCurrent(store, version)
+		return s.makeCurrent(store, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
 	})
 	if result.err == nil {
 		intent = proto.CloneOf(intent)
@@ -90,15 +91,21 @@ func (s *state) rollBack(store kv.ReadWriter, key *wire.VersionKey) outcome {
 	case len(function.Versions) == 1:
 		return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has no previous version", key.Function)}
 	}
-	return s.makeCurrent(store, proto.CloneOf(function.Versions[max(index, 1)]))
+	return s.makeCurrent(store, proto.CloneOf(function.Versions[max(index, 1)]), false)
 }
 
-// makeCurrent gives version the next generation and puts it first.
-func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version) outcome {
-	if err := s.checkCPUFeatures(version); err != nil {
+// makeCurrent gives version the next generation and puts it first. With keepsSnapshot, the sandboxes of the
+// current version stay valid.
+func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version, keepsSnapshot bool) outcome {
+	if err := cmp.Or(s.checkCPUFeatures(version), s.checkReservation(version)); err != nil {
 		return outcome{err: err}
 	}
 	function := s.functions.copyRow(version.Function)
+	if keepsSnapshot {
+		function.SnapshotGeneration = cmp.Or(function.SnapshotGeneration, function.Versions[0].Generation)
+	} else {
+		function.SnapshotGeneration = 0
+	}
 	version.Generation = s.advanceSequence(function)
 	others := slices.DeleteFunc(function.Versions, func(other *wire.Version) bool { return bytes.Equal(other.Manifest, version.Manifest) })
 	function.Versions = append([]*wire.Version{version}, others...)
@@ -129,6 +136,31 @@ func (s *state) checkCPUFeatures(version *wire.Version) error {
 	return status.Errorf(codes.FailedPrecondition,
 		"no host can run version %x of function %q: host %s, for one, lacks the CPU features %v; deploy the function again on this fleet",
 		version.Manifest, version.Function, closest.Name, getMissing(closest))
+}
+
+// checkReservation fails if version raises its function's reservation, and the hosts lack the slots for all of them.
+func (s *state) checkReservation(version *wire.Version) error {
+	current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil reserves nothing
+	requestedCount := version.GetConfig().GetReservedConcurrency()
+	if requestedCount <= current.GetConfig().GetReservedConcurrency() {
+		return nil
+	}
+	var slotCount, reservedCount int64
+	for _, row := range s.members.rows {
+		if row.Member.Role == wire.Role_ROLE_HOST && !row.Member.Draining {
+			slotCount += int64(row.Member.Slots)
+		}
+	}
+	for name, function := range s.functions.rows {
+		if name != version.Function && len(function.Versions) > 0 {
+			reservedCount += int64(function.Versions[0].GetConfig().GetReservedConcurrency())
+		}
+	}
+	if reservedCount+int64(requestedCount) > slotCount {
+		return status.Errorf(codes.FailedPrecondition, "function %q cannot reserve %d slots: the hosts have %d, of which other functions reserve %d",
+			version.Function, requestedCount, slotCount, reservedCount)
+	}
+	return nil
 }
 
 // retire moves all but the first keptCount versions to the retired ones.
@@ -228,6 +260,10 @@ func (s *state) findVersionLocked(key *wire.VersionKey) (function *wire.CatalogF
 func (s *state) getVersion(key *wire.VersionKey) (*wire.Version, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return s.getVersionLocked(key)
+}
+
+func (s *state) getVersionLocked(key *wire.VersionKey) (*wire.Version, error) {
 	function, index, err := s.findVersionLocked(key)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -36,7 +37,7 @@ func (s *state) isOutdatedLocked(name string, generation uint64) bool {
 	}
 	changedAt := function.Sequence
 	if len(function.Versions) > 0 {
-		changedAt = function.Versions[0].Generation
+		changedAt = cmp.Or(function.SnapshotGeneration, function.Versions[0].Generation)
 	}
 	return generation < changedAt && changedAt <= function.PropagatedSequence
 }

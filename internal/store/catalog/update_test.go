@@ -25,3 +25,23 @@ func TestUpdateDoesNotRevertAnEarlierDeploy(t *testing.T) {
 	require.Equal(t, codes.Aborted, commitUpdate(1))
 	require.Equal(t, codes.OK, commitUpdate(2))
 }
+
+func TestControlsKeepTheSandboxesAndCannotBeReverted(t *testing.T) {
+	m := newMachine()
+	commitControls := func(baseGeneration uint64) outcome {
+		request := &wire.CommitDeployRequest{
+			IntentId: m.openIntent(m.issueID()).intentID, Version: &wire.Version{Function: functionName, Manifest: newManifest(2)}, BaseGeneration: baseGeneration,
+		}
+		return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}})
+	}
+	previous := m.commitIntent(m.openIntent(m.issueID()).intentID, 1).version
+	deployed := m.commitIntent(m.openIntent(m.issueID()).intentID, 2).version
+	changed := commitControls(commitControls(deployed.Generation).version.Generation)
+	require.NoError(t, changed.err)
+	require.Equal(t, codes.Aborted, status.Code(commitControls(deployed.Generation).err))
+
+	command := &wire.CatalogCommand_MarkPropagated{Function: functionName, Sequence: changed.sequence}
+	m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_MarkPropagated_{MarkPropagated: command}})
+	require.True(t, m.state.isOutdatedLocked(functionName, previous.Generation))
+	require.False(t, m.state.isOutdatedLocked(functionName, deployed.Generation))
+}
