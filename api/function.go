@@ -27,6 +27,12 @@ const (
 	DefaultTimeout  = 30 * time.Second
 	MaxTimeout      = 15 * time.Minute
 
+	// The delay before a retry doubles each time, up to MaxAsyncRetryDelay. The defaults are Lambda's.
+	DefaultAsyncRetries    = 2
+	MaxAsyncRetries        = 16
+	DefaultAsyncRetryDelay = time.Minute
+	MaxAsyncRetryDelay     = time.Hour
+
 	MaxEnvBytes        = 64 << 10
 	MaxEgressCount     = 64
 	MaxWarmupEvents    = 32
@@ -55,6 +61,10 @@ type FunctionConfig struct {
 	AllowEgress         []string `json:"allow_egress,omitempty"`
 	NoReuse             bool     `json:"no_reuse,omitempty"`
 	NoPreseed           bool     `json:"no_preseed,omitempty"`
+	// AsyncRetries is the number of further runs of an Event invocation whose handler fails, and AsyncRetryDelayMs
+	// the time before the first of them. Nil and zero select the defaults.
+	AsyncRetries      *uint32 `json:"async_retries,omitempty"`
+	AsyncRetryDelayMs uint32  `json:"async_retry_delay_ms,omitempty"`
 	// URL is URLPublic, URLToken, or empty for a function without a URL.
 	URL string `json:"url,omitempty"`
 	// With CORSOrigins, the gateway answers CORS requests in place of the function.
@@ -91,6 +101,10 @@ func (s *DeploySpec) Normalize() error {
 		return fmt.Errorf("timeout %s exceeds %s", timeout, MaxTimeout)
 	case s.MaxConcurrency != 0 && s.ReservedConcurrency > s.MaxConcurrency:
 		return fmt.Errorf("reserved concurrency %d exceeds the maximum concurrency %d", s.ReservedConcurrency, s.MaxConcurrency)
+	case s.AsyncRetries != nil && *s.AsyncRetries > MaxAsyncRetries:
+		return fmt.Errorf("%d asynchronous retries exceed the limit of %d", *s.AsyncRetries, MaxAsyncRetries)
+	case int64(s.AsyncRetryDelayMs) > MaxAsyncRetryDelay.Milliseconds():
+		return fmt.Errorf("asynchronous retry delay of %d ms exceeds %s", s.AsyncRetryDelayMs, MaxAsyncRetryDelay)
 	case len(s.WarmupEvents) > MaxWarmupEvents:
 		return fmt.Errorf("%d warm-up events exceed the limit of %d", len(s.WarmupEvents), MaxWarmupEvents)
 	}

@@ -87,6 +87,28 @@ paths:
           content:
             text/plain: {schema: {type: string}}
         "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/invocations/{id}/event:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ID"
+    get:
+      operationId: getEvent
+      summary: Read the event of a failed invocation
+      responses:
+        "200":
+          description: The event as it was submitted.
+          content:
+            application/octet-stream: {}
+        "4XX": {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/invocations/{id}/replay:
+    parameters:
+      - $ref: "#/components/parameters/Function"
+      - $ref: "#/components/parameters/ID"
+    post:
+      operationId: replayInvocation
+      summary: Submit the event of a failed invocation under an ID derived from it, so a repeat joins the first replay
+      responses:
+        default: {description: As for a submit.}
   /v1/functions:
     get:
       operationId: listFunctions
@@ -445,6 +467,8 @@ components:
         timeout_ms: {type: integer, default: 30000}
         max_concurrency: {type: integer}
         reserved_concurrency: {type: integer}
+        async_retries: {type: integer, default: 2, maximum: 16}
+        async_retry_delay_ms: {type: integer, default: 60000, maximum: 3600000}
         allow_egress: {type: array, items: {type: string}}
         no_reuse: {type: boolean}
         no_preseed: {type: boolean}

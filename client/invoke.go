@@ -35,6 +35,8 @@ type Request struct {
 	// ID makes the request idempotent. If it is empty, a random one is used.
 	ID    string
 	Event []byte
+	// isReplay makes ID name the failed invocation whose event is submitted.
+	isReplay bool
 }
 
 // Invocation is a gateway's answer about an accepted invocation.
@@ -105,8 +107,11 @@ func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Reques
 		}
 		header.Set(api.HeaderIdempotencyKey, request.ID)
 	}
-	path := formatFunctionPath(request.Function) + "/invocations" + formatWait(wait)
-	return c.send(ctx, http.MethodPost, endpoint, path, header, bytes.NewReader(request.Event))
+	path := formatFunctionPath(request.Function) + "/invocations"
+	if request.isReplay {
+		path += "/" + url.PathEscape(request.ID) + "/replay"
+	}
+	return c.send(ctx, http.MethodPost, endpoint, path+formatWait(wait), header, bytes.NewReader(request.Event))
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.
@@ -116,7 +121,11 @@ func (c *Client) Get(ctx context.Context, function, id string, wait time.Duratio
 
 // GetLogs returns the end of what a completed invocation wrote to standard output and error.
 func (c *Client) GetLogs(ctx context.Context, function, id string) ([]byte, error) {
-	response, err := c.getInvocation(ctx, function, id, "/logs")
+	return c.readInvocationPart(ctx, function, id, "/logs")
+}
+
+func (c *Client) readInvocationPart(ctx context.Context, function, id, suffix string) ([]byte, error) {
+	response, err := c.getInvocation(ctx, function, id, suffix)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -22,22 +23,11 @@ func newInvocationsCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFunctionName,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			invocations := []api.InvocationSummary{}
-			for hasMore := true; hasMore; {
-				options.Limit = api.MaxListLimit
-				if limit > 0 {
-					options.Limit = min(options.Limit, int(limit)-len(invocations))
-				}
-				if options.Limit == 0 {
-					defer printNotice("These are the newest %d. --limit 0 lists all.", limit)
-					break
-				}
-				page, err := c.ListInvocations(ctx, arguments[0], options)
-				if err != nil {
-					return err
-				}
-				invocations = append(invocations, page.Invocations...)
-				options.Cursor, hasMore = page.NextCursor, page.NextCursor != ""
+			invocations, hasMore, err := listInvocations(ctx, c, arguments[0], options, int(limit))
+			if err != nil {
+				return err
+			} else if hasMore {
+				defer printNotice("These are the newest %d. --limit 0 lists all.", limit)
 			}
 			return printOutput(invocations, func(w io.Writer) {
 				fmt.Fprintln(w, "ID\tTIME\tVERSION\tSTATE\tERROR TYPE")
@@ -52,4 +42,18 @@ func newInvocationsCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.Since, "since", 0, "list only invocations that arrived within this time, such as 10m")
 	command.Flags().Uint32Var(&limit, "limit", api.MaxListLimit, "the most invocations to list; 0 is no limit")
 	return command
+}
+
+// listInvocations reads pages until it has limit invocations. Zero is no limit.
+func listInvocations(ctx context.Context, c *client.Client, function string, options client.ListOptions, limit int) (_ []api.InvocationSummary, hasMore bool, _ error) {
+	invocations, limit := []api.InvocationSummary{}, cmp.Or(limit, math.MaxInt)
+	for hasMore = true; hasMore && len(invocations) < limit; hasMore = options.Cursor != "" {
+		options.Limit = min(api.MaxListLimit, limit-len(invocations))
+		page, err := c.ListInvocations(ctx, function, options)
+		if err != nil {
+			return nil, false, err
+		}
+		invocations, options.Cursor = append(invocations, page.Invocations...), page.NextCursor
+	}
+	return invocations, hasMore, nil
 }

@@ -136,10 +136,16 @@ func describeInvocation(invocation *client.Invocation) invocationDocument {
 		FunctionError: invocation.FunctionError, Host: invocation.Host, Attempt: invocation.Attempt,
 		Start: invocation.Start, StartLatencyMs: float64(invocation.StartLatency.Microseconds()) / 1000,
 	}
-	if json.Valid(invocation.Body) {
-		document.Result = json.RawMessage(invocation.Body)
-	} else if invocation.Completed {
-		document.Result = string(invocation.Body)
+	if invocation.Completed {
+		document.Result = embedPayload(invocation.Body)
 	}
 	return document
+}
+
+// embedPayload returns payload as a JSON value, or as a string if it is not JSON.
+func embedPayload(payload []byte) any {
+	if json.Valid(payload) {
+		return json.RawMessage(payload)
+	}
+	return string(payload)
 }

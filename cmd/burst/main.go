@@ -45,7 +45,7 @@ or else use the local cluster that "burst cluster up" started last.`,
 	}
 	root.PersistentFlags().BoolVar(&isJSONOutput, "json", false, "print JSON")
 
-	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(),
+	addGroup(root, "Functions", newDeployCommand(), newUpdateCommand(), newInvokeCommand(), newInvocationsCommand(), newResultCommand(), newLogsCommand(), newEventCommand(), newReplayCommand(),
 		newFunctionsCommand(), newVersionsCommand(), newRollbackCommand(), newDeleteCommand(), newPrewarmCommand())
 	addGroup(root, "Clusters", newClusterCommand(), newNodeCommand(), newStatusCommand(), newDrainCommand(), newForgetCommand(),
 		newBackupCommand(), newRestoreCommand(), newTokenCommand(), newCertCommand(), newDoctorCommand())

@@ -20,7 +20,8 @@ type settingFlags struct {
 	flags                      *pflag.FlagSet
 	config                     api.FunctionConfig
 	env, envPaths, warmupPaths []string
-	timeout                    time.Duration
+	timeout, asyncRetryDelay   time.Duration
+	asyncRetries               uint32
 }
 
 func (f *settingFlags) addTo(command *cobra.Command) {
@@ -37,6 +38,8 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
 	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host ahead of demand")
 	flags.StringArrayVar(&f.warmupPaths, "warmup-event", nil, "`FILE` with a sample event that is safe to run at deploy (repeatable)")
+	flags.Uint32Var(&f.asyncRetries, "async-retries", api.DefaultAsyncRetries, "further runs of an Event invocation whose handler fails")
+	flags.DurationVar(&f.asyncRetryDelay, "async-retry-delay", api.DefaultAsyncRetryDelay, "time before the first of those runs; it doubles for each")
 	flags.StringVar(&config.URL, "url", "", "`ACCESS` to the function's URL, /fn/NAME/: public, token or off")
 	flags.StringArrayVar(&config.CORSOrigins, "cors-origin", nil, "`ORIGIN` whose pages may call the URL, or * (repeatable)")
 	flags.BoolVar(&config.CORSCredentials, "cors-credentials", false, "let those pages send cookies")
@@ -49,7 +52,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 
 // getConfigField returns the JSON name of the api.FunctionConfig field that a flag of settingFlags sets.
 func getConfigField(flagName string) (name string, isConfig bool) {
-	irregularNames := map[string]string{"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins"}
+	irregularNames := map[string]string{"memory": "memory_mb", "timeout": "timeout_ms", "cors-origin": "cors_origins", "async-retry-delay": "async_retry_delay_ms"}
 	return cmp.Or(irregularNames[flagName], strings.ReplaceAll(flagName, "-", "_")), !slices.Contains([]string{"env", "env-file", "warmup-event"}, flagName)
 }
 
@@ -60,6 +63,15 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 	}
 	if f.flags.Changed("url") && spec.URL == "" {
 		return spec, errors.New("--url is empty, expected public, token or off")
+	}
+	if f.asyncRetryDelay < time.Millisecond || f.asyncRetryDelay > api.MaxAsyncRetryDelay {
+		return spec, fmt.Errorf("--async-retry-delay %s must be between 1ms and %s", f.asyncRetryDelay, api.MaxAsyncRetryDelay)
+	}
+	if f.flags.Changed("async-retry-delay") {
+		spec.AsyncRetryDelayMs = uint32(f.asyncRetryDelay.Milliseconds())
+	}
+	if f.flags.Changed("async-retries") {
+		spec.AsyncRetries = &f.asyncRetries
 	}
 	spec.TimeoutMs = uint32(f.timeout.Milliseconds())
 	spec.AllowEgress, spec.CORSOrigins = parseList(spec.AllowEgress), parseList(spec.CORSOrigins)

@@ -21,9 +21,9 @@ func newUpdateCommand() *cobra.Command {
 		Short: "Change a function's settings, and keep its package and all that are not named",
 		Long: `Change a function's settings, and keep its package and all that are not named.
 
-A change of only the concurrency or the URL applies to the current version and runs no code.
-Otherwise the function initializes again, and the result is a new version. A repeatable flag
-other than --env and --env-file replaces its whole list, and an empty value clears the list.`,
+A change of only the concurrency, the URL or the retries applies to the current version and runs
+no code. Otherwise the function initializes again, and the result is a new version. A repeatable
+flag other than --env and --env-file replaces its whole list, and an empty value clears the list.`,
 		Example:           "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFunctionName,
@@ -43,7 +43,7 @@ other than --env and --env-file replaces its whole list, and an empty value clea
 	}
 	settings.addTo(command)
 	settings.flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Name == "memory" || flag.Name == "timeout" {
+		if kind := flag.Value.Type(); kind == "uint32" || kind == "duration" {
 			flag.DefValue = "0" // which the help text leaves out
 		}
 	})

@@ -72,6 +72,8 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(co
 		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, g.listInvocations},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, g.getLogs},
+		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, g.getFailedEvent},
+		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, g.replayInvocation},
 		{"GET /v1/functions", auth.Administer, g.listVersions},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(g.deleteFunction)},
 		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(g.rollBack)},

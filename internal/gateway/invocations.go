@@ -15,11 +15,16 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) (err error) {
+func (g *Gateway) submitInvocation(w http.ResponseWriter, r *http.Request) error {
 	request := invoker.Request{Function: r.PathValue("function"), ID: r.Header.Get(api.HeaderIdempotencyKey)}
 	if request.ID == "" {
 		request.ID, request.IsIDGenerated = uuid.NewString(), true
 	}
+	return g.submitRequest(w, r, request)
+}
+
+// submitRequest takes the event and the wait from r.
+func (g *Gateway) submitRequest(w http.ResponseWriter, r *http.Request, request invoker.Request) (err error) {
 	if request.Wait, err = parseInvocationRequest(r, request.ID); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/hex"
 	"time"
 
@@ -17,6 +18,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
 			Url: encodeURL(spec.FunctionConfig), ReservedConcurrency: spec.ReservedConcurrency,
+			AsyncRetries: spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs,
 		},
 	}
 }
@@ -29,7 +31,7 @@ func encodeURL(config api.FunctionConfig) *wire.FunctionURL {
 }
 
 func describeVersion(version *wire.Version) api.Version {
-	config := version.GetConfig()
+	config := cmp.Or(version.GetConfig(), &wire.FunctionConfig{})
 	return api.Version{
 		Function:        version.Function,
 		Version:         hex.EncodeToString(version.Manifest),
@@ -42,6 +44,7 @@ func describeVersion(version *wire.Version) api.Version {
 			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 			MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
+			AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(),
 			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
 		},
 	}

@@ -189,7 +189,11 @@ type ReleaseRequest struct {
 	Attempt       uint32   `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	ClientContext string   `protobuf:"bytes,8,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
 	// The value of Lambda-Runtime-Trace-Id.
-	TraceId       string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
+	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
+	CallDepth     uint32 `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RetryCount    uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	ArrivalUnixNs int64  `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +289,27 @@ func (x *ReleaseRequest) GetTraceId() string {
 		return x.TraceId
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetCallDepth() uint32 {
+	if x != nil {
+		return x.CallDepth
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetRetryCount() uint32 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -723,7 +748,7 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xac\x02\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x94\x03\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -734,7 +759,12 @@ const file_host_proto_rawDesc = "" +
 	"\x05event\x18\x06 \x01(\fR\x05event\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12%\n" +
 	"\x0eclient_context\x18\b \x01(\tR\rclientContext\x12\x19\n" +
-	"\btrace_id\x18\f \x01(\tR\atraceId\"j\n" +
+	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\x14 \x01(\rR\tcallDepth\x12\x1f\n" +
+	"\vretry_count\x18\x15 \x01(\rR\n" +
+	"retryCount\x12&\n" +
+	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\"j\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\xbb\x02\n" +

@@ -405,7 +405,10 @@ type SubmitRequest struct {
 	// The caller is a running invocation, so the request goes ahead of new arrivals.
 	IsNested bool `protobuf:"varint,23,opt,name=is_nested,json=isNested,proto3" json:"is_nested,omitempty"`
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
-	IsLookupOnly  bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
+	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
+	// As in LedgerRecord.
+	IsAsync       bool   `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	CallDepth     uint32 `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +560,20 @@ func (x *SubmitRequest) GetIsLookupOnly() bool {
 		return x.IsLookupOnly
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetIsAsync() bool {
+	if x != nil {
+		return x.IsAsync
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetCallDepth() uint32 {
+	if x != nil {
+		return x.CallDepth
+	}
+	return 0
 }
 
 type GetFunctionURLRequest struct {
@@ -2070,8 +2087,15 @@ type LedgerRecord struct {
 	FirstStartedUnixNs int64 `protobuf:"varint,11,opt,name=first_started_unix_ns,json=firstStartedUnixNs,proto3" json:"first_started_unix_ns,omitempty"`
 	// Since cluster version 2.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
-	// Set from a restore until the next slot: the invocation holds no token of its function's cap.
-	NeedsToken    bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
+	// Set from a restore or a retry until the next slot: the invocation holds no token of its function's cap.
+	NeedsToken bool `protobuf:"varint,13,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"`
+	// Lambda's invocation type Event: a run whose handler fails may be retried.
+	IsAsync bool `protobuf:"varint,20,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	// The retries so far, which attempt includes, and the wall time at which the last one is due.
+	RetryCount  uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	RetryUnixNs int64  `protobuf:"varint,22,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
+	// The number of invocations in the chain of calls that has led to this one.
+	CallDepth     uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2197,6 +2221,103 @@ func (x *LedgerRecord) GetNeedsToken() bool {
 	return false
 }
 
+func (x *LedgerRecord) GetIsAsync() bool {
+	if x != nil {
+		return x.IsAsync
+	}
+	return false
+}
+
+func (x *LedgerRecord) GetRetryCount() uint32 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetRetryUnixNs() int64 {
+	if x != nil {
+		return x.RetryUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerRecord) GetCallDepth() uint32 {
+	if x != nil {
+		return x.CallDepth
+	}
+	return 0
+}
+
+// FailedEvent is what a replay needs.
+type FailedEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Event         []byte                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	ClientContext string                 `protobuf:"bytes,2,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
+	IsAsync       bool                   `protobuf:"varint,3,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
+	ArrivalUnixNs int64                  `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedEvent) Reset() {
+	*x = FailedEvent{}
+	mi := &file_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedEvent) ProtoMessage() {}
+
+func (x *FailedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
+func (*FailedEvent) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *FailedEvent) GetEvent() []byte {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *FailedEvent) GetClientContext() string {
+	if x != nil {
+		return x.ClientContext
+	}
+	return ""
+}
+
+func (x *FailedEvent) GetIsAsync() bool {
+	if x != nil {
+		return x.IsAsync
+	}
+	return false
+}
+
+func (x *FailedEvent) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
 // LedgerResult is a completed invocation.
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2208,7 +2329,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2341,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2354,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -2261,7 +2382,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2394,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2407,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2313,7 +2434,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2446,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2459,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2360,6 +2481,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_GrantTokens_
 	//	*LedgerCommand_AdvanceTime_
 	//	*LedgerCommand_SplitResult_
+	//	*LedgerCommand_Retry_
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2367,7 +2489,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2501,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2514,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2465,6 +2587,15 @@ func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
 	return nil
 }
 
+func (x *LedgerCommand) GetRetry() *LedgerCommand_Retry {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Retry_); ok {
+			return x.Retry
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -2497,6 +2628,10 @@ type LedgerCommand_SplitResult_ struct {
 	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
 }
 
+type LedgerCommand_Retry_ struct {
+	Retry *LedgerCommand_Retry `protobuf:"bytes,12,opt,name=retry,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -2510,6 +2645,8 @@ func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2525,7 +2662,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2674,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2687,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2596,7 +2733,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2745,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2758,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2666,7 +2803,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2815,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2828,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2727,14 +2864,16 @@ type LedgerCommand_Complete struct {
 	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// Store a large body in parts, index the result for listing, and count its bytes. Since cluster version 2.
-	UseParts      bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
+	UseParts bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
+	// Save the event with the result. Logs of earlier releases lack it.
+	KeepsEvent    bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2885,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2898,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2783,6 +2922,74 @@ func (x *LedgerCommand_Complete) GetUseParts() bool {
 	return false
 }
 
+func (x *LedgerCommand_Complete) GetKeepsEvent() bool {
+	if x != nil {
+		return x.KeepsEvent
+	}
+	return false
+}
+
+// Retry supersedes the named assignment, whose handler has failed.
+type LedgerCommand_Retry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	DueUnixNs     int64                  `protobuf:"varint,2,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
+	StartedUnixNs int64                  `protobuf:"varint,3,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Retry) Reset() {
+	*x = LedgerCommand_Retry{}
+	mi := &file_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Retry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Retry) ProtoMessage() {}
+
+func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
+}
+
+func (x *LedgerCommand_Retry) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Retry) GetDueUnixNs() int64 {
+	if x != nil {
+		return x.DueUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerCommand_Retry) GetStartedUnixNs() int64 {
+	if x != nil {
+		return x.StartedUnixNs
+	}
+	return 0
+}
+
 // SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
 type LedgerCommand_SplitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2794,7 +3001,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3013,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3026,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2846,7 +3053,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3065,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3078,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2899,7 +3106,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3118,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3131,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 6}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -2959,7 +3166,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xf7\x04\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xb1\x05\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -2979,7 +3186,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\x12\x1a\n" +
 	"\tis_id_new\x18\x16 \x01(\bR\aisIdNew\x12\x1b\n" +
 	"\tis_nested\x18\x17 \x01(\bR\bisNested\x12$\n" +
-	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\"I\n" +
+	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\x12\x19\n" +
+	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\x1f \x01(\rR\tcallDepth\"I\n" +
 	"\x15GetFunctionURLRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\"U\n" +
@@ -3106,7 +3316,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xde\x03\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xdd\x04\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3126,7 +3336,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\x15first_started_unix_ns\x18\v \x01(\x03R\x12firstStartedUnixNs\x12\x19\n" +
 	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1f\n" +
 	"\vneeds_token\x18\r \x01(\bR\n" +
-	"needsToken\"^\n" +
+	"needsToken\x12\x19\n" +
+	"\bis_async\x18\x14 \x01(\bR\aisAsync\x12\x1f\n" +
+	"\vretry_count\x18\x15 \x01(\rR\n" +
+	"retryCount\x12\"\n" +
+	"\rretry_unix_ns\x18\x16 \x01(\x03R\vretryUnixNs\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\x17 \x01(\rR\tcallDepth\"\x8d\x01\n" +
+	"\vFailedEvent\x12\x14\n" +
+	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
+	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
+	"\bis_async\x18\x03 \x01(\bR\aisAsync\x12&\n" +
+	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -3142,7 +3363,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xbf\t\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x8c\v\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3150,7 +3371,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1a\xae\x01\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
+	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
@@ -3161,11 +3383,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1at\n" +
+	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1a\x95\x01\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
-	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x1aN\n" +
+	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x12\x1f\n" +
+	"\vkeeps_event\x18\x04 \x01(\bR\n" +
+	"keepsEvent\x1ar\n" +
+	"\x05Retry\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
+	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
+	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
@@ -3194,12 +3422,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\x9e\x06\n" +
+	"2\xde\x06\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
-	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12G\n" +
+	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
+	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
 	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x126\n" +
@@ -3222,7 +3451,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -3254,23 +3483,25 @@ var file_ledger_proto_goTypes = []any{
 	(*RecallTokensRequest)(nil),       // 27: burst.v1.RecallTokensRequest
 	(*LedgerSlot)(nil),                // 28: burst.v1.LedgerSlot
 	(*LedgerRecord)(nil),              // 29: burst.v1.LedgerRecord
-	(*LedgerResult)(nil),              // 30: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 31: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 32: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 33: burst.v1.LedgerCommand
-	nil,                               // 34: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 35: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 36: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 37: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 38: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 39: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 40: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 41: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 42: burst.v1.FunctionURL
-	(*Result)(nil),                    // 43: burst.v1.Result
-	(*RunID)(nil),                     // 44: burst.v1.RunID
-	(*Version)(nil),                   // 45: burst.v1.Version
-	(*Empty)(nil),                     // 46: burst.v1.Empty
+	(*FailedEvent)(nil),               // 30: burst.v1.FailedEvent
+	(*LedgerResult)(nil),              // 31: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 32: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 33: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 34: burst.v1.LedgerCommand
+	nil,                               // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 36: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 37: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 38: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 39: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),       // 40: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 41: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 42: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 43: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 44: burst.v1.FunctionURL
+	(*Result)(nil),                    // 45: burst.v1.Result
+	(*RunID)(nil),                     // 46: burst.v1.RunID
+	(*Version)(nil),                   // 47: burst.v1.Version
+	(*Empty)(nil),                     // 48: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -3279,67 +3510,71 @@ var file_ledger_proto_depIdxs = []int32{
 	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	42, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	44, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
 	16, // 7: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	16, // 8: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	18, // 9: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 10: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	43, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	45, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	10, // 12: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	44, // 13: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	43, // 14: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	45, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	34, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	46, // 13: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	45, // 14: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	47, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	35, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
 	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	45, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	47, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	28, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
 	19, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	35, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	36, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
 	24, // 22: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	36, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	37, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	38, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	37, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	38, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	39, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
 	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	40, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	41, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	39, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	29, // 30: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 31: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	44, // 32: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	28, // 33: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	44, // 34: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	43, // 35: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	25, // 36: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 37: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	6,  // 38: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	9,  // 39: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	14, // 40: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 41: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	7,  // 42: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	46, // 43: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	46, // 44: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 45: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	21, // 46: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 47: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 48: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	27, // 49: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	19, // 50: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	19, // 51: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	15, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	8,  // 54: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	13, // 55: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	17, // 56: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	46, // 57: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	46, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	50, // [50:62] is the sub-list for method output_type
-	38, // [38:50] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	42, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	43, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	41, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	40, // 30: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	29, // 31: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 32: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	46, // 33: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	28, // 34: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	46, // 35: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	45, // 36: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	46, // 37: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	25, // 38: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 39: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	6,  // 40: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	9,  // 41: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	14, // 42: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 43: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 44: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	7,  // 45: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	48, // 46: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	48, // 47: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 48: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
+	21, // 49: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 50: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 51: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	27, // 52: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	19, // 53: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	19, // 54: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	15, // 55: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 56: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	30, // 57: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	8,  // 58: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	13, // 59: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	17, // 60: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	48, // 61: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
+	48, // 62: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 63: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 64: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 65: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	53, // [53:66] is the sub-list for method output_type
+	40, // [40:53] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3348,7 +3583,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[31].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[32].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -3356,6 +3591,7 @@ func file_ledger_proto_init() {
 		(*LedgerCommand_GrantTokens_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
 		(*LedgerCommand_SplitResult_)(nil),
+		(*LedgerCommand_Retry_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3363,7 +3599,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

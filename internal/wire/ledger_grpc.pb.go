@@ -23,6 +23,7 @@ const (
 	Ledger_Get_FullMethodName             = "/burst.v1.Ledger/Get"
 	Ledger_ListInvocations_FullMethodName = "/burst.v1.Ledger/ListInvocations"
 	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
+	Ledger_ReadFailedEvent_FullMethodName = "/burst.v1.Ledger/ReadFailedEvent"
 	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetStoreSpace_FullMethodName   = "/burst.v1.Ledger/GetStoreSpace"
 	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
@@ -49,6 +50,8 @@ type LedgerClient interface {
 	ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
+	// ReadFailedEvent returns NotFound unless the invocation has failed within the retention time.
+	ReadFailedEvent(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*FailedEvent, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
@@ -118,6 +121,16 @@ func (c *ledgerClient) ReadResultPart(ctx context.Context, in *ReadResultPartReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResultPart)
 	err := c.cc.Invoke(ctx, Ledger_ReadResultPart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ReadFailedEvent(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*FailedEvent, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FailedEvent)
+	err := c.cc.Invoke(ctx, Ledger_ReadFailedEvent_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -220,6 +233,8 @@ type LedgerServer interface {
 	ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)
+	// ReadFailedEvent returns NotFound unless the invocation has failed within the retention time.
+	ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
 	// GetStoreSpace is served by every store, about itself.
@@ -257,6 +272,9 @@ func (UnimplementedLedgerServer) ListInvocations(context.Context, *ListInvocatio
 }
 func (UnimplementedLedgerServer) ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadResultPart not implemented")
+}
+func (UnimplementedLedgerServer) ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadFailedEvent not implemented")
 }
 func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFunctionURL not implemented")
@@ -364,6 +382,24 @@ func _Ledger_ReadResultPart_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ReadResultPart(ctx, req.(*ReadResultPartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ReadFailedEvent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReadFailedEvent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReadFailedEvent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReadFailedEvent(ctx, req.(*GetRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -530,6 +566,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadResultPart",
 			Handler:    _Ledger_ReadResultPart_Handler,
+		},
+		{
+			MethodName: "ReadFailedEvent",
+			Handler:    _Ledger_ReadFailedEvent_Handler,
 		},
 		{
 			MethodName: "GetFunctionURL",

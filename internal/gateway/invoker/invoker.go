@@ -81,6 +81,9 @@ type Request struct {
 	CallerKind    wire.CallerKind
 	// IsIDGenerated is set if the gateway drew ID, so that no other request has it.
 	IsIDGenerated bool
+	// IsAsync has a failed handler retried. CallDepth is positive for a call by a running invocation.
+	IsAsync   bool
+	CallDepth uint32
 	// Wait is how long to wait for the result after acceptance.
 	Wait time.Duration
 }
@@ -185,6 +188,7 @@ func (i *Invoker) submit(ctx context.Context, request *submission, timeout time.
 				DecisionTimeoutUs: uint32(max(min(time.Until(deadline), decisionTimeout+replicationTime).Microseconds(), 1)),
 				OfferedEventBytes: uint32(len(event.data) - len(data)), AcceptsBodyReference: true,
 				CallerKind: request.CallerKind, RequestHash: event.requestHash,
+				IsAsync: request.IsAsync, CallDepth: request.CallDepth, IsNested: request.CallDepth > 0,
 			})
 			if err == nil {
 				outcome.InvocationState, err = stream.Recv()

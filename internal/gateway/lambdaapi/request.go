@@ -47,7 +47,9 @@ type invokeRequest struct {
 }
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
-	return invoker.Request{Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext}
+	return invoker.Request{
+		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
+	}
 }
 
 // parseRequest reads everything but the body. Like Lambda, it ignores the log type and the client

@@ -85,8 +85,9 @@ func (s *shard) describeBacklog() *wire.ShardStatus {
 	isListed := map[string]bool{}
 	for index, record := range records {
 		status.UnfinishedCounts[record.Function]++
-		if index == 0 || record.ArrivalUnixNs < status.OldestArrivalUnixNs {
-			status.OldestArrivalUnixNs = record.ArrivalUnixNs
+		// The wait for a retry is no sign of a stuck invocation.
+		if dueUnixNs := max(record.ArrivalUnixNs, record.RetryUnixNs); index == 0 || dueUnixNs < status.OldestArrivalUnixNs {
+			status.OldestArrivalUnixNs = dueUnixNs
 		}
 		if manifest := record.Version.GetManifest(); !isListed[string(manifest)] {
 			isListed[string(manifest)] = true

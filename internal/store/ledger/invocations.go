@@ -96,6 +96,9 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	if complete.UseParts {
 		l.addToListing(state, record, complete.Result)
 	}
+	if complete.KeepsEvent {
+		l.keepFailedEvent(state, record)
+	}
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
 	l.mu.Lock()

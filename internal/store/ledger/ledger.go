@@ -109,6 +109,8 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 		return l.applyMove(state, kind.Move)
 	case *wire.LedgerCommand_Complete_:
 		return l.applyComplete(state, kind.Complete)
+	case *wire.LedgerCommand_Retry_:
+		return l.applyRetry(state, kind.Retry)
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_SetFunction:

@@ -129,6 +129,8 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 		ClientContext: request.ClientContext,
 		TraceId:       request.TraceId,
 		ArrivalUnixNs: request.ArrivalUnixNs,
+		IsAsync:       request.IsAsync,
+		CallDepth:     request.CallDepth,
 	}
 }
 

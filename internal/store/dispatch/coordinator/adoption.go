@@ -21,12 +21,11 @@ func (c *Coordinator) adoptRecords() {
 	records := c.config.Ledger.ListRecords()
 	slices.SortFunc(records, compareArrival)
 	var placed []*wire.LedgerRecord
-	var tokenless []*invocation
 	for _, record := range records {
 		inv := &invocation{key: ledger.GetRecordKey(record), record: record}
 		c.invocations[inv.key] = inv
 		if record.NeedsToken {
-			tokenless = append(tokenless, inv)
+			c.resumeWhenDue(inv) // after this loop, since a request for tokens states how many the shard uses
 			continue
 		}
 		if record.Version.GetConfig().GetMaxConcurrency() != 0 {
@@ -37,10 +36,6 @@ func (c *Coordinator) adoptRecords() {
 		} else {
 			placed = append(placed, record)
 		}
-	}
-	// A request for tokens states how many the shard uses, so it follows the count of all of them.
-	for _, inv := range tokenless {
-		c.requestTokenForRecord(inv)
 	}
 	c.metrics.adoptions.Add(float64(len(records)))
 	c.CheckEpochs()

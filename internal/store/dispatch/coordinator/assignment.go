@@ -46,7 +46,10 @@ type runState struct {
 func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord) {
 	inv.record = record
 	inv.run.isLeaving, inv.run.mayHaveRun = false, false
-	if record.Slot == nil {
+	if record.NeedsToken {
+		c.resumeWhenDue(inv)
+		return
+	} else if record.Slot == nil {
 		c.leaveAssignment(inv)
 		return
 	}
@@ -71,6 +74,9 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		Attempt:       record.Attempt,
 		ClientContext: record.ClientContext,
 		TraceId:       record.TraceId,
+		CallDepth:     record.CallDepth,
+		RetryCount:    record.RetryCount,
+		ArrivalUnixNs: record.ArrivalUnixNs,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(inv.event), func(response *wire.ReleaseResponse) {
 		c.dropEvent(inv)
@@ -130,7 +136,7 @@ func (c *Coordinator) CheckEpochs() {
 
 // handleEpochEnd finds the new slot first, so that the rerun costs one commit.
 func (c *Coordinator) handleEpochEnd(inv *invocation) {
-	if inv.record.Attempt >= c.config.MaxAttempts {
+	if c.hasExhaustedAttempts(inv.record) {
 		inv.run.isLeaving = true
 		command := c.buildFinalError(inv.record, "the host stopped")
 		c.env.Propose(command, func(outcome ledger.Outcome) { c.observeOutcome(inv, outcome) })
@@ -218,8 +224,10 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		})
 		return
 	}
-	var command *wire.LedgerCommand
+	command := c.buildRetry(inv.record, request.Result)
 	switch {
+	case command != nil:
+		c.metrics.reruns.WithLabelValues("async_retry").Inc()
 	case len(request.Result.GetBody()) > SmallPayloadBytes:
 		c.commitLargeResult(inv, request, done)
 		return
@@ -229,7 +237,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
 		command = c.buildMove(inv, nil, false)
-	case inv.record.Attempt >= c.config.MaxAttempts:
+	case c.hasExhaustedAttempts(inv.record):
 		command = c.buildFinalError(inv.record, request.PlatformError)
 	default:
 		// The host forgets the run after done, so the failure must commit before a slot is found.
@@ -267,7 +275,8 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *
 }
 
 func buildComplete(run *wire.RunID, result *wire.Result) *wire.LedgerCommand {
-	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: &wire.LedgerCommand_Complete{Run: run, Result: result}}}
+	complete := &wire.LedgerCommand_Complete{Run: run, Result: result, KeepsEvent: ledger.IsFailure(result)}
+	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 
 // computeBackoff returns minRetryDelay doubled exponent times, up to limit.

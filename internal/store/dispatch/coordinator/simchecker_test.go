@@ -44,6 +44,8 @@ func (r *simRequest) getLastReply() *wire.InvocationState {
 type simRun struct {
 	host      *simHost
 	hasFailed bool
+	// failureTime is set if the handler has failed.
+	failureTime time.Duration
 }
 
 // history is everything that has happened to one invocation ID.
@@ -52,6 +54,7 @@ type history struct {
 	record *wire.LedgerRecord
 	result *wire.LedgerResult
 	runs   []*simRun
+	retryHistory
 }
 
 // checker tests the promises at every commit, start and reply.
@@ -119,6 +122,7 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 	submit := &wire.SubmitRequest{
 		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
 	}
+	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
 	if isOffer {
 		submit.Event, submit.OfferedEventHash = nil, request.event
 		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)
@@ -166,6 +170,9 @@ func (c *checker) checkCommit(command *wire.LedgerCommand, outcome ledger.Outcom
 	if accept := command.GetAccept(); accept != nil && outcome.Record != nil {
 		c.checkAcceptance(outcome.Record)
 	}
+	if outcome.Record != nil {
+		c.checkRetryState(outcome.Record)
+	}
 	if complete := command.GetComplete(); complete != nil && outcome.Result != nil {
 		c.checkCompletion(c.getHistory(ledger.GetRunKey(complete.Run)), outcome.Result)
 	}
@@ -187,7 +194,11 @@ func (c *checker) checkAcceptance(record *wire.LedgerRecord) {
 		c.world.failf("%v was sent after generation %d was deployed", record, request.deployedGeneration)
 	}
 	past.record = record
-	capped := getCappedFunction(record)
+	c.countToken(past, getCappedFunction(record))
+}
+
+func (c *checker) countToken(past *history, capped cappedFunction) {
+	past.counted = capped
 	if c.unfinishedCounts[capped]++; capped.maxConcurrency > 0 && c.unfinishedCounts[capped] > capped.maxConcurrency {
 		c.world.failf("%+v has %d unfinished invocations", capped, c.unfinishedCounts[capped])
 	}
@@ -199,9 +210,10 @@ func (c *checker) checkCompletion(past *history, result *wire.LedgerResult) {
 		return
 	}
 	past.result = result
-	c.unfinishedCounts[getCappedFunction(past.record)]--
+	c.unfinishedCounts[past.counted]--
+	c.checkRetriesUsed(past, result.State.Result)
 	c.checkRunsEnded(past, result.State.Result.FunctionError == "")
-	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts {
+	if attempt := result.State.Result.Attempt; attempt < uint32(len(past.runs)) || attempt > c.world.config.maxAttempts+past.retryCount {
 		c.world.failf("%v completed as attempt %d after %d runs", past.record, attempt, len(past.runs))
 	}
 }
@@ -222,6 +234,9 @@ func (c *checker) checkStart(host *simHost, release *wire.ReleaseRequest) *simRu
 		c.world.failf("%v started; the ledger has record %v and result %v", release, past.record, past.result)
 	}
 	c.checkRunsEnded(past, false)
+	if c.world.now < past.earliestStart || release.RetryCount != past.retryCount {
+		c.world.failf("%v started, but retry %d is due at %v", release, past.retryCount, past.earliestStart)
+	}
 	past.runs = append(past.runs, &simRun{host: host})
 	return past.runs[len(past.runs)-1]
 }

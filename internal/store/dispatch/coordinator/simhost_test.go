@@ -114,6 +114,9 @@ func (h *simHost) startRun(request *wire.ReleaseRequest) {
 		if h.world.drawChance(h.world.faults.platformError) {
 			run.hasFailed = true
 			report.Result, report.PlatformError = nil, "chunk unavailable"
+		} else if h.world.asyncShare > 0 && h.world.drawChance(0.5) {
+			run.hasFailed, run.failureTime = true, h.world.now
+			report.Result.FunctionError = simHandlerError
 		}
 		h.sendReport(report)
 	})

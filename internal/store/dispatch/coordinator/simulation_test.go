@@ -79,12 +79,16 @@ func TestSimulationIsDeterministic(t *testing.T) {
 func runSimulation(t *testing.T, seed uint64, offerShare float64, metrics *Metrics) *world {
 	w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 2 + int(seed%7), maxAttempts: 3}, metrics)
 	w.offerShare = offerShare
+	w.drawFaultRates()
+	w.runLoadUntilQuiescent()
+	return w
+}
+
+func (w *world) drawFaultRates() {
 	drawRate := func(limit float64) float64 { return limit * w.random.Float64() * float64(w.random.IntN(2)) }
 	w.faults = faultRates{
 		loss: drawRate(0.1), duplication: drawRate(0.1), longDelay: drawRate(0.05), platformError: drawRate(0.4), stalePlacement: drawRate(0.3),
 	}
-	w.runLoadUntilQuiescent()
-	return w
 }
 
 // runLoadUntilQuiescent offers load under faults, then stops the faults and lets everything finish.

@@ -46,6 +46,8 @@ type world struct {
 	placeCount                  int
 	// offerShare is the probability that a submit begins with an offer.
 	offerShare float64
+	// asyncShare is the probability that a submit is asynchronous. Handlers fail only if it is positive.
+	asyncShare float64
 	// linkBitsPerSecond sizes each leader's byte budget. While it is zero, every reservation succeeds.
 	linkBitsPerSecond int64
 	// Offers state extraEventBytes more than their event has, and results have resultPadding appended.
@@ -190,6 +192,6 @@ func buildVersion(function string, generation uint64, maxConcurrency uint32) *wi
 		Function:   function,
 		Manifest:   fmt.Appendf(nil, "%s@%d", function, generation),
 		Generation: generation,
-		Config:     &wire.FunctionConfig{MaxConcurrency: maxConcurrency},
+		Config:     &wire.FunctionConfig{MaxConcurrency: maxConcurrency, AsyncRetryDelayMs: uint32(simRetryDelay.Milliseconds())},
 	}
 }

@@ -72,7 +72,7 @@ func (c *Coordinator) requestToken(inv *invocation) {
 	c.serveTokenWaiters(pool)
 }
 
-// requestTokenForRecord finds a slot for a restored invocation once it has a token. It waits without a
+// requestTokenForRecord finds a slot for a restored or retried invocation once it has a token. It waits without a
 // time limit, ahead of all arrivals.
 func (c *Coordinator) requestTokenForRecord(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)

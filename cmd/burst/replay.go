@@ -1,0 +1,122 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
+)
+
+// replayConcurrency hides the round trips of a long list without making a burst of it.
+const replayConcurrency = 8
+
+func newEventCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "event NAME ID",
+		Short:             "Print the event of a failed invocation",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			event, err := c.GetEvent(ctx, arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			if isJSONOutput {
+				return printJSON(map[string]any{"event": embedPayload(event)})
+			}
+			_, err = os.Stdout.Write(event)
+			return err
+		}),
+	}
+}
+
+// replayDocument describes the replay of one failed invocation.
+type replayDocument struct {
+	FailedID string `json:"failed_id"`
+	ID       string `json:"id,omitempty"`
+	// State is that of the replay. It has finished only if an earlier command submitted it.
+	State string `json:"state,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+func newReplayCommand() *cobra.Command {
+	var options client.ListOptions
+	command := &cobra.Command{
+		Use:   "replay NAME {ID... | --failed}",
+		Short: "Submit the events of failed invocations again, once each",
+		Long: `Submit the events of failed invocations again, once each, under new IDs and on the current version.
+
+The command can be repeated: an invocation that has been replayed shows the state of its replay.
+A replay that fails is a failed invocation of its own.`,
+		Example:           "  burst replay send-ticket --failed --since 10m",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeFunctionName,
+		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			function, ids := arguments[0], arguments[1:]
+			if options.OnlyFailed == (len(ids) > 0) || !options.OnlyFailed && options.Since != 0 {
+				return errors.New("expected either invocation IDs, or --failed with an optional --since")
+			}
+			if options.OnlyFailed {
+				// The list is complete before the first replay, which may fail and join it.
+				failed, _, err := listInvocations(ctx, c, function, options, 0)
+				if err != nil {
+					return err
+				}
+				for _, invocation := range slices.Backward(failed) {
+					ids = append(ids, invocation.ID)
+				}
+			}
+			replays, replayErr := replayInvocations(ctx, c, function, ids)
+			return cmp.Or(printOutput(replays, func(w io.Writer) {
+				fmt.Fprintln(w, "FAILED ID\tNEW ID\tSTATE")
+				for _, replay := range replays {
+					fmt.Fprintf(w, "%s\t%s\t%s\n", replay.FailedID, cmp.Or(replay.ID, "-"), cmp.Or(replay.State, replay.Error))
+				}
+			}), replayErr)
+		}),
+	}
+	command.Flags().BoolVar(&options.OnlyFailed, "failed", false, "replay every invocation whose result is an error")
+	command.Flags().DurationVar(&options.Since, "since", 0, "only those that arrived within this time, such as 10m")
+	return command
+}
+
+// replayInvocations goes on after an invocation without an event, and stops at any other error.
+func replayInvocations(ctx context.Context, c *client.Client, function string, ids []string) ([]replayDocument, error) {
+	replays := make([]replayDocument, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(replayConcurrency)
+	for index, id := range ids {
+		group.Go(func() error {
+			invocation, err := c.Replay(ctx, function, id)
+			if err != nil {
+				replays[index] = replayDocument{FailedID: id, Error: err.Error()}
+				if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status == http.StatusNotFound {
+					return nil
+				}
+				return err
+			}
+			replays[index] = replayDocument{FailedID: id, ID: invocation.ID, State: api.StateUnfinished}
+			if invocation.FunctionError != "" {
+				replays[index].State = api.StateFailed
+			} else if invocation.Completed {
+				replays[index].State = api.StateSucceeded
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if err == nil && slices.ContainsFunc(replays, func(replay replayDocument) bool { return replay.Error != "" }) {
+		err = errors.New("not every invocation was replayed")
+	}
+	return replays, err
+}

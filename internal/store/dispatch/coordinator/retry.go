@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// An asynchronous invocation whose handler fails runs again, because no caller is there to repeat it.
+//
+//	running --Retry commits--> waiting --due--> needs a token --> needs a slot --Move commits--> running
+//
+// Invariants:
+//   - Only the last run's result is saved, and until then the invocation is unfinished for every caller.
+//   - The count and the due time are in the record, so a new leader continues both.
+//   - A waiting invocation holds neither a slot nor a token.
+//   - A retry uses up none of the attempts that failures of the platform are allowed.
+
+// buildRetry returns nil if result is to be saved. The settings are the function's current ones, so that an
+// operator can end the retries of accepted invocations.
+func (c *Coordinator) buildRetry(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
+	if !record.IsAsync || result.GetFunctionError() == "" {
+		return nil
+	}
+	config := c.config.Ledger.GetVersion(record.Function).GetConfig()
+	if config == nil || record.RetryCount >= *cmp.Or(config.AsyncRetries, new(uint32(api.DefaultAsyncRetries))) {
+		return nil
+	}
+	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
+	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
+	retry := &wire.LedgerCommand_Retry{Run: c.buildRunID(record), DueUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs}
+	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Retry_{Retry: retry}}
+}
+
+// resumeWhenDue continues an invocation whose record needs a token. That of a restored one is due at once.
+func (c *Coordinator) resumeWhenDue(inv *invocation) {
+	record := inv.record
+	c.returnToken(inv)
+	// The limit bounds the effect of an earlier leader's wrong clock.
+	c.env.StartTimer(min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.Now()), 0), api.MaxAsyncRetryDelay), func() {
+		switch {
+		case inv.record != record:
+		case cmp.Or(c.config.Ledger.GetVersion(record.Function).GetConfig().GetMaxConcurrency(), record.Version.GetConfig().GetMaxConcurrency()) == 0:
+			c.leaveAssignment(inv)
+		default:
+			c.requestTokenForRecord(inv)
+		}
+	})
+}
+
+// hasExhaustedAttempts reports whether another failure of the platform ends the invocation.
+func (c *Coordinator) hasExhaustedAttempts(record *wire.LedgerRecord) bool {
+	return record.Attempt-record.RetryCount >= c.config.MaxAttempts
+}

@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	simRetryDelay   = 400 * time.Millisecond // spans several changes of the leader
+	simHandlerError = "MailError"
+)
+
+// retryHistory is the part of a history that retries change.
+type retryHistory struct {
+	retryCount    uint32
+	earliestStart time.Duration
+	isWaiting     bool
+	// counted is the cap against which the invocation counts, unless it is waiting.
+	counted cappedFunction
+}
+
+func TestSimulationOfRetries(t *testing.T) {
+	metrics := NewMetrics(nil)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 2 + int(seed%7), maxAttempts: 3}, metrics)
+		w.asyncShare = 0.7
+		w.drawFaultRates()
+		w.runLoadUntilQuiescent()
+	}
+	require.Positive(t, testutil.ToFloat64(metrics.reruns.WithLabelValues("async_retry")))
+}
+
+// checkRetryState follows a record after each commit.
+func (c *checker) checkRetryState(record *wire.LedgerRecord) {
+	past := c.getHistory(ledger.GetRecordKey(record))
+	switch {
+	case record.RetryCount > past.retryCount:
+		failureTime := past.runs[len(past.runs)-1].failureTime
+		if !record.IsAsync || failureTime == 0 || past.isWaiting || record.RetryCount > api.DefaultAsyncRetries {
+			c.world.failf("%v must not be retried", record)
+		}
+		c.unfinishedCounts[past.counted]--
+		past.retryHistory = retryHistory{retryCount: record.RetryCount, earliestStart: failureTime + simRetryDelay<<past.retryCount, isWaiting: true}
+	case past.isWaiting && record.Slot != nil:
+		past.isWaiting = false
+		capped := getCappedFunction(record)
+		if record.Function == "changing" {
+			capped.maxConcurrency = 0 // its token is for whichever cap was current
+		}
+		c.countToken(past, capped)
+	}
+}
+
+func (c *checker) checkRetriesUsed(past *history, result *wire.Result) {
+	if result.FunctionError == simHandlerError && past.record.IsAsync && past.retryCount != api.DefaultAsyncRetries {
+		c.world.failf("%v saved a failure after %d retries", past.record, past.retryCount)
+	}
+	if result.FunctionError == AttemptsExhaustedError && result.Attempt != c.world.config.maxAttempts+past.retryCount {
+		c.world.failf("%v gave up at attempt %d, after %d retries", past.record, result.Attempt, past.retryCount)
+	}
+}
