@@ -13,13 +13,13 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
-const preseedTimeout = policy.PreseedTimeout + time.Second
+const preseedTimeout = placement.PreseedTimeout + time.Second
 
 func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	spec, bundle, err := readDeployRequest(r)
@@ -122,9 +122,7 @@ func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, erro
 func (g *Gateway) preseed(ctx context.Context, version *wire.Version) {
 	ctx, cancel := context.WithTimeout(ctx, preseedTimeout)
 	defer cancel()
-	// A first deploy has no previous version.
-	previous, _ := callCatalog(ctx, g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: version.Function})
-	request := &wire.PreseedRequest{Version: version, PreviousManifest: previous.GetManifest()}
+	request := &wire.PreseedRequest{Version: version}
 	var calls sync.WaitGroup
 	for _, scheduler := range g.Members.View().Schedulers() {
 		calls.Go(func() {

@@ -3,13 +3,10 @@ package host
 import (
 	"context"
 	"fmt"
-	"runtime"
-	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
-	"github.com/burst-runtime/burst/internal/host/schedulerclient"
 	"github.com/burst-runtime/burst/internal/host/versions"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -41,18 +38,20 @@ func (h schedulerInterface) Prefetch(ctx context.Context, version *wire.Version)
 	return h.versions.Prefetch(ctx, version)
 }
 
-func (h schedulerInterface) Advise(version *wire.Version, advice schedulerclient.Advice) {
-	if !h.canRun(version) {
-		return
+func (h schedulerInterface) AskPeers(version *wire.Version, addresses []string) {
+	if len(addresses) > 0 && h.canRun(version) {
+		h.versions.AskPeers(version, addresses)
 	}
-	if len(advice.Peers) > 0 {
-		h.versions.AskPeers(version, advice.Peers)
+}
+
+func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
+	var entries []versions.PlanEntry
+	for _, entry := range update.Entries {
+		if h.canRun(entry.Version) {
+			entries = append(entries, versions.PlanEntry{Version: entry.Version, Level: versions.Level(entry.Level), Priority: entry.Priority})
+		}
 	}
-	if advice.Fill {
-		h.versions.UpdatePlan(false, []versions.PlanEntry{{Version: version, Level: versions.LevelResident}})
-	} else if advice.Retain {
-		h.versions.UpdatePlan(false, []versions.PlanEntry{{Version: version, Level: versions.LevelStored}})
-	}
+	h.versions.UpdatePlan(update.IsReset, entries)
 }
 
 func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {
@@ -64,33 +63,4 @@ func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, 
 		}
 	}
 	return readyCount, err
-}
-
-func (h schedulerInterface) GetLoad() schedulerclient.Load {
-	counts := h.slots.GetCounts()
-	startCapacity, isLimited := h.versions.GetStartCapacity()
-	var fault string
-	if err := h.selfTest.GetFault(); err != nil {
-		fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
-	}
-	return schedulerclient.Load{
-		BusyCount: counts.Busy(), RestoringCount: counts.Restoring, PeerBytes: h.swarm.GetPeerBytes(),
-		StartCapacity: startCapacity, Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
-		CoreCount: runtime.NumCPU(), EvictedOwnedBytes: h.swarm.Cache().GetEvictedOwnedBytes(), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
-		CacheBytes: uint64(h.swarm.Cache().GetCapacityBytes()), Fault: fault,
-	}
-}
-
-func (h schedulerInterface) GetVersionState(manifest chunk.Hash) schedulerclient.VersionState {
-	counts, state := h.slots.GetVersionCounts(manifest), h.versions.GetState(manifest)
-	residency := h.versions.GetResidency(manifest)
-	return schedulerclient.VersionState{
-		BusyCount: counts.Busy(), IdleCount: counts.Idle,
-		Cached: state == versions.StateOpen || state == versions.StateStored, Loading: state == versions.StateLoading,
-		StoredPermille: residency.StoredPermille, InstalledPermille: residency.InstalledPermille,
-	}
-}
-
-func (h schedulerInterface) ListVersions() []chunk.Hash {
-	return append(h.slots.ListVersions(), h.versions.ListVersions()...)
 }

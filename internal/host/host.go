@@ -25,6 +25,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
+	"github.com/burst-runtime/burst/internal/host/cpuload"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
@@ -103,6 +104,7 @@ type Host struct {
 	// processors is nil unless the host owns the process.
 	processors *parallelism.Controller
 	memory     memoryMonitor
+	cpu        cpuload.Monitor
 }
 
 // New mounts the image file system and registers the Host service. The caller must call Run, which
@@ -118,6 +120,7 @@ func New(config Config) (*Host, error) {
 	if err := h.openMachineResources(); err != nil {
 		return nil, fmt.Errorf("start host: %w", errors.Join(err, h.closeMachineResources()))
 	}
+	h.cpu.GetIdleClassTime = h.fileSystem.GetInstallerCPUTime
 	h.sessions = schedulerclient.New(schedulerclient.Config{Endpoint: config.Endpoint, Members: config.Members, Host: schedulerInterface{h}, Logger: config.Logger})
 	h.lease = membership.NewLease(membership.LeaseConfig{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, OnChange: h.handleLease, Logger: config.Logger,
@@ -260,6 +263,7 @@ func (h *Host) handleLease(state membership.State) {
 func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	var reportedLoad float64
 	wasExhausted, reportedEvictedBytes := false, uint64(0)
 	for {
 		select {
@@ -272,6 +276,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
 		h.versions.SampleCPU(now)
+		reportedLoad = h.reportCPULoadChange(reportedLoad)
 		h.updateMemoryBudget()
 		h.relieveMemoryPressure()
 		isExhausted, evictedBytes := !h.canRestore(), h.swarm.Cache().GetEvictedOwnedBytes()

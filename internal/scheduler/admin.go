@@ -7,8 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -21,29 +20,10 @@ func (s *Scheduler) Preseed(ctx context.Context, request *wire.PreseedRequest) (
 	if request.Version == nil {
 		return nil, status.Error(codes.InvalidArgument, "preseed: version is missing")
 	}
-	home := findHomeCell(s.config.Members.View().Cells(), request.Version)
-	s.runPrefetches(ctx, policy.PreseedTimeout, func(finish func(), now time.Time) (hostCount int) {
-		s.visitActiveCellsLocked(func(cell *policy.Cell) {
-			hostCount += cell.Preseed(request, cell == s.cells[home], finish, now)
-		})
-		return hostCount
+	s.runPrefetches(ctx, placement.PreseedTimeout, func(finish func(), now time.Time) int {
+		return s.planner.Preseed(request.Version, finish, now)
 	})
 	return &wire.Empty{}, nil
-}
-
-// findHomeCell returns the name of the cell that retains version, or "" if there is no cell.
-func findHomeCell(cells []membership.Cell, version *wire.Version) string {
-	if len(cells) == 0 {
-		return ""
-	}
-	return cells[policy.FindHomeCell(version.Function, len(cells), func(index int) (name string, hostCount int) {
-		for _, host := range cells[index].Hosts {
-			if !host.Draining && policy.HasCPUFeatures(host.CpuFeatures, version) {
-				hostCount++
-			}
-		}
-		return cells[index].Name, hostCount
-	})].Name
 }
 
 // Prewarm implements wire.SchedulerServer. The response counts what was ready in time.
@@ -53,7 +33,7 @@ func (s *Scheduler) Prewarm(ctx context.Context, request *wire.PrewarmCellReques
 	}
 	var sandboxCount, hostCount uint32 // guarded by mu
 	s.runPrefetches(ctx, prewarmTimeout, func(finish func(), now time.Time) int {
-		return s.getCellLocked(request.Cell).Prewarm(request, func(readyCount int) {
+		return s.planner.GetCell(request.Cell).Prewarm(request, func(readyCount int) {
 			if readyCount > 0 {
 				sandboxCount += uint32(readyCount)
 				hostCount++
@@ -89,9 +69,5 @@ func (s *Scheduler) runPrefetches(ctx context.Context, timeout time.Duration, st
 func (s *Scheduler) GetFleetStatus(_ context.Context, request *wire.FleetStatusRequest) (*wire.FleetStatus, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fleet := &wire.FleetStatus{}
-	s.visitActiveCellsLocked(func(cell *policy.Cell) {
-		fleet.Hosts = append(fleet.Hosts, cell.DescribeHosts(request.Manifest, time.Now())...)
-	})
-	return fleet, nil
+	return &wire.FleetStatus{Hosts: s.planner.DescribeHosts(request.Manifest, time.Now())}, nil
 }

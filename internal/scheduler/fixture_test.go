@@ -16,6 +16,7 @@ import (
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
@@ -47,7 +48,7 @@ type fakeHost struct {
 	mu           sync.Mutex
 	reservations map[uint64]bool // true once released
 	settled      map[uint64]bool // released or cancelled
-	state        schedulerclient.VersionState
+	state        versionState
 }
 
 func (h *fakeHost) Reserve(reservationID uint64, _ *wire.Version) bool {
@@ -72,7 +73,7 @@ func (h *fakeHost) reserveLocked(reservationID uint64) bool {
 		return found
 	}
 	h.reservations[reservationID] = false
-	h.state = schedulerclient.VersionState{BusyCount: len(h.reservations), IdleCount: max(0, h.state.IdleCount-1), Cached: true}
+	h.state = versionState{BusyCount: len(h.reservations), IdleCount: max(0, h.state.IdleCount-1), Cached: true}
 	return true
 }
 
@@ -91,7 +92,9 @@ func (h *fakeHost) Prefetch(context.Context, *wire.Version) error {
 	return nil
 }
 
-func (*fakeHost) Advise(*wire.Version, schedulerclient.Advice) {}
+func (*fakeHost) AskPeers(*wire.Version, []string) {}
+
+func (*fakeHost) UpdatePlan(*wire.PlanUpdate) {}
 
 func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) (int, error) {
 	h.update(func() { h.state.IdleCount = sandboxCount })
@@ -105,14 +108,23 @@ func (h *fakeHost) update(change func()) {
 	h.client.MarkChanged(testManifest)
 }
 
-func (h *fakeHost) GetLoad() schedulerclient.Load {
-	return schedulerclient.Load{BusyCount: h.GetVersionState(testManifest).BusyCount}
+type versionState struct {
+	BusyCount, IdleCount int
+	Cached               bool
 }
 
-func (h *fakeHost) GetVersionState(chunk.Hash) schedulerclient.VersionState {
+func (h *fakeHost) GetLoad() *wire.HostLoad {
+	return &wire.HostLoad{BusyCount: h.GetVersionReport(testManifest).BusyCount, CoreCount: 2}
+}
+
+func (h *fakeHost) GetVersionReport(chunk.Hash) *wire.VersionReport {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.state
+	report := &wire.VersionReport{Key: placement.KeyOf(testManifest[:]), BusyCount: uint32(h.state.BusyCount), IdleCount: uint32(h.state.IdleCount)}
+	if h.state.Cached {
+		report.State = wire.VersionState_VERSION_STATE_OPEN
+	}
+	return report
 }
 
 func (h *fakeHost) ListVersions() []chunk.Hash { return []chunk.Hash{testManifest} }
@@ -222,7 +234,7 @@ func (c *cluster) waitForBusyCount(expected int) {
 	c.waitForFleet(func(hosts []*wire.HostStatus) bool {
 		actual := 0
 		for _, host := range hosts {
-			if int(host.BusyCount) != c.hosts[host.Name].GetLoad().BusyCount {
+			if host.BusyCount != c.hosts[host.Name].GetLoad().BusyCount {
 				return false
 			}
 			actual += int(host.BusyCount)

@@ -35,6 +35,10 @@ func (h *hostSession) Prefetch(prefetch *wire.Prefetch) {
 	h.outbox.Add(func(pending *wire.HostCommands) { pending.Prefetches = append(pending.Prefetches, prefetch) })
 }
 
+func (h *hostSession) UpdatePlan(entry *wire.PlanEntry) {
+	h.outbox.Add(func(pending *wire.HostCommands) { pending.Plan = addPlanEntry(pending.Plan, entry) })
+}
+
 // OpenHostSession implements wire.SchedulerServer. The host is placed on only while the call lasts.
 func (s *Scheduler) OpenHostSession(stream wire.Scheduler_OpenHostSessionServer) error {
 	first, err := stream.Recv()

@@ -24,13 +24,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	totals := make(map[string]uint64)
 	c.scheduler.mu.Lock()
 	hostCount := len(c.scheduler.hosts)
-	for _, cell := range c.scheduler.cells {
+	for name, cell := range c.scheduler.cells {
 		totals["placed"] += cell.Counters.Placed
 		totals["refused"] += cell.Counters.Refused
 		totals["hedged"] += cell.Counters.Hedged
 		totals["unacknowledged"] += cell.Counters.Unacknowledged
 		totals["rejected"] += cell.Counters.Rejected
-		totals["delivered_ahead"] += cell.Counters.DeliveredAhead
+		totals["delivered_ahead"] += c.scheduler.planner.GetCell(name).FillCount
 	}
 	c.scheduler.mu.Unlock()
 

@@ -50,9 +50,6 @@ func (s *Scheduler) applyPlacerMessageLocked(session *placerSession, message *wi
 	for _, request := range message.Requests {
 		s.getCellLocked(request.Cell).Place(request, session.sendResponse, now)
 	}
-	for _, cell := range message.Demand.GetCells() {
-		s.getCellLocked(cell).ApplyDemand(message.Demand, now)
-	}
 }
 
 // placerSession is the scheduler's half of one store's session.

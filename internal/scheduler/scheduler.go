@@ -17,6 +17,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -45,9 +46,11 @@ type Scheduler struct {
 	config     Config
 	runRelay   *relay.Server
 	tickNeeded chan struct{}
+	planning   *planning
 
 	// mu guards the fields below and every Cell. It is taken before an outbox's lock.
 	mu      sync.Mutex
+	planner *placement.Planner
 	cells   map[string]*policy.Cell
 	hosts   map[uint64]*hostSession // by epoch
 	placers map[*placerSession]struct{}
@@ -62,6 +65,7 @@ func New(config Config) (*Scheduler, error) {
 	s := &Scheduler{
 		config:     config,
 		tickNeeded: make(chan struct{}, 1),
+		planner:    placement.NewPlanner(config.Policy.Options),
 		cells:      make(map[string]*policy.Cell),
 		hosts:      make(map[uint64]*hostSession),
 		placers:    make(map[*placerSession]struct{}),
@@ -71,6 +75,7 @@ func New(config Config) (*Scheduler, error) {
 			return nil, err
 		}
 	}
+	s.planning = newPlanning(s)
 	wire.RegisterSchedulerServer(config.Endpoint, s)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
 	s.runRelay = relay.NewServer(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}, config.Metrics)
@@ -82,6 +87,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	var relaying sync.WaitGroup
 	defer relaying.Wait()
 	relaying.Go(func() { s.runRelay.Run(ctx) })
+	relaying.Go(func() { s.planning.run(ctx) })
 	cleanup := time.NewTicker(cleanupInterval)
 	defer cleanup.Stop()
 	viewChanged := s.config.Members.Changed()
@@ -148,17 +154,7 @@ func (s *Scheduler) tick() {
 
 func (s *Scheduler) getCellLocked(name string) *policy.Cell {
 	if s.cells[name] == nil {
-		s.cells[name] = policy.NewCell(name, s.config.Policy)
+		s.cells[name] = policy.NewCell(name, s.planner)
 	}
 	return s.cells[name]
-}
-
-// visitActiveCellsLocked calls visit for each cell that has this scheduler as its active one.
-func (s *Scheduler) visitActiveCellsLocked(visit func(*policy.Cell)) {
-	view := s.config.Members.View()
-	for name, cell := range s.cells {
-		if schedulers := view.SchedulersFor(name); len(schedulers) > 0 && schedulers[0].Name == s.config.Endpoint.Name() {
-			visit(cell)
-		}
-	}
 }

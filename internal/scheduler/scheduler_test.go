@@ -87,7 +87,7 @@ func TestPreseedAndPrewarmReachHosts(t *testing.T) {
 	}
 	seededCounts := make(map[string]int)
 	for _, h := range c.hosts {
-		if h.GetVersionState(testManifest).Cached {
+		if h.GetVersionReport(testManifest).State == wire.VersionState_VERSION_STATE_OPEN {
 			seededCounts[h.member.Cell]++
 		}
 	}

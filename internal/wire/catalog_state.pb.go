@@ -54,6 +54,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_RefuseChange
 	//	*CatalogCommand_DrainStore_
 	//	*CatalogCommand_FinishStoreRemoval
+	//	*CatalogCommand_RecordDemand
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +316,15 @@ func (x *CatalogCommand) GetFinishStoreRemoval() string {
 	return ""
 }
 
+func (x *CatalogCommand) GetRecordDemand() *DemandRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_RecordDemand); ok {
+			return x.RecordDemand
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -416,6 +426,10 @@ type CatalogCommand_FinishStoreRemoval struct {
 	FinishStoreRemoval string `protobuf:"bytes,43,opt,name=finish_store_removal,json=finishStoreRemoval,proto3,oneof"`
 }
 
+type CatalogCommand_RecordDemand struct {
+	RecordDemand *DemandRecords `protobuf:"bytes,44,opt,name=record_demand,json=recordDemand,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -459,6 +473,8 @@ func (*CatalogCommand_RefuseChange) isCatalogCommand_Operation() {}
 func (*CatalogCommand_DrainStore_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_FinishStoreRemoval) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_RecordDemand) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +651,8 @@ type CatalogFunction struct {
 	Sequence           uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PropagatedSequence uint64 `protobuf:"varint,4,opt,name=propagated_sequence,json=propagatedSequence,proto3" json:"propagated_sequence,omitempty"`
 	// The generation with which the current version's snapshot became current, if that is not the version's own.
-	SnapshotGeneration uint64 `protobuf:"varint,5,opt,name=snapshot_generation,json=snapshotGeneration,proto3" json:"snapshot_generation,omitempty"`
+	SnapshotGeneration uint64         `protobuf:"varint,5,opt,name=snapshot_generation,json=snapshotGeneration,proto3" json:"snapshot_generation,omitempty"`
+	History            *DemandHistory `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -703,6 +720,13 @@ func (x *CatalogFunction) GetSnapshotGeneration() uint64 {
 		return x.SnapshotGeneration
 	}
 	return 0
+}
+
+func (x *CatalogFunction) GetHistory() *DemandHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type CatalogIntent struct {
@@ -1146,7 +1170,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\ftokens.proto\"\xe2\x0f\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xa2\x10\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12+\n" +
@@ -1176,7 +1200,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rrefuse_change\x18) \x01(\v2\x0f.burst.v1.EmptyH\x00R\frefuseChange\x12F\n" +
 	"\vdrain_store\x18* \x01(\v2#.burst.v1.CatalogCommand.DrainStoreH\x00R\n" +
 	"drainStore\x122\n" +
-	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x1a\x7f\n" +
+	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x12>\n" +
+	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1209,13 +1234,15 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xfc\x01\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xaf\x02\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12/\n" +
 	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\x12/\n" +
-	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\"\xb0\x01\n" +
+	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x121\n" +
+	"\ahistory\x18\n" +
+	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\xb0\x01\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
@@ -1266,9 +1293,11 @@ var file_catalog_state_proto_goTypes = []any{
 	(*Change)(nil),                        // 19: burst.v1.Change
 	(*Token)(nil),                         // 20: burst.v1.Token
 	(*Empty)(nil),                         // 21: burst.v1.Empty
-	(*Member)(nil),                        // 22: burst.v1.Member
-	(*Version)(nil),                       // 23: burst.v1.Version
-	(*RegisterRequest)(nil),               // 24: burst.v1.RegisterRequest
+	(*DemandRecords)(nil),                 // 22: burst.v1.DemandRecords
+	(*Member)(nil),                        // 23: burst.v1.Member
+	(*Version)(nil),                       // 24: burst.v1.Version
+	(*DemandHistory)(nil),                 // 25: burst.v1.DemandHistory
+	(*RegisterRequest)(nil),               // 26: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	11, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1291,18 +1320,20 @@ var file_catalog_state_proto_depIdxs = []int32{
 	20, // 17: burst.v1.CatalogCommand.create_token:type_name -> burst.v1.Token
 	21, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
 	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
-	22, // 20: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	23, // 21: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	23, // 22: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	23, // 23: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	23, // 24: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	24, // 25: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 26: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
+	23, // 21: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	24, // 22: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	24, // 23: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	25, // 24: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	24, // 25: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	24, // 26: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	26, // 27: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 28: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1313,6 +1344,7 @@ func file_catalog_state_proto_init() {
 	file_catalog_proto_init()
 	file_common_proto_init()
 	file_membership_proto_init()
+	file_placement_proto_init()
 	file_tokens_proto_init()
 	file_catalog_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_Register_)(nil),
@@ -1337,6 +1369,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_RefuseChange)(nil),
 		(*CatalogCommand_DrainStore_)(nil),
 		(*CatalogCommand_FinishStoreRemoval)(nil),
+		(*CatalogCommand_RecordDemand)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -26,10 +26,9 @@ type Warmth int32
 
 const (
 	Warmth_WARMTH_COLD Warmth = 0
-	// A host holds the working set.
+	// A host has the version on disk, at least in part.
 	Warmth_WARMTH_CACHED Warmth = 1
-	// A host has run the version, so it also holds pages beyond the working set. A function with a
-	// replica set is not in this state.
+	// A host has the version open.
 	Warmth_WARMTH_USED Warmth = 2
 	// A host has an idle sandbox.
 	Warmth_WARMTH_IDLE Warmth = 3
@@ -167,141 +166,6 @@ func (x *PlaceRequest) GetExcludedAddresses() []string {
 	return nil
 }
 
-// FunctionDemand is one function's load, summed over all cells.
-type FunctionDemand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the sum over all functions with too little traffic for a replica set.
-	Function  string `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
-	BusyCount uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	// Restores per second.
-	StartRate float32 `protobuf:"fixed32,3,opt,name=start_rate,json=startRate,proto3" json:"start_rate,omitempty"`
-	// The newest version that the placer knows. Unset if it knows none, or has sent it within the last second.
-	Version       *Version `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FunctionDemand) Reset() {
-	*x = FunctionDemand{}
-	mi := &file_scheduler_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FunctionDemand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FunctionDemand) ProtoMessage() {}
-
-func (x *FunctionDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FunctionDemand.ProtoReflect.Descriptor instead.
-func (*FunctionDemand) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *FunctionDemand) GetFunction() string {
-	if x != nil {
-		return x.Function
-	}
-	return ""
-}
-
-func (x *FunctionDemand) GetBusyCount() uint32 {
-	if x != nil {
-		return x.BusyCount
-	}
-	return 0
-}
-
-func (x *FunctionDemand) GetStartRate() float32 {
-	if x != nil {
-		return x.StartRate
-	}
-	return 0
-}
-
-func (x *FunctionDemand) GetVersion() *Version {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-// FleetDemand replaces the previous one, from whichever placer: all of them sum the same summaries.
-type FleetDemand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cells for which the placer uses this scheduler.
-	Cells []string `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
-	// The slots of all cells.
-	Slots         uint32            `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	Functions     []*FunctionDemand `protobuf:"bytes,3,rep,name=functions,proto3" json:"functions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FleetDemand) Reset() {
-	*x = FleetDemand{}
-	mi := &file_scheduler_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FleetDemand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FleetDemand) ProtoMessage() {}
-
-func (x *FleetDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FleetDemand.ProtoReflect.Descriptor instead.
-func (*FleetDemand) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *FleetDemand) GetCells() []string {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
-func (x *FleetDemand) GetSlots() uint32 {
-	if x != nil {
-		return x.Slots
-	}
-	return 0
-}
-
-func (x *FleetDemand) GetFunctions() []*FunctionDemand {
-	if x != nil {
-		return x.Functions
-	}
-	return nil
-}
-
 type Cancellation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -313,7 +177,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +189,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +202,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{3}
+	return file_scheduler_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Cancellation) GetCell() string {
@@ -366,14 +230,13 @@ type PlacerMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*PlaceRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	Cancellations []*Cancellation        `protobuf:"bytes,2,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
-	Demand        *FleetDemand           `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacerMessage) Reset() {
 	*x = PlacerMessage{}
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +248,7 @@ func (x *PlacerMessage) String() string {
 func (*PlacerMessage) ProtoMessage() {}
 
 func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +261,7 @@ func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacerMessage.ProtoReflect.Descriptor instead.
 func (*PlacerMessage) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{4}
+	return file_scheduler_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlacerMessage) GetRequests() []*PlaceRequest {
@@ -415,13 +278,6 @@ func (x *PlacerMessage) GetCancellations() []*Cancellation {
 	return nil
 }
 
-func (x *PlacerMessage) GetDemand() *FleetDemand {
-	if x != nil {
-		return x.Demand
-	}
-	return nil
-}
-
 type PlacerUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Responses     []*PlaceResponse       `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -432,7 +288,7 @@ type PlacerUpdate struct {
 
 func (x *PlacerUpdate) Reset() {
 	*x = PlacerUpdate{}
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +300,7 @@ func (x *PlacerUpdate) String() string {
 func (*PlacerUpdate) ProtoMessage() {}
 
 func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +313,7 @@ func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacerUpdate.ProtoReflect.Descriptor instead.
 func (*PlacerUpdate) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{5}
+	return file_scheduler_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlacerUpdate) GetResponses() []*PlaceResponse {
@@ -474,69 +330,6 @@ func (x *PlacerUpdate) GetSummaries() []*CellSummary {
 	return nil
 }
 
-// FunctionLoad is one function's load in one cell, over all of its versions.
-type FunctionLoad struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	BusyCount uint32                 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	// Restores per second. It decays by a factor of e each second until the next summary that lists it.
-	StartRate float32 `protobuf:"fixed32,2,opt,name=start_rate,json=startRate,proto3" json:"start_rate,omitempty"`
-	// Free slots of the replica set, discounted on the hosts that are still filling.
-	ResidentFreeSlots uint32 `protobuf:"varint,3,opt,name=resident_free_slots,json=residentFreeSlots,proto3" json:"resident_free_slots,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *FunctionLoad) Reset() {
-	*x = FunctionLoad{}
-	mi := &file_scheduler_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FunctionLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FunctionLoad) ProtoMessage() {}
-
-func (x *FunctionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FunctionLoad.ProtoReflect.Descriptor instead.
-func (*FunctionLoad) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *FunctionLoad) GetBusyCount() uint32 {
-	if x != nil {
-		return x.BusyCount
-	}
-	return 0
-}
-
-func (x *FunctionLoad) GetStartRate() float32 {
-	if x != nil {
-		return x.StartRate
-	}
-	return 0
-}
-
-func (x *FunctionLoad) GetResidentFreeSlots() uint32 {
-	if x != nil {
-		return x.ResidentFreeSlots
-	}
-	return 0
-}
-
 type CellSummary struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Cell           string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -551,16 +344,14 @@ type CellSummary struct {
 	// The distinct CPU feature sets of the hosts.
 	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
 	// Changes since the previous summary of this session, by the first eight bytes of the manifest hash.
-	Warmth map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
-	// Changes since the previous summary of this session, by function.
-	Loads         map[string]*FunctionLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellSummary) Reset() {
 	*x = CellSummary{}
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +363,7 @@ func (x *CellSummary) String() string {
 func (*CellSummary) ProtoMessage() {}
 
 func (x *CellSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +376,7 @@ func (x *CellSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
 func (*CellSummary) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{7}
+	return file_scheduler_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellSummary) GetCell() string {
@@ -658,13 +449,6 @@ func (x *CellSummary) GetWarmth() map[uint64]Warmth {
 	return nil
 }
 
-func (x *CellSummary) GetLoads() map[string]*FunctionLoad {
-	if x != nil {
-		return x.Loads
-	}
-	return nil
-}
-
 type Placement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Host      string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -683,7 +467,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +479,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +492,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{8}
+	return file_scheduler_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetHost() string {
@@ -775,7 +559,7 @@ type PlaceResponse struct {
 
 func (x *PlaceResponse) Reset() {
 	*x = PlaceResponse{}
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +571,7 @@ func (x *PlaceResponse) String() string {
 func (*PlaceResponse) ProtoMessage() {}
 
 func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +584,7 @@ func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceResponse.ProtoReflect.Descriptor instead.
 func (*PlaceResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{9}
+	return file_scheduler_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlaceResponse) GetPlacement() *Placement {
@@ -838,226 +622,6 @@ func (x *PlaceResponse) GetQueued() bool {
 	return false
 }
 
-type HostLoad struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Slots that are reserved or running. Idle sandboxes do not count.
-	BusyCount      uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	RestoringCount uint32 `protobuf:"varint,2,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
-	// The host takes no reservation, whatever its free slots.
-	Exhausted bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
-	// Chunk bytes that the process has received from other hosts.
-	PeerBytes uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
-	// Further reservations that the host has the CPU for. Zero means no such limit.
-	StartCapacity uint32 `protobuf:"varint,5,opt,name=start_capacity,json=startCapacity,proto3" json:"start_capacity,omitempty"`
-	// Processors that sandboxes may use.
-	CoreCount uint32 `protobuf:"varint,6,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
-	// Memory that the host offers for the pages of filled versions.
-	ResidencyBytes uint64 `protobuf:"varint,7,opt,name=residency_bytes,json=residencyBytes,proto3" json:"residency_bytes,omitempty"`
-	// Total size of the chunks that the host owned and had to evict.
-	EvictedOwnedBytes uint64 `protobuf:"varint,8,opt,name=evicted_owned_bytes,json=evictedOwnedBytes,proto3" json:"evicted_owned_bytes,omitempty"`
-	// Capacity of the chunk cache.
-	CacheBytes uint64 `protobuf:"varint,9,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	// Why the host cannot start any sandbox. Empty if it can.
-	Fault         string `protobuf:"bytes,10,opt,name=fault,proto3" json:"fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HostLoad) Reset() {
-	*x = HostLoad{}
-	mi := &file_scheduler_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HostLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HostLoad) ProtoMessage() {}
-
-func (x *HostLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HostLoad.ProtoReflect.Descriptor instead.
-func (*HostLoad) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *HostLoad) GetBusyCount() uint32 {
-	if x != nil {
-		return x.BusyCount
-	}
-	return 0
-}
-
-func (x *HostLoad) GetRestoringCount() uint32 {
-	if x != nil {
-		return x.RestoringCount
-	}
-	return 0
-}
-
-func (x *HostLoad) GetExhausted() bool {
-	if x != nil {
-		return x.Exhausted
-	}
-	return false
-}
-
-func (x *HostLoad) GetPeerBytes() uint64 {
-	if x != nil {
-		return x.PeerBytes
-	}
-	return 0
-}
-
-func (x *HostLoad) GetStartCapacity() uint32 {
-	if x != nil {
-		return x.StartCapacity
-	}
-	return 0
-}
-
-func (x *HostLoad) GetCoreCount() uint32 {
-	if x != nil {
-		return x.CoreCount
-	}
-	return 0
-}
-
-func (x *HostLoad) GetResidencyBytes() uint64 {
-	if x != nil {
-		return x.ResidencyBytes
-	}
-	return 0
-}
-
-func (x *HostLoad) GetEvictedOwnedBytes() uint64 {
-	if x != nil {
-		return x.EvictedOwnedBytes
-	}
-	return 0
-}
-
-func (x *HostLoad) GetCacheBytes() uint64 {
-	if x != nil {
-		return x.CacheBytes
-	}
-	return 0
-}
-
-func (x *HostLoad) GetFault() string {
-	if x != nil {
-		return x.Fault
-	}
-	return ""
-}
-
-// VersionReport replaces what the scheduler knows about one version on one host.
-type VersionReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// First eight bytes of the manifest hash.
-	Key       uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	BusyCount uint32 `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
-	IdleCount uint32 `protobuf:"varint,3,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
-	Cached    bool   `protobuf:"varint,4,opt,name=cached,proto3" json:"cached,omitempty"`
-	Loading   bool   `protobuf:"varint,5,opt,name=loading,proto3" json:"loading,omitempty"`
-	// Thousandths of the version, weighted by expected use, that are on the host's disk and in its page cache.
-	StoredPermille    uint32 `protobuf:"varint,6,opt,name=stored_permille,json=storedPermille,proto3" json:"stored_permille,omitempty"`
-	InstalledPermille uint32 `protobuf:"varint,7,opt,name=installed_permille,json=installedPermille,proto3" json:"installed_permille,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *VersionReport) Reset() {
-	*x = VersionReport{}
-	mi := &file_scheduler_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VersionReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VersionReport) ProtoMessage() {}
-
-func (x *VersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VersionReport.ProtoReflect.Descriptor instead.
-func (*VersionReport) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *VersionReport) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *VersionReport) GetBusyCount() uint32 {
-	if x != nil {
-		return x.BusyCount
-	}
-	return 0
-}
-
-func (x *VersionReport) GetIdleCount() uint32 {
-	if x != nil {
-		return x.IdleCount
-	}
-	return 0
-}
-
-func (x *VersionReport) GetCached() bool {
-	if x != nil {
-		return x.Cached
-	}
-	return false
-}
-
-func (x *VersionReport) GetLoading() bool {
-	if x != nil {
-		return x.Loading
-	}
-	return false
-}
-
-func (x *VersionReport) GetStoredPermille() uint32 {
-	if x != nil {
-		return x.StoredPermille
-	}
-	return 0
-}
-
-func (x *VersionReport) GetInstalledPermille() uint32 {
-	if x != nil {
-		return x.InstalledPermille
-	}
-	return 0
-}
-
 type ReservationAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReservationId uint64                 `protobuf:"fixed64,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
@@ -1068,7 +632,7 @@ type ReservationAck struct {
 
 func (x *ReservationAck) Reset() {
 	*x = ReservationAck{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +644,7 @@ func (x *ReservationAck) String() string {
 func (*ReservationAck) ProtoMessage() {}
 
 func (x *ReservationAck) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +657,7 @@ func (x *ReservationAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationAck.ProtoReflect.Descriptor instead.
 func (*ReservationAck) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReservationAck) GetReservationId() uint64 {
@@ -1108,67 +672,6 @@ func (x *ReservationAck) GetGranted() bool {
 		return x.Granted
 	}
 	return false
-}
-
-type PrefetchResult struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Succeeded bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
-	// The prewarmed sandboxes that are ready, which may be fewer than requested.
-	SandboxCount  uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PrefetchResult) Reset() {
-	*x = PrefetchResult{}
-	mi := &file_scheduler_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrefetchResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrefetchResult) ProtoMessage() {}
-
-func (x *PrefetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrefetchResult.ProtoReflect.Descriptor instead.
-func (*PrefetchResult) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *PrefetchResult) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *PrefetchResult) GetSucceeded() bool {
-	if x != nil {
-		return x.Succeeded
-	}
-	return false
-}
-
-func (x *PrefetchResult) GetSandboxCount() uint32 {
-	if x != nil {
-		return x.SandboxCount
-	}
-	return 0
 }
 
 // HostReport describes a state that includes the effect of its acknowledgements.
@@ -1186,7 +689,7 @@ type HostReport struct {
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +701,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +714,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostReport) GetMember() *Member {
@@ -1261,7 +764,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +776,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +789,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -1310,107 +813,12 @@ func (x *Reservation) GetPeers() []string {
 	return nil
 }
 
-type Prefetch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Idle sandboxes to restore once the working set is cached, and how long to keep them.
-	SandboxCount uint32 `protobuf:"varint,3,opt,name=sandbox_count,json=sandboxCount,proto3" json:"sandbox_count,omitempty"`
-	HoldMs       uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// Make the whole version resident after its working set. The result does not wait for that.
-	Fill bool `protobuf:"varint,5,opt,name=fill,proto3" json:"fill,omitempty"`
-	// Have the cell's owners hold every chunk of the version.
-	Retain bool `protobuf:"varint,6,opt,name=retain,proto3" json:"retain,omitempty"`
-	// Addresses of hosts that have run the version, and therefore have samples of its faults.
-	Peers         []string `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Prefetch) Reset() {
-	*x = Prefetch{}
-	mi := &file_scheduler_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Prefetch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Prefetch) ProtoMessage() {}
-
-func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
-func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Prefetch) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Prefetch) GetVersion() *Version {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-func (x *Prefetch) GetSandboxCount() uint32 {
-	if x != nil {
-		return x.SandboxCount
-	}
-	return 0
-}
-
-func (x *Prefetch) GetHoldMs() uint32 {
-	if x != nil {
-		return x.HoldMs
-	}
-	return 0
-}
-
-func (x *Prefetch) GetFill() bool {
-	if x != nil {
-		return x.Fill
-	}
-	return false
-}
-
-func (x *Prefetch) GetRetain() bool {
-	if x != nil {
-		return x.Retain
-	}
-	return false
-}
-
-func (x *Prefetch) GetPeers() []string {
-	if x != nil {
-		return x.Peers
-	}
-	return nil
-}
-
 // HostCommands are executed in the order of their fields.
 type HostCommands struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Reservations            []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	CancelledReservationIds []uint64               `protobuf:"fixed64,2,rep,packed,name=cancelled_reservation_ids,json=cancelledReservationIds,proto3" json:"cancelled_reservation_ids,omitempty"`
+	Plan                    *PlanUpdate            `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	Prefetches              []*Prefetch            `protobuf:"bytes,3,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -1418,7 +826,7 @@ type HostCommands struct {
 
 func (x *HostCommands) Reset() {
 	*x = HostCommands{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +838,7 @@ func (x *HostCommands) String() string {
 func (*HostCommands) ProtoMessage() {}
 
 func (x *HostCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +851,7 @@ func (x *HostCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommands.ProtoReflect.Descriptor instead.
 func (*HostCommands) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostCommands) GetReservations() []*Reservation {
@@ -1456,6 +864,13 @@ func (x *HostCommands) GetReservations() []*Reservation {
 func (x *HostCommands) GetCancelledReservationIds() []uint64 {
 	if x != nil {
 		return x.CancelledReservationIds
+	}
+	return nil
+}
+
+func (x *HostCommands) GetPlan() *PlanUpdate {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -1479,7 +894,7 @@ type PrewarmCellRequest struct {
 
 func (x *PrewarmCellRequest) Reset() {
 	*x = PrewarmCellRequest{}
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +906,7 @@ func (x *PrewarmCellRequest) String() string {
 func (*PrewarmCellRequest) ProtoMessage() {}
 
 func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +919,7 @@ func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmCellRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{18}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrewarmCellRequest) GetCell() string {
@@ -1545,7 +960,7 @@ type PrewarmCellResponse struct {
 
 func (x *PrewarmCellResponse) Reset() {
 	*x = PrewarmCellResponse{}
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +972,7 @@ func (x *PrewarmCellResponse) String() string {
 func (*PrewarmCellResponse) ProtoMessage() {}
 
 func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[19]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +985,7 @@ func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmCellResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{19}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrewarmCellResponse) GetSandboxCount() uint32 {
@@ -1588,16 +1003,15 @@ func (x *PrewarmCellResponse) GetHostCount() uint32 {
 }
 
 type PreseedRequest struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Version          *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	PreviousManifest []byte                 `protobuf:"bytes,2,opt,name=previous_manifest,json=previousManifest,proto3" json:"previous_manifest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreseedRequest) Reset() {
 	*x = PreseedRequest{}
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1023,7 @@ func (x *PreseedRequest) String() string {
 func (*PreseedRequest) ProtoMessage() {}
 
 func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[20]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,19 +1036,12 @@ func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreseedRequest.ProtoReflect.Descriptor instead.
 func (*PreseedRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{20}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PreseedRequest) GetVersion() *Version {
 	if x != nil {
 		return x.Version
-	}
-	return nil
-}
-
-func (x *PreseedRequest) GetPreviousManifest() []byte {
-	if x != nil {
-		return x.PreviousManifest
 	}
 	return nil
 }
@@ -1649,7 +1056,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1068,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[21]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1081,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{21}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -1711,7 +1118,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1130,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[22]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1143,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{22}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1846,7 +1253,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[23]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1265,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[23]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1278,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{23}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1885,43 +1292,25 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\"\xe4\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xe4\x01\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\tR\x04cell\x12-\n" +
-	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\"\x97\x01\n" +
-	"\x0eFunctionDemand\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1d\n" +
-	"\n" +
-	"busy_count\x18\x02 \x01(\rR\tbusyCount\x12\x1d\n" +
-	"\n" +
-	"start_rate\x18\x03 \x01(\x02R\tstartRate\x12+\n" +
-	"\aversion\x18\x04 \x01(\v2\x11.burst.v1.VersionR\aversion\"q\n" +
-	"\vFleetDemand\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\tR\x05cells\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\rR\x05slots\x126\n" +
-	"\tfunctions\x18\x03 \x03(\v2\x18.burst.v1.FunctionDemandR\tfunctions\"h\n" +
+	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\"h\n" +
 	"\fCancellation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
 	"\n" +
-	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\xb6\x01\n" +
+	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\x81\x01\n" +
 	"\rPlacerMessage\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.burst.v1.PlaceRequestR\brequests\x12<\n" +
-	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\x12-\n" +
-	"\x06demand\x18\x04 \x01(\v2\x15.burst.v1.FleetDemandR\x06demandJ\x04\b\x03\x10\x04\"z\n" +
+	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\"z\n" +
 	"\fPlacerUpdate\x125\n" +
 	"\tresponses\x18\x01 \x03(\v2\x17.burst.v1.PlaceResponseR\tresponses\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"|\n" +
-	"\fFunctionLoad\x12\x1d\n" +
-	"\n" +
-	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12\x1d\n" +
-	"\n" +
-	"start_rate\x18\x02 \x01(\x02R\tstartRate\x12.\n" +
-	"\x13resident_free_slots\x18\x03 \x01(\rR\x11residentFreeSlots\"\xc2\x04\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xb8\x03\n" +
 	"\vCellSummary\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1935,15 +1324,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x11limited_functions\x18\b \x03(\tR\x10limitedFunctions\x12!\n" +
 	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
 	"\x06warmth\x18\n" +
-	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x126\n" +
-	"\x05loads\x18\v \x03(\v2 .burst.v1.CellSummary.LoadsEntryR\x05loads\x1aK\n" +
+	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
 	"\vWarmthEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\x1aP\n" +
-	"\n" +
-	"LoadsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.FunctionLoadR\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1958,40 +1342,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
 	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"\xe5\x02\n" +
-	"\bHostLoad\x12\x1d\n" +
-	"\n" +
-	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
-	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12\x1c\n" +
-	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x1d\n" +
-	"\n" +
-	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\x12%\n" +
-	"\x0estart_capacity\x18\x05 \x01(\rR\rstartCapacity\x12\x1d\n" +
-	"\n" +
-	"core_count\x18\x06 \x01(\rR\tcoreCount\x12'\n" +
-	"\x0fresidency_bytes\x18\a \x01(\x04R\x0eresidencyBytes\x12.\n" +
-	"\x13evicted_owned_bytes\x18\b \x01(\x04R\x11evictedOwnedBytes\x12\x1f\n" +
-	"\vcache_bytes\x18\t \x01(\x04R\n" +
-	"cacheBytes\x12\x14\n" +
-	"\x05fault\x18\n" +
-	" \x01(\tR\x05fault\"\xe9\x01\n" +
-	"\rVersionReport\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
-	"\n" +
-	"busy_count\x18\x02 \x01(\rR\tbusyCount\x12\x1d\n" +
-	"\n" +
-	"idle_count\x18\x03 \x01(\rR\tidleCount\x12\x16\n" +
-	"\x06cached\x18\x04 \x01(\bR\x06cached\x12\x18\n" +
-	"\aloading\x18\x05 \x01(\bR\aloading\x12'\n" +
-	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
-	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\"Q\n" +
+	"\x06queued\x18\x05 \x01(\bR\x06queued\"Q\n" +
 	"\x0eReservationAck\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\x06R\rreservationId\x12\x18\n" +
-	"\agranted\x18\x02 \x01(\bR\agranted\"c\n" +
-	"\x0ePrefetchResult\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12#\n" +
-	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\"\x86\x02\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\"\x86\x02\n" +
 	"\n" +
 	"HostReport\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12&\n" +
@@ -2002,18 +1356,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
-	"\x05peers\x18\x03 \x03(\tR\x05peers\"\xc7\x01\n" +
-	"\bPrefetch\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
-	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
-	"\rsandbox_count\x18\x03 \x01(\rR\fsandboxCount\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x12\n" +
-	"\x04fill\x18\x05 \x01(\bR\x04fill\x12\x16\n" +
-	"\x06retain\x18\x06 \x01(\bR\x06retain\x12\x14\n" +
-	"\x05peers\x18\a \x03(\tR\x05peers\"\xb9\x01\n" +
+	"\x05peers\x18\x03 \x03(\tR\x05peers\"\xe3\x01\n" +
 	"\fHostCommands\x129\n" +
 	"\freservations\x18\x01 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12:\n" +
-	"\x19cancelled_reservation_ids\x18\x02 \x03(\x06R\x17cancelledReservationIds\x122\n" +
+	"\x19cancelled_reservation_ids\x18\x02 \x03(\x06R\x17cancelledReservationIds\x12(\n" +
+	"\x04plan\x18\x04 \x01(\v2\x14.burst.v1.PlanUpdateR\x04plan\x122\n" +
 	"\n" +
 	"prefetches\x18\x03 \x03(\v2\x12.burst.v1.PrefetchR\n" +
 	"prefetches\"\x93\x01\n" +
@@ -2025,10 +1372,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x13PrewarmCellResponse\x12#\n" +
 	"\rsandbox_count\x18\x01 \x01(\rR\fsandboxCount\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x02 \x01(\rR\thostCount\"j\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\"=\n" +
 	"\x0ePreseedRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12+\n" +
-	"\x11previous_manifest\x18\x02 \x01(\fR\x10previousManifest\"0\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\"0\n" +
 	"\x12FleetStatusRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\xdc\x03\n" +
 	"\n" +
@@ -2080,80 +1426,72 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_scheduler_proto_goTypes = []any{
 	(Warmth)(0),                 // 0: burst.v1.Warmth
 	(*PlaceRequest)(nil),        // 1: burst.v1.PlaceRequest
-	(*FunctionDemand)(nil),      // 2: burst.v1.FunctionDemand
-	(*FleetDemand)(nil),         // 3: burst.v1.FleetDemand
-	(*Cancellation)(nil),        // 4: burst.v1.Cancellation
-	(*PlacerMessage)(nil),       // 5: burst.v1.PlacerMessage
-	(*PlacerUpdate)(nil),        // 6: burst.v1.PlacerUpdate
-	(*FunctionLoad)(nil),        // 7: burst.v1.FunctionLoad
-	(*CellSummary)(nil),         // 8: burst.v1.CellSummary
-	(*Placement)(nil),           // 9: burst.v1.Placement
-	(*PlaceResponse)(nil),       // 10: burst.v1.PlaceResponse
-	(*HostLoad)(nil),            // 11: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 12: burst.v1.VersionReport
-	(*ReservationAck)(nil),      // 13: burst.v1.ReservationAck
-	(*PrefetchResult)(nil),      // 14: burst.v1.PrefetchResult
-	(*HostReport)(nil),          // 15: burst.v1.HostReport
-	(*Reservation)(nil),         // 16: burst.v1.Reservation
-	(*Prefetch)(nil),            // 17: burst.v1.Prefetch
-	(*HostCommands)(nil),        // 18: burst.v1.HostCommands
-	(*PrewarmCellRequest)(nil),  // 19: burst.v1.PrewarmCellRequest
-	(*PrewarmCellResponse)(nil), // 20: burst.v1.PrewarmCellResponse
-	(*PreseedRequest)(nil),      // 21: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil),  // 22: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 23: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 24: burst.v1.FleetStatus
-	nil,                         // 25: burst.v1.CellSummary.WarmthEntry
-	nil,                         // 26: burst.v1.CellSummary.LoadsEntry
-	(*Version)(nil),             // 27: burst.v1.Version
-	(*Member)(nil),              // 28: burst.v1.Member
-	(*Empty)(nil),               // 29: burst.v1.Empty
+	(*Cancellation)(nil),        // 2: burst.v1.Cancellation
+	(*PlacerMessage)(nil),       // 3: burst.v1.PlacerMessage
+	(*PlacerUpdate)(nil),        // 4: burst.v1.PlacerUpdate
+	(*CellSummary)(nil),         // 5: burst.v1.CellSummary
+	(*Placement)(nil),           // 6: burst.v1.Placement
+	(*PlaceResponse)(nil),       // 7: burst.v1.PlaceResponse
+	(*ReservationAck)(nil),      // 8: burst.v1.ReservationAck
+	(*HostReport)(nil),          // 9: burst.v1.HostReport
+	(*Reservation)(nil),         // 10: burst.v1.Reservation
+	(*HostCommands)(nil),        // 11: burst.v1.HostCommands
+	(*PrewarmCellRequest)(nil),  // 12: burst.v1.PrewarmCellRequest
+	(*PrewarmCellResponse)(nil), // 13: burst.v1.PrewarmCellResponse
+	(*PreseedRequest)(nil),      // 14: burst.v1.PreseedRequest
+	(*FleetStatusRequest)(nil),  // 15: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 16: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 17: burst.v1.FleetStatus
+	nil,                         // 18: burst.v1.CellSummary.WarmthEntry
+	(*Version)(nil),             // 19: burst.v1.Version
+	(*Member)(nil),              // 20: burst.v1.Member
+	(*HostLoad)(nil),            // 21: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 22: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 23: burst.v1.PrefetchResult
+	(*PlanUpdate)(nil),          // 24: burst.v1.PlanUpdate
+	(*Prefetch)(nil),            // 25: burst.v1.Prefetch
+	(*Empty)(nil),               // 26: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	27, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	27, // 1: burst.v1.FunctionDemand.version:type_name -> burst.v1.Version
-	2,  // 2: burst.v1.FleetDemand.functions:type_name -> burst.v1.FunctionDemand
-	1,  // 3: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
-	4,  // 4: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
-	3,  // 5: burst.v1.PlacerMessage.demand:type_name -> burst.v1.FleetDemand
-	10, // 6: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
-	8,  // 7: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	25, // 8: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	26, // 9: burst.v1.CellSummary.loads:type_name -> burst.v1.CellSummary.LoadsEntry
-	9,  // 10: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	28, // 11: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	11, // 12: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	12, // 13: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	13, // 14: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
-	14, // 15: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	27, // 16: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	27, // 17: burst.v1.Prefetch.version:type_name -> burst.v1.Version
-	16, // 18: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	17, // 19: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	27, // 20: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	27, // 21: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	23, // 22: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	0,  // 23: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	7,  // 24: burst.v1.CellSummary.LoadsEntry.value:type_name -> burst.v1.FunctionLoad
-	5,  // 25: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
-	15, // 26: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
-	19, // 27: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	21, // 28: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	22, // 29: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	6,  // 30: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
-	18, // 31: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
-	20, // 32: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	29, // 33: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	24, // 34: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	30, // [30:35] is the sub-list for method output_type
-	25, // [25:30] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	1,  // 1: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
+	2,  // 2: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
+	7,  // 3: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
+	5,  // 4: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	18, // 5: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	6,  // 6: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	20, // 7: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	21, // 8: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	22, // 9: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	8,  // 10: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
+	23, // 11: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	19, // 12: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	10, // 13: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	24, // 14: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanUpdate
+	25, // 15: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	19, // 16: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	19, // 17: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	16, // 18: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	0,  // 19: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	3,  // 20: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
+	9,  // 21: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
+	12, // 22: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	14, // 23: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	15, // 24: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	4,  // 25: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
+	11, // 26: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
+	13, // 27: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	26, // 28: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	17, // 29: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -2162,13 +1500,14 @@ func file_scheduler_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -181,46 +181,47 @@ func TestPrewarm(t *testing.T) {
 	require.Contains(t, string(failure), "9 of 1000 sandboxes are ready", "a host that has room for only some must count them")
 }
 
-// listFilledHosts returns the hosts that store the function's current version, and the number that have opened it.
-func listFilledHosts(overview api.Overview) (names []string, openCount int) {
-	for name, host := range overview.Hosts {
+// listFilledHosts returns the hosts that store the function's current version.
+func (c *testCluster) listFilledHosts(t *testing.T, function string) (names []string) {
+	_, body := c.sendRequest(t, http.MethodGet, "/v1/overview?function="+function, nil, "")
+	for name, host := range decodeJSON[api.Overview](t, body).Hosts {
 		if host.StoredPermille >= 950 {
 			names = append(names, name)
 		}
-		if host.StoredPermille > 0 || host.IsUnmeasured {
-			openCount++
-		}
 	}
-	slices.Sort(names)
-	return names, openCount
+	return names
+}
+
+func TestDeployIsStoredOnEveryHostAndAgainAfterAWipe(t *testing.T) {
+	const hostCount = 3
+	c := startCluster(t, localcluster.Options{Hosts: hostCount})
+	version := c.deployPython(t, "echo", echoSource)
+	waitUntilStored := func() {
+		require.Eventually(t, func() bool { return len(c.listFilledHosts(t, "echo")) == hostCount }, waitTimeout, pollInterval)
+	}
+	waitUntilStored()
+	for _, name := range c.NodeNames(api.RoleHost) {
+		applyFaults(t, name, c.Kill, c.Wipe, c.Restart)
+		waitUntilStored()
+	}
+	described, err := c.client.GetVersion(t.Context(), "echo", version.Version)
+	require.NoError(t, err)
+	require.Less(t, *described.OriginReadBytes, 3*version.StoredBytes)
 }
 
 func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
-	const runningCount, hostCount = 6, 4
+	const runningCount, hostCount = 16, 4
 	c := startCluster(t, localcluster.Options{Hosts: hostCount, Slots: 100})
 	deploy := func(function, revision string) {
 		deployment := newPythonDeployment(t, function, "import time\ndef handler(event, context):\n    time.sleep(event)\n")
 		deployment.Env, deployment.TimeoutMs = map[string]string{"REVISION": revision}, uint32(api.MaxTimeout.Milliseconds())
+		deployment.NoPreseed = true
 		c.deploy(t, deployment)
-	}
-	getFilledHosts := func(function string) (names []string, openCount int) {
-		_, body := c.sendRequest(t, http.MethodGet, "/v1/overview?function="+function, nil, "")
-		return listFilledHosts(decodeJSON[api.Overview](t, body))
-	}
-	// A reservation that a busy machine answers late is repeated on another host, which then opens the version too.
-	countHedges := func() int {
-		return int(c.sumSeries(t, api.RoleStore, `burst_placer_events_total{event="hedged"}`) +
-			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="hedged"}`) +
-			c.sumSeries(t, api.RoleScheduler, `burst_scheduler_events_total{event="unacknowledged"}`))
 	}
 	functions := []string{"left", "right"}
 	for _, function := range functions {
-		previousHedgeCount := countHedges()
 		deploy(function, "1")
-		require.Empty(t, c.invoke(t, function, "", "0").FunctionError)
-		_, openCount := getFilledHosts(function)
-		require.Positive(t, openCount)
-		require.LessOrEqual(t, openCount, 1+countHedges()-previousHedgeCount, "sparse traffic runs on the host that the deploy prepared")
+		require.Empty(t, c.listFilledHosts(t, function))
 	}
 
 	// A few samples do not fix the shares, so either function may get one host or three.
@@ -231,15 +232,13 @@ func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
 		}
 	}
 	require.Eventually(t, func() bool {
-		left, _ := getFilledHosts("left")
-		right, _ := getFilledHosts("right")
+		left, right := c.listFilledHosts(t, "left"), c.listFilledHosts(t, "right")
 		return len(left) > 0 && len(right) > 0 && len(slices.Compact(slices.Sorted(slices.Values(append(left, right...))))) == hostCount
 	}, waitTimeout, pollInterval)
 
 	deploy("left", "2")
 	require.Eventually(t, func() bool {
-		filled, _ := getFilledHosts("left")
-		return len(filled) > 0
+		return len(c.listFilledHosts(t, "left")) > 0
 	}, waitTimeout, pollInterval, "the new version has had no invocation")
 }
 

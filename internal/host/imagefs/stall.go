@@ -45,8 +45,10 @@ type load struct {
 
 // stallAccounts attributes a volume's requests to their senders.
 type stallAccounts struct {
-	mutex    sync.Mutex // also guards the meters' clock, loads and hasOtherRequests
-	clock    busyClock
+	mutex sync.Mutex // also guards the meters' clock, loads and hasOtherRequests
+	clock busyClock
+	// loadTime is the sum, not the union, of the times of all loads.
+	loadTime time.Duration
 	byUserID map[uint32]*StallMeter
 }
 
@@ -178,10 +180,11 @@ func (a *stallAccounts) beginRequest(userID uint32, loaded *load) (end func()) {
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		now := time.Now()
-		a.clock.end(now)
+		endedAt := time.Now()
+		a.loadTime += endedAt.Sub(now)
+		a.clock.end(endedAt)
 		if meter != nil {
-			meter.clock.end(now)
+			meter.clock.end(endedAt)
 		}
 	}
 }
@@ -200,6 +203,13 @@ func (v *Volume) StallTime() time.Duration {
 	v.stalls.mutex.Lock()
 	defer v.stalls.mutex.Unlock()
 	return v.stalls.clock.getTotal(time.Now())
+}
+
+// GetLoadTime returns the sum of the times that the server has taken for the loads of all processes.
+func (v *Volume) GetLoadTime() time.Duration {
+	v.stalls.mutex.Lock()
+	defer v.stalls.mutex.Unlock()
+	return v.stalls.loadTime
 }
 
 // beginRequest is stallAccounts.beginRequest for the volume that r addresses.

@@ -18,50 +18,6 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Load is a host's use of its slots.
-type Load struct {
-	// BusyCount counts reserved and running slots. Idle sandboxes can be evicted and do not count.
-	BusyCount int
-	// RestoringCount counts restores that are queued or in progress.
-	RestoringCount int
-	// Exhausted is set while the host lacks the memory or restore capacity for another reservation.
-	Exhausted bool
-	// StartCapacity is the number of further reservations that the host has the CPU for, or zero for any.
-	StartCapacity int
-	// PeerBytes is the total of chunk bytes received from other hosts. A change needs no report.
-	PeerBytes uint64
-	CoreCount int
-	// ResidencyBytes is the memory that the host offers for the pages of filled versions.
-	ResidencyBytes uint64
-	// EvictedOwnedBytes is the total size of the chunks that the host owned and had to evict.
-	EvictedOwnedBytes uint64
-	// CacheBytes is the capacity of the chunk cache.
-	CacheBytes uint64
-	// Fault says why the host cannot start any sandbox.
-	Fault string
-}
-
-// VersionState is what a host holds of one version. The zero value means nothing.
-type VersionState struct {
-	// BusyCount counts the version's reserved and running slots.
-	BusyCount int
-	// IdleCount counts sandboxes that a reservation can take without a restore.
-	IdleCount int
-	// Cached is set when the working set is on the host, in memory or on disk.
-	Cached bool
-	// Loading is set while the working set is arriving.
-	Loading bool
-	// StoredPermille and InstalledPermille are the thousandths of a filled version, weighted by expected use,
-	// that are on disk and in the page cache.
-	StoredPermille, InstalledPermille int
-}
-
-// Advice is work on a version's chunks that no command waits for; see wire.Prefetch.
-type Advice struct {
-	Fill, Retain bool
-	Peers        []string
-}
-
 // Host is the part of a host that schedulers control. Only Prefetch and Prewarm may block.
 type Host interface {
 	// Reserve takes a slot for version and starts its restore, or returns false. A repeated
@@ -72,14 +28,15 @@ type Host interface {
 	CancelReservation(reservationID uint64)
 	// Prefetch returns when version's working set is cached.
 	Prefetch(ctx context.Context, version *wire.Version) error
-	// Advise starts the work of advice that is not done or in progress.
-	Advise(version *wire.Version, advice Advice)
+	// AskPeers starts fetching a sample of version's faults from the hosts at addresses.
+	AskPeers(version *wire.Version, addresses []string)
+	UpdatePlan(update *wire.PlanUpdate)
 	// Prewarm restores unused idle sandboxes of version, up to sandboxCount, and keeps them for hold.
 	// readyCount is valid with an error too.
 	Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error)
 	// GetLoad returns a load that includes every Reserve that has returned.
-	GetLoad() Load
-	GetVersionState(manifest chunk.Hash) VersionState
+	GetLoad() *wire.HostLoad
+	GetVersionReport(manifest chunk.Hash) *wire.VersionReport
 	// ListVersions returns the manifests whose state is not zero.
 	ListVersions() []chunk.Hash
 }

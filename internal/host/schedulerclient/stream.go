@@ -10,7 +10,6 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/scheduler/outbox"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -121,34 +120,10 @@ func (s *schedulerStream) isSchedulerActive() bool {
 
 func (s *schedulerStream) buildReport(pending *pendingReport) *wire.HostReport {
 	host := s.client.config.Host
-	load := host.GetLoad()
-	report := &wire.HostReport{
-		Load: &wire.HostLoad{
-			BusyCount:         uint32(load.BusyCount),
-			RestoringCount:    uint32(load.RestoringCount),
-			StartCapacity:     uint32(load.StartCapacity),
-			PeerBytes:         load.PeerBytes,
-			CoreCount:         uint32(load.CoreCount),
-			ResidencyBytes:    load.ResidencyBytes,
-			EvictedOwnedBytes: load.EvictedOwnedBytes,
-			CacheBytes:        load.CacheBytes,
-			Fault:             load.Fault,
-			Exhausted:         load.Exhausted || !s.client.getLease().Valid,
-		},
-		Acks:            pending.acks,
-		PrefetchResults: pending.results,
-	}
+	report := &wire.HostReport{Load: host.GetLoad(), Acks: pending.acks, PrefetchResults: pending.results}
+	report.Load.Exhausted = report.Load.Exhausted || !s.client.getLease().Valid
 	for manifest := range pending.changed {
-		state := host.GetVersionState(manifest)
-		report.Versions = append(report.Versions, &wire.VersionReport{
-			Key:               policy.KeyOf(manifest[:]),
-			BusyCount:         uint32(state.BusyCount),
-			IdleCount:         uint32(state.IdleCount),
-			Cached:            state.Cached,
-			Loading:           state.Loading,
-			StoredPermille:    uint32(state.StoredPermille),
-			InstalledPermille: uint32(state.InstalledPermille),
-		})
+		report.Versions = append(report.Versions, host.GetVersionReport(manifest))
 	}
 	return report
 }
@@ -159,6 +134,9 @@ func (s *schedulerStream) executeCommands(ctx context.Context, group *errgroup.G
 	}
 	for _, reservationID := range commands.CancelledReservationIds {
 		s.client.config.Host.CancelReservation(reservationID)
+	}
+	if commands.Plan != nil {
+		s.client.config.Host.UpdatePlan(commands.Plan)
 	}
 	for _, prefetch := range commands.Prefetches {
 		group.Go(func() error {
@@ -180,7 +158,7 @@ func (s *schedulerStream) reserve(reservation *wire.Reservation) {
 		Granted:       err == nil && s.client.config.Host.Reserve(reservation.Id, reservation.Version),
 	}
 	if ack.Granted && len(reservation.Peers) > 0 {
-		s.client.config.Host.Advise(reservation.Version, Advice{Peers: reservation.Peers})
+		s.client.config.Host.AskPeers(reservation.Version, reservation.Peers)
 	}
 	s.outbox.Add(func(pending *pendingReport) {
 		pending.acks = append(pending.acks, ack)
@@ -193,7 +171,7 @@ func (s *schedulerStream) prefetch(ctx context.Context, prefetch *wire.Prefetch)
 	host := s.client.config.Host
 	manifest, err := chunk.HashFromBytes(prefetch.Version.GetManifest())
 	if err == nil {
-		host.Advise(prefetch.Version, Advice{Fill: prefetch.Fill, Retain: prefetch.Retain, Peers: prefetch.Peers})
+		host.AskPeers(prefetch.Version, prefetch.Peers)
 		err = host.Prefetch(ctx, prefetch.Version)
 	}
 	var readyCount int

@@ -135,6 +135,7 @@ func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, e
 	position := c.starts.enter(startedAt)
 	defer func() { c.starts.leave(position, time.Now()) }()
 	e := c.acquireEntry(version, true)
+	e.usage.restoreCount.Add(1)
 	if err := e.waitFor(ctx, e.startable); err != nil {
 		c.releaseEntry(e)
 		return nil, err

@@ -31,6 +31,8 @@ type entry struct {
 	// isScanned is set from a scan until the end of its fill.
 	isScanned, hasAskedPeers atomic.Bool
 
+	usage usage
+
 	// The fields below are guarded by Cache.mutex.
 	referenceCount, startCount int
 	lastUsedAt                 time.Time

@@ -16,7 +16,8 @@ type Sandbox struct {
 	entry  *entry
 	isUsed bool
 	// launchTime is the duration of the restore, from the time that the version was open.
-	launchTime time.Duration
+	launchTime      time.Duration
+	recordedCPUTime time.Duration
 
 	stallMutex sync.Mutex
 	// meter measures the invocation in progress, and earlierStall is the total of the others.
@@ -31,6 +32,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		defer s.enterStartQueue(&invocation)()
 	}
 	s.isUsed = true
+	s.entry.usage.runCount.Add(1)
+	defer s.recordRun()
 	s.replaceMeter(s.entry.volume.StartStallMeter(s.Sandbox))
 	defer s.replaceMeter(nil)
 	return s.Sandbox.Invoke(ctx, invocation)
@@ -43,6 +46,7 @@ func (s *Sandbox) enterStartQueue(invocation *runtimeapi.Invocation) (leave func
 	leave = func() { starts.leave(position, time.Now()) }
 	invocation.OnDelivered = func(deliveredAt time.Time) {
 		starts.recordStart(s.launchTime+time.Since(enteredAt), time.Now())
+		s.entry.usage.starts.add(s.launchTime + time.Since(enteredAt))
 		leave()
 		if onDelivered != nil {
 			onDelivered(deliveredAt)

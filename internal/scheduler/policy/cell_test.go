@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -27,16 +28,17 @@ type testHost struct {
 func (h *testHost) Reserve(reservation *wire.Reservation) {
 	h.received = append(h.received, reservation)
 }
+func (*testHost) UpdatePlan(*wire.PlanEntry)         {}
 func (h *testHost) CancelReservation(id uint64)      { h.cancelledIDs = append(h.cancelledIDs, id) }
 func (h *testHost) Prefetch(prefetch *wire.Prefetch) { h.prefetches = append(h.prefetches, prefetch) }
 
 func (h *testHost) report(acks []*wire.ReservationAck, versions ...*wire.VersionReport) {
-	load := &wire.HostLoad{BusyCount: uint32(len(h.running)), ResidencyBytes: h.residencyBytes}
+	load := &wire.HostLoad{BusyCount: uint32(len(h.running)), CoreCount: 2, ResidencyBytes: h.residencyBytes}
 	h.fixture.cell.ApplyReport(h.session, &wire.HostReport{Load: load, Versions: versions, Acks: acks}, h.fixture.now)
 }
 
 func (h *testHost) describe(version *wire.Version) *wire.VersionReport {
-	state := &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, StoredPermille: h.storedPermille[string(version.Manifest)]}
+	state := &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: h.storedPermille[string(version.Manifest)]}
 	state.InstalledPermille = state.StoredPermille
 	for _, running := range h.running {
 		state.BusyCount += uint32(countIf(running == version))
@@ -71,7 +73,7 @@ type fixture struct {
 }
 
 func newFixture(hostCount int, slots uint32) *fixture {
-	f := &fixture{cell: NewCell("cell", Options{}), now: time.Unix(1000, 0), responses: make(map[uint64][]*wire.PlaceResponse)}
+	f := &fixture{cell: NewCell("cell", placement.NewPlanner(placement.Options{})), now: time.Unix(1000, 0), responses: make(map[uint64][]*wire.PlaceResponse)}
 	for range hostCount {
 		f.addHost(&wire.Member{Slots: slots})
 	}
@@ -119,8 +121,8 @@ func newTestVersion(function string) *wire.Version {
 
 func TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost(t *testing.T) {
 	f, version := newFixture(3, 100), newTestVersion("a")
-	f.hosts[1].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, BusyCount: 1})
-	f.hosts[2].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, IdleCount: 1})
+	f.hosts[1].report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, BusyCount: 1})
+	f.hosts[2].report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, IdleCount: 1})
 
 	f.submit(&wire.PlaceRequest{Version: version})
 	require.Len(t, f.hosts[2].received, 1)
@@ -132,7 +134,7 @@ func TestIdleSandboxBeatsCachedWorkingSetWhichBeatsColdHost(t *testing.T) {
 func TestCachedWorkingSetAloneBeatsColdHost(t *testing.T) {
 	for cachedIndex := range 3 {
 		f, version := newFixture(3, 100), newTestVersion("a")
-		f.hosts[cachedIndex].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true})
+		f.hosts[cachedIndex].report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN})
 		f.submit(&wire.PlaceRequest{Version: version})
 		require.Len(t, f.hosts[cachedIndex].received, 1)
 	}
@@ -156,7 +158,7 @@ func TestColdVersionAndSilentHostsFillEverySlot(t *testing.T) {
 func TestSilentHostIsHedgedThenAvoidedUntilItReports(t *testing.T) {
 	f, version := newFixture(2, 100), newTestVersion("a")
 	silent, healthy := f.hosts[0], f.hosts[1]
-	silent.report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, IdleCount: 9})
+	silent.report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, IdleCount: 9})
 
 	id := f.submit(&wire.PlaceRequest{Version: version})
 	f.advance(HedgeDelay)
@@ -173,8 +175,8 @@ func TestSilentHostIsHedgedThenAvoidedUntilItReports(t *testing.T) {
 
 func TestRejectedAndDisconnectedReservationsMove(t *testing.T) {
 	f, version := newFixture(3, 100), newTestVersion("a")
-	f.hosts[0].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true, IdleCount: 1})
-	f.hosts[1].report(nil, &wire.VersionReport{Key: KeyOf(version.Manifest), Cached: true})
+	f.hosts[0].report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, IdleCount: 1})
+	f.hosts[1].report(nil, &wire.VersionReport{Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN})
 
 	id := f.submit(&wire.PlaceRequest{Version: version})
 	f.hosts[0].acknowledge(false)
@@ -192,7 +194,6 @@ func TestUnsuitableHostsReceiveNothing(t *testing.T) {
 	for range 10 {
 		f.place(version)
 	}
-	f.cell.Preseed(&wire.PreseedRequest{Version: version}, true, func() {}, f.now)
 	require.Len(t, suitable.running, 8)
 	for _, h := range []*testHost{oldCPU, draining} {
 		require.Empty(t, h.running)
@@ -234,7 +235,7 @@ func TestOverloadedFunctionsConvergeToEqualShares(t *testing.T) {
 func TestPrewarmRespectsFreeSlots(t *testing.T) {
 	f := newFixture(2, 20)
 	small := f.addHost(&wire.Member{Slots: 2})
-	f.cell.Prewarm(&wire.PrewarmCellRequest{Version: newTestVersion("a"), SandboxCount: 31}, func(int) {}, f.now)
+	f.cell.placement.Prewarm(&wire.PrewarmCellRequest{Version: newTestVersion("a"), SandboxCount: 31}, func(int) {}, f.now)
 	require.EqualValues(t, 2, small.prefetches[0].SandboxCount)
 	require.EqualValues(t, 29, f.hosts[0].prefetches[0].SandboxCount+f.hosts[1].prefetches[0].SandboxCount)
 }
@@ -283,7 +284,6 @@ func TestCellInvariants(t *testing.T) {
 		f.cell.TakeSummary(f.now)
 		f.cell.RemoveInactive(f.now)
 		require.False(t, f.cell.NeedsTick())
-		require.Empty(t, f.cell.versions)
 		require.Empty(t, f.cell.fairness.functions)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -23,19 +24,15 @@ const (
 // the placer's own requests since. The zero value is a cell without hosts.
 type CellEstimate struct {
 	summary *wire.CellSummary
-	warmth  map[VersionKey]wire.Warmth
-	loads   map[string]loadEstimate // by function
+	warmth  map[placement.VersionKey]wire.Warmth
 	// unansweredCount counts requests in flight, and placedCount placements newer than the summary.
 	unansweredCount, placedCount int
 }
 
 // ApplySummary takes in the next summary of a session.
-func (e *CellEstimate) ApplySummary(summary *wire.CellSummary, now time.Time) {
+func (e *CellEstimate) ApplySummary(summary *wire.CellSummary) {
 	if e.warmth == nil {
-		e.warmth, e.loads = make(map[VersionKey]wire.Warmth), make(map[string]loadEstimate)
-	}
-	for function, load := range summary.Loads {
-		e.loads[function] = newLoadEstimate(load, now)
+		e.warmth = make(map[placement.VersionKey]wire.Warmth)
 	}
 	for key, warmth := range summary.Warmth {
 		if warmth == wire.Warmth_WARMTH_COLD {
@@ -76,13 +73,12 @@ func (e *CellEstimate) isLimited(function string) bool {
 }
 
 func (e *CellEstimate) canRun(v *wire.Version) bool {
-	return slices.ContainsFunc(e.summary.GetCpuFeatures(), func(features uint64) bool { return HasCPUFeatures(features, v) })
+	return slices.ContainsFunc(e.summary.GetCpuFeatures(), func(features uint64) bool { return placement.HasCPUFeatures(features, v) })
 }
 
-// getLoad orders equally warm cells as estimateStartTime orders hosts.
+// getLoad returns the starts in progress on each host, plus the slot utilization.
 func (e *CellEstimate) getLoad() float64 {
-	queuedRestores := float64(int(e.summary.RestoringCount)+e.unansweredCount+e.placedCount) / float64(e.summary.HostCount)
-	return e.getUtilization()*float64(fullHostPenalty) + queuedRestores*float64(startCPUTime/defaultCoreCount)
+	return float64(int(e.summary.RestoringCount)+e.unansweredCount+e.placedCount)/float64(e.summary.HostCount) + e.getUtilization()
 }
 
 // Choice is a Fleet's decision: a cell to ask, or a refusal.
@@ -100,14 +96,13 @@ type Fleet struct {
 	// Functions that hold their share have their own probe limit, so they cannot use up the others'.
 	limitedProbes, otherProbes *rate.Limiter
 	candidates                 []candidate // reused between calls
-	demand                     demandTracker
 }
 
 type candidate struct {
 	cell *CellEstimate
-	// weight is the cell's free slots, or residentSlots if any cell has those.
-	weight, residentSlots int
-	warmth                wire.Warmth
+	// weight is the cell's free slots.
+	weight int
+	warmth wire.Warmth
 }
 
 // NewFleet returns a fleet whose samples come from random.
@@ -115,7 +110,6 @@ func NewFleet(options Options, random *rand.Rand) *Fleet {
 	return &Fleet{
 		options:       options,
 		random:        random,
-		demand:        newDemandTracker(),
 		limitedProbes: rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
 		otherProbes:   rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
 	}
@@ -124,20 +118,19 @@ func NewFleet(options Options, random *rand.Rand) *Fleet {
 // ChooseCell samples two of cells: one among those where the version is warmest, and one among all.
 // The warmer wins unless it is much fuller. A version that no cell holds is warmest in its home cell.
 func (f *Fleet) ChooseCell(cells []*CellEstimate, request *wire.PlaceRequest, now time.Time) Choice {
-	f.demand.recordVersion(request.Version, now)
 	warmest := f.listCandidates(cells, request)
 	if len(f.candidates) == 0 {
 		return f.chooseInFullFleet(cells, request, now)
 	}
 	if warmest == wire.Warmth_WARMTH_COLD && !f.options.IgnoreCache {
 		warmest = wire.Warmth_WARMTH_CACHED
-		f.candidates[FindHomeCell(request.Version.Function, len(f.candidates), func(index int) (string, int) {
+		f.candidates[placement.FindHomeCell(request.Version.Function, len(f.candidates), func(index int) (string, int) {
 			return f.candidates[index].cell.Name(), f.candidates[index].cell.HostCount()
 		})].warmth = warmest
 	}
 
 	warm, other := f.sample(warmest), f.sample(wire.Warmth_WARMTH_COLD)
-	if warm.warmth == other.warmth && other.cell.getLoad() < warm.cell.getLoad() ||
+	if warm.warmth == other.warmth && other.cell.getLoad() < warm.cell.getLoad() || warm.cell.getLoad() > other.cell.getLoad()+1 ||
 		warm.cell.getUtilization() > other.cell.getUtilization()+cellAffinityCap {
 		return Choice{Cell: other.cell}
 	}
@@ -145,9 +138,8 @@ func (f *Fleet) ChooseCell(cells []*CellEstimate, request *wire.PlaceRequest, no
 }
 
 // listCandidates sets f.candidates to the cells with a slot for request, and returns their highest warmth.
-// While the function's replica sets have free slots, only cells with those or with an idle sandbox count.
 func (f *Fleet) listCandidates(cells []*CellEstimate, request *wire.PlaceRequest) (warmest wire.Warmth) {
-	key, hasResidentSlots := KeyOf(request.Version.Manifest), false
+	key := placement.KeyOf(request.Version.Manifest)
 	f.candidates = f.candidates[:0]
 	for _, cell := range cells {
 		next := candidate{cell: cell, weight: cell.getFreeSlots()}
@@ -158,23 +150,12 @@ func (f *Fleet) listCandidates(cells []*CellEstimate, request *wire.PlaceRequest
 			continue
 		}
 		if !f.options.IgnoreCache {
-			next.warmth, next.residentSlots = cell.warmth[key], cell.loads[request.Version.Function].residentSlots
+			next.warmth = cell.warmth[key]
 		}
-		warmest, hasResidentSlots = max(warmest, next.warmth), hasResidentSlots || next.residentSlots > 0
+		warmest = max(warmest, next.warmth)
 		f.candidates = append(f.candidates, next)
 	}
-	if !hasResidentSlots {
-		return warmest
-	}
-	for index := range f.candidates {
-		c := &f.candidates[index]
-		if c.weight = min(c.weight, c.residentSlots); c.warmth == wire.Warmth_WARMTH_IDLE {
-			c.weight++
-		} else {
-			c.warmth = wire.Warmth_WARMTH_USED
-		}
-	}
-	return max(warmest, wire.Warmth_WARMTH_USED)
+	return warmest
 }
 
 // sample draws a candidate of at least minWarmth, by weight.

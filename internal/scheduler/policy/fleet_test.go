@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -19,8 +20,8 @@ func newEstimate(freeSlots uint32, version *wire.Version, warmth wire.Warmth) *C
 		FreeSlots:    freeSlots,
 		RetryAfterMs: 300,
 		CpuFeatures:  []uint64{0b1},
-		Warmth:       map[uint64]wire.Warmth{KeyOf(version.Manifest): warmth},
-	}, time.Time{})
+		Warmth:       map[uint64]wire.Warmth{placement.KeyOf(version.Manifest): warmth},
+	})
 	return estimate
 }
 
@@ -35,7 +36,7 @@ func TestWarmCellWinsUntilOwnRequestsFillIt(t *testing.T) {
 		choice := fleet.ChooseCell([]*CellEstimate{cold, warm}, request, time.Time{})
 		choice.Cell.RecordRequest()
 	}
-	require.InDelta(t, cellAffinityCap*1000, warm.unansweredCount, 10)
+	require.InDelta(t, warm.HostCount(), warm.unansweredCount, 5, "each host has one start in progress")
 }
 
 func TestFullFleetIsRefusedFromSummaries(t *testing.T) {
@@ -59,28 +60,15 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	require.Equal(t, ReasonNoScheduler, newTestFleet().ChooseCell(nil, request, time.Time{}).RefusalReason)
 }
 
-func newLoadedEstimate(name string, loads map[string]*wire.FunctionLoad) *CellEstimate {
+func newNamedEstimate(name string) *CellEstimate {
 	estimate := new(CellEstimate)
-	summary := &wire.CellSummary{Cell: name, HostCount: 10, Slots: 1000, FreeSlots: 1000, CpuFeatures: []uint64{0}, Loads: loads}
-	estimate.ApplySummary(summary, time.Time{})
+	summary := &wire.CellSummary{Cell: name, HostCount: 10, Slots: 1000, FreeSlots: 1000, CpuFeatures: []uint64{0}}
+	estimate.ApplySummary(summary)
 	return estimate
 }
 
-func TestCellsAreChosenByResidentFreeSlots(t *testing.T) {
-	var cells []*CellEstimate
-	for _, slots := range []uint32{0, 100, 300} {
-		cells = append(cells, newLoadedEstimate("", map[string]*wire.FunctionLoad{"a": {ResidentFreeSlots: slots}}))
-	}
-	fleet, counts := newTestFleet(), make(map[*CellEstimate]int)
-	for range 1000 {
-		counts[fleet.ChooseCell(cells, &wire.PlaceRequest{Version: newTestVersion("a")}, time.Time{}).Cell]++
-	}
-	require.Zero(t, counts[cells[0]])
-	require.InDelta(t, 750, counts[cells[2]], 50)
-}
-
 func TestColdVersionGoesToItsHomeCell(t *testing.T) {
-	cells := []*CellEstimate{newLoadedEstimate("x", nil), newLoadedEstimate("y", nil)}
+	cells := []*CellEstimate{newNamedEstimate("x"), newNamedEstimate("y")}
 	cells[1].summary.HostCount = 30
 	fleet, counts := newTestFleet(), make(map[*CellEstimate]int)
 	for index := range 1000 {
@@ -90,28 +78,4 @@ func TestColdVersionGoesToItsHomeCell(t *testing.T) {
 		counts[home]++
 	}
 	require.InDelta(t, 750, counts[cells[1]], 50)
-}
-
-func TestDemandIsSummedOverCellsAndSentWhenItGrowsOrIsDue(t *testing.T) {
-	loads := map[string]*wire.FunctionLoad{"hot": {BusyCount: 2, StartRate: 1}, "sparse": {BusyCount: 1}}
-	cells, fleet, now := []*CellEstimate{newLoadedEstimate("x", loads), newLoadedEstimate("y", loads)}, newTestFleet(), time.Time{}
-	version := newTestVersion("hot")
-	fleet.ChooseCell(cells, &wire.PlaceRequest{Version: version}, now)
-	takeDemand := func() *wire.FleetDemand {
-		demand, _ := fleet.TakeDemand(cells, now)
-		return demand
-	}
-	require.EqualExportedValues(t, &wire.FleetDemand{Slots: 2000, Functions: []*wire.FunctionDemand{
-		{Function: "hot", BusyCount: 4, StartRate: 2, Version: version}, {BusyCount: 2},
-	}}, takeDemand())
-	require.Nil(t, takeDemand())
-
-	cells[0] = newLoadedEstimate("x", map[string]*wire.FunctionLoad{"hot": {BusyCount: 3}})
-	require.EqualExportedValues(t, &wire.FunctionDemand{Function: "hot", BusyCount: 5, StartRate: 1}, takeDemand().Functions[0])
-	now = now.Add(time.Hour)
-	require.EqualExportedValues(t, &wire.FunctionDemand{Function: "hot", BusyCount: 5, Version: version}, takeDemand().Functions[0])
-
-	cells, now = nil, now.Add(DemandRefreshInterval)
-	require.Nil(t, takeDemand())
-	require.Empty(t, fleet.demand.functions)
 }

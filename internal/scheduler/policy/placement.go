@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -29,28 +30,28 @@ const (
 	ReasonNoScheduler = "no scheduler with a host is reachable"
 )
 
-// placement is one request from its arrival to its last acknowledgement.
-type placement struct {
+// placementRequest is one request from its arrival to its last acknowledgement.
+type placementRequest struct {
 	request *wire.PlaceRequest
-	version *version
 	reply   func(*wire.PlaceResponse)
 	// startedAt is when the request was last reserved from scratch or, while queued, when it was queued.
 	startedAt time.Time
 	// tried lists every host that was asked, and awaited those that have not answered.
 	tried, awaited []*Host
 	// restores is set if the host asked last had no idle sandbox.
-	restores bool
-	hedged   bool
-	answered bool
+	restores  bool
+	isRestore map[*Host]bool
+	hedged    bool
+	answered  bool
 }
 
 // Place reserves a slot for a request. It calls reply, now or from a later method of the Cell, with a
 // placement or a refusal. Before that it may call reply with a Queued response.
 func (c *Cell) Place(request *wire.PlaceRequest, reply func(*wire.PlaceResponse), now time.Time) {
-	p := &placement{request: request, version: c.resolveVersion(request.Version), reply: reply, startedAt: now}
-	c.fairness.recordArrival(p.version.function, c.slots, c.freeSlots, now)
+	p := &placementRequest{request: request, reply: reply, startedAt: now}
+	c.fairness.recordArrival(p.request.Version.Function, c.slots, c.freeSlots, now)
 	switch {
-	case !request.Accepted && c.fairness.mustYield(p.version.function, c.slots, c.freeSlots, now):
+	case !request.Accepted && c.fairness.mustYield(p.request.Version.Function, c.slots, c.freeSlots, now):
 		c.refuse(p, ReasonFairShare, now)
 	case !c.reserve(p, now):
 		c.queueOrRefuse(p, now)
@@ -77,7 +78,7 @@ func (c *Cell) Cancel(cancellation *wire.Cancellation) {
 	}
 }
 
-// Tick hedges and answers overdue placements, and updates the replica sets. The caller repeats it every
+// Tick hedges and answers overdue placements. The caller repeats it every
 // few milliseconds for as long as NeedsTick is true.
 func (c *Cell) Tick(now time.Time) {
 	for _, p := range c.unanswered {
@@ -91,59 +92,71 @@ func (c *Cell) Tick(now time.Time) {
 			c.grant(p, slices.MaxFunc(p.awaited, func(a, b *Host) int { return a.heardAt.Compare(b.heardAt) }))
 		}
 	}
-	c.unanswered = slices.DeleteFunc(c.unanswered, func(p *placement) bool { return len(p.awaited) == 0 })
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(p *placementRequest) bool { return len(p.awaited) == 0 })
 	for len(c.queued) > 0 && now.Sub(c.queued[0].startedAt) >= QueueTimeout {
 		c.refuse(c.queued[0], ReasonNoSlot, now)
 		c.queued = c.queued[1:]
 	}
-	if c.isPlanStale && now.Sub(c.plannedAt) >= minPlanInterval {
-		c.planReplicas(now)
-	}
 }
 
-// NeedsTick reports whether a timeout is pending or the summary or the replica sets are out of date.
+// NeedsTick reports whether a timeout is pending or the summary is out of date.
 func (c *Cell) NeedsTick() bool {
-	return c.changed || c.isPlanStale || len(c.unanswered) > 0 || len(c.queued) > 0
+	return c.changed || len(c.unanswered) > 0 || len(c.queued) > 0
 }
 
 // reserve asks the best host that p has not tried. It returns false if there is none.
-func (c *Cell) reserve(p *placement, now time.Time) bool {
+func (c *Cell) reserve(p *placementRequest, now time.Time) bool {
 	if c.freeSlots == 0 || len(p.tried) >= maxHostsPerPlacement {
 		return false
 	}
-	h := c.chooseHost(p, now)
-	if h == nil {
-		return false
+	v, excluded := c.placement.GetVersion(p.request.Version), c.listExcludedAddresses(p.request)
+	// A host that failed the invocation, and then a silent one, is used only if there is no other.
+	for maxRank := range 3 {
+		isAllowed := func(h *Host) bool {
+			return h.canStart(p.request.Version) && !slices.Contains(p.tried, h) && h.unacknowledged[p.request.ReservationId] == nil &&
+				!slices.Contains(excluded, h.member.Address) && (p.request.Accepted || !c.isTakingOverflow(h)) &&
+				max(countIf(slices.Contains(p.request.AvoidEpochs, h.member.Epoch)), 2*countIf(h.silent)) <= maxRank
+		}
+		for h, isRestore := range placement.ChooseHosts(v, c.hosts, isAllowed, now) {
+			if p.isRestore == nil {
+				p.isRestore = make(map[*Host]bool)
+			}
+			p.restores, p.isRestore[h] = isRestore, isRestore
+			c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
+			p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)
+			h.commander.Reserve(&wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version, Peers: h.ListPeers(v)})
+			return true
+		}
 	}
-	if _, isRepeat := h.unacknowledged[p.request.ReservationId]; isRepeat {
-		p.tried = append(p.tried, h)
-		return c.reserve(p, now)
+	return false
+}
+
+// listExcludedAddresses returns the request's exclusions, or none if they leave it no host to wait for.
+func (c *Cell) listExcludedAddresses(request *wire.PlaceRequest) []string {
+	if len(request.ExcludedAddresses) == 0 || !slices.ContainsFunc(c.hosts, func(h *Host) bool {
+		return h.usableSlots() > 0 && placement.HasCPUFeatures(h.member.CpuFeatures, request.Version) && !slices.Contains(request.ExcludedAddresses, h.member.Address)
+	}) {
+		return nil
 	}
-	reservation := &wire.Reservation{Id: p.request.ReservationId, Version: p.request.Version, Peers: c.listPeers(h, p.version)}
-	h.recentCPU.add(estimateCPUTime(h.holdings[p.version.key], p.request.Version).Seconds(), now)
-	c.updateHolding(h, p.version.key, now, func(held *holding) {
-		p.restores = held.freeIdleCount() == 0
-		held.reservingCount++
-		held.runCount++
-	})
-	c.updateHost(h, func() { h.unacknowledged[p.request.ReservationId] = p })
-	p.tried, p.awaited = append(p.tried, h), append(p.awaited, h)
-	h.commander.Reserve(reservation)
-	if p.restores && len(p.tried) == 1 {
-		c.recordStart(p.version.function, now)
-	}
-	return true
+	return request.ExcludedAddresses
+}
+
+// isTakingOverflow reports whether most hosts are short of CPU and h has maxOverflowCount restores
+// already. It would otherwise get all of their traffic before it could report that it is short too.
+func (c *Cell) isTakingOverflow(h *Host) bool {
+	const maxOverflowCount = 8
+	return c.isShortOfCPU() && h.restoringCount+len(h.unacknowledged) >= maxOverflowCount
 }
 
 // markAwaitedSilent makes later requests avoid the hosts that p still awaits.
-func (p *placement) markAwaitedSilent() {
+func (p *placementRequest) markAwaitedSilent() {
 	for _, h := range p.awaited {
 		h.silent = true
 	}
 }
 
 // hedge marks p's hosts as silent and asks another, within the hedge budget.
-func (c *Cell) hedge(p *placement, now time.Time) bool {
+func (c *Cell) hedge(p *placementRequest, now time.Time) bool {
 	p.hedged = true
 	p.markAwaitedSilent()
 	if !c.hedger.Spend() || !c.reserve(p, now) {
@@ -159,7 +172,7 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 		return
 	}
 	c.updateHost(h, func() { delete(h.unacknowledged, ack.ReservationId) })
-	c.updateHolding(h, p.version.key, now, func(held *holding) { held.reservingCount-- })
+	h.ReleasePending(c.placement.GetVersion(p.request.Version), p.isRestore[h])
 	c.hedger.RecordAnswer(now.Sub(p.startedAt))
 	if ack.Granted {
 		h.ackedAt = now
@@ -181,7 +194,7 @@ func (c *Cell) applyAck(h *Host, ack *wire.ReservationAck, now time.Time) {
 }
 
 // grant answers p with the winner and cancels its other reservations.
-func (c *Cell) grant(p *placement, winner *Host) {
+func (c *Cell) grant(p *placementRequest, winner *Host) {
 	for _, h := range p.awaited {
 		if h != winner {
 			h.commander.CancelReservation(p.request.ReservationId)
@@ -202,7 +215,7 @@ func (c *Cell) grant(p *placement, winner *Host) {
 	})
 }
 
-func (c *Cell) refuse(p *placement, reason string, now time.Time) {
+func (c *Cell) refuse(p *placementRequest, reason string, now time.Time) {
 	p.answered = true
 	c.Counters.Refused++
 	p.reply(&wire.PlaceResponse{
@@ -213,13 +226,13 @@ func (c *Cell) refuse(p *placement, reason string, now time.Time) {
 }
 
 // queueOrRefuse refuses a new arrival, and queues an accepted invocation for the next free slot.
-func (c *Cell) queueOrRefuse(p *placement, now time.Time) {
+func (c *Cell) queueOrRefuse(p *placementRequest, now time.Time) {
 	if !p.request.Accepted || len(p.tried) >= maxHostsPerPlacement || len(c.queued) >= maxQueuedCount {
 		c.refuse(p, ReasonNoSlot, now)
 		return
 	}
 	// The copy leaves the original, which has no awaited host, for Tick to drop from unanswered.
-	c.queued = append(c.queued, &placement{request: p.request, version: p.version, reply: p.reply, startedAt: now, tried: p.tried})
+	c.queued = append(c.queued, &placementRequest{request: p.request, reply: p.reply, startedAt: now, tried: p.tried})
 	p.reply(&wire.PlaceResponse{ReservationId: p.request.ReservationId, Queued: true})
 }
 
@@ -229,7 +242,7 @@ func (c *Cell) placeQueued(now time.Time) {
 	if c.freeSlots == 0 {
 		return
 	}
-	c.queued = slices.DeleteFunc(c.queued, func(p *placement) bool {
+	c.queued = slices.DeleteFunc(c.queued, func(p *placementRequest) bool {
 		if !c.reserve(p, now) {
 			return false
 		}

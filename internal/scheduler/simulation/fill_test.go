@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ const (
 	// fetchCPUPerByte covers receiving a stored byte, sending it on, hashing it and writing it to disk.
 	fetchCPUPerByte = 19 * time.Nanosecond
 	fetchStepBytes  = 1 << 20
+	// storeAheadTimePerByte is the background budget of 100 Mbit/s.
+	storeAheadTimePerByte = 80 * time.Nanosecond
 	// installCPUPerByte is a new page of the page cache. Installing runs at idle priority.
 	installCPUPerByte = 5 * time.Nanosecond
 	installStepTime   = 50 * time.Millisecond
@@ -27,6 +30,8 @@ const (
 	localFaultCPUTime  = 150 * time.Microsecond
 	// faultRoundCount is the number of times that an invocation with remote faults queues for a core.
 	faultRoundCount = 4
+	// fillInterference is how much longer a remote fault takes while every host fills.
+	fillInterference = 3
 )
 
 // weighByUse returns the share of faults that the first fraction of a version's ranked bytes serves.
@@ -45,7 +50,11 @@ func (h *host) runFaults(call *invocation, cpuTime time.Duration, done func()) {
 	faultCount := countFaults(call.version, held.runCount)
 	held.runCount++
 	call.remoteFaultCount = int(math.Round(faultCount * (1 - weighByUse(held.storedFraction))))
-	cpuTime += time.Duration(faultCount*(1-weighByUse(held.installedFraction)))*localFaultCPUTime + time.Duration(call.remoteFaultCount)*remoteFaultCPUTime
+	faultCPUTime := time.Duration(faultCount*(1-weighByUse(held.installedFraction)))*localFaultCPUTime + time.Duration(call.remoteFaultCount)*remoteFaultCPUTime
+	waitTime := time.Duration(float64(call.remoteFaultCount) * float64(remoteFaultTime) * (1 + fillInterference*float64(h.fillingCount)/float64(len(h.hosts))))
+	held.usage.RunCount++
+	held.usage.StallUs += uint64((faultCPUTime + waitTime).Microseconds())
+	cpuTime += faultCPUTime
 	roundCount := time.Duration(min(max(call.remoteFaultCount, 1), faultRoundCount))
 	var runRound func(remainingCount time.Duration)
 	runRound = func(remainingCount time.Duration) {
@@ -53,60 +62,89 @@ func (h *host) runFaults(call *invocation, cpuTime time.Duration, done func()) {
 			done()
 			return
 		}
-		h.useCPU(cpuTime/roundCount, func() {
-			h.schedule(time.Duration(call.remoteFaultCount)*remoteFaultTime/roundCount, func() { runRound(remainingCount - 1) })
+		h.runThread(cpuTime/roundCount, func() {
+			h.schedule(waitTime/roundCount, func() { runRound(remainingCount - 1) })
 		})
 	}
 	runRound(roundCount)
 }
 
-func (h *host) fill(version *wire.Version) {
-	if h.holdings[version].isFilled {
-		return
-	}
-	h.holdings[version].isFilled = true
-	if h.fetching = append(h.fetching, version); len(h.fetching) == 1 {
-		h.fetchNext(1)
-	}
-	if h.installing = append(h.installing, version); len(h.installing) == 1 {
-		h.installNext()
-	}
-}
-
-// fetchNext advances the fills in turn. They use one core at most, which is slower than the link.
-func (h *host) fetchNext(step int) {
-	version := h.fetching[0]
-	held := h.holdings[version]
-	h.useCPU(fetchStepBytes*fetchCPUPerByte, func() {
-		h.deliveredBytes += fetchStepBytes
-		held.storedFraction = min(1, held.storedFraction+fetchStepBytes/float64(version.StoredBytes))
-		if h.fetching = h.fetching[1:]; held.storedFraction < 1 {
-			h.fetching = append(h.fetching, version)
+func (h *host) UpdatePlan(entry *wire.PlanEntry) {
+	h.schedule(networkDelay, func() {
+		h.plan = slices.DeleteFunc(h.plan, func(old *wire.PlanEntry) bool { return entry == nil || old.Version == entry.Version })
+		if entry.GetLevel() == wire.PlanLevel_PLAN_LEVEL_NONE {
+			return
 		}
-		if step%fillReportSteps == 0 || held.storedFraction == 1 {
-			h.sendReport(version, &wire.HostReport{})
+		index, _ := slices.BinarySearchFunc(h.plan, entry, func(a, b *wire.PlanEntry) int { return cmp.Compare(b.Priority, a.Priority) })
+		h.plan = slices.Insert(h.plan, index, entry)
+		if held := h.getHolding(entry.Version); entry.Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT {
+			held.isFilled = true
+			h.load(entry.Version, func() {})
+			if !h.isInstalling {
+				h.installNext()
+			}
 		}
-		if len(h.fetching) > 0 {
-			h.fetchNext(step + 1)
+		if !h.isFetching {
+			h.fetchNext(1)
 		}
 	})
 }
 
-// installNext advances the oldest fill's page cache, up to what is stored, whenever a core is idle.
+func (h *host) getLevel(version *wire.Version) wire.PlanLevel {
+	if index := slices.IndexFunc(h.plan, func(entry *wire.PlanEntry) bool { return entry.Version == version }); index >= 0 {
+		return h.plan[index].Level
+	}
+	return wire.PlanLevel_PLAN_LEVEL_NONE
+}
+
+func (h *host) hasIdleCore() bool { return slices.Min(h.coreFreeAt) <= h.elapsed }
+
+// fetchNext advances the first version of the plan that is not on disk, while a core is idle. It uses one core at
+// most, which is slower than the link. Before the world's storedUntil, it takes no time.
+func (h *host) fetchNext(step int) {
+	for _, entry := range h.plan {
+		if held := h.holdings[entry.Version]; h.elapsed < h.storedUntil && held.storedFraction < 1 {
+			held.storedFraction = 1
+			h.sendReport(entry.Version, &wire.HostReport{})
+		}
+	}
+	index := slices.IndexFunc(h.plan, func(entry *wire.PlanEntry) bool { return h.holdings[entry.Version].storedFraction < 1 })
+	if h.isFetching = index >= 0; !h.isFetching {
+		return
+	}
+	if !h.hasIdleCore() {
+		h.schedule(installStepTime, func() { h.fetchNext(step) })
+		return
+	}
+	version, isUrgent := h.plan[index].Version, h.plan[index].Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT
+	held := h.holdings[version]
+	h.fillingCount += countIf(isUrgent)
+	h.useCPU(fetchStepBytes*fetchCPUPerByte, func() {
+		h.fillingCount -= countIf(isUrgent)
+		h.deliveredBytes += fetchStepBytes
+		held.storedFraction = min(1, held.storedFraction+fetchStepBytes/float64(version.StoredBytes))
+		if step%fillReportSteps == 0 || held.storedFraction == 1 {
+			h.sendReport(version, &wire.HostReport{})
+		}
+		h.schedule(time.Duration(countIf(!isUrgent))*fetchStepBytes*(storeAheadTimePerByte-fetchCPUPerByte), func() { h.fetchNext(step + 1) })
+	})
+}
+
+// installNext advances the page cache of a resident version, up to what is stored, whenever a core is idle.
 func (h *host) installNext() {
+	index := slices.IndexFunc(h.plan, func(entry *wire.PlanEntry) bool {
+		return entry.Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT && h.holdings[entry.Version].installedFraction < 1
+	})
+	if h.isInstalling = index >= 0; !h.isInstalling {
+		return
+	}
+	version := h.plan[index].Version
 	h.schedule(installStepTime, func() {
-		version := h.installing[0]
-		held := h.holdings[version]
-		if slices.Min(h.coreFreeAt[:]) <= h.elapsed {
+		if held := h.holdings[version]; h.hasIdleCore() {
 			stepFraction := float64(installStepTime/installCPUPerByte) / float64(version.SnapshotBytes)
 			held.installedFraction = min(held.storedFraction, held.installedFraction+stepFraction)
 			h.sendReport(version, &wire.HostReport{})
 		}
-		if held.installedFraction == 1 {
-			h.installing = h.installing[1:]
-		}
-		if len(h.installing) > 0 {
-			h.installNext()
-		}
+		h.installNext()
 	})
 }

@@ -4,19 +4,21 @@ import (
 	"slices"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	coreCount         = 2
 	restoreTime       = 5 * time.Millisecond
 	deliverySetupTime = 5 * time.Millisecond
 	linkTimePerByte   = 8 * time.Nanosecond
 	// workingSetCPUPerByte covers receiving a byte and the new page that holds it.
 	workingSetCPUPerByte = 10 * time.Nanosecond
 	cacheBytes           = 256 << 20
-	residencyBytes       = 2 << 30
+	residencyBytes       = 4 << 30
+	cpuSampleInterval    = 100 * time.Millisecond
 )
 
 // host models one host. It implements policy.Commander, with the network delay.
@@ -24,15 +26,18 @@ type host struct {
 	*world
 	restoringCount int
 	running        []*invocation
-	coreFreeAt     [coreCount]time.Duration
-	linkFreeAt     time.Duration
-	holdings       map[*wire.Version]*holding
+	coreFreeAt     []time.Duration
+	// threadTime sums the times for which work has run or waited for a core, since cpuLoad was sampled.
+	threadTime, sampledAt time.Duration
+	cpuLoad               float64
+	linkFreeAt            time.Duration
+	holdings              map[*wire.Version]*holding
 	// idle holds one entry for each idle sandbox, and cached each working set, both oldest first.
-	idle, cached []*wire.Version
-	cachedBytes  uint64
-	// fetching and installing hold the versions whose fills are in those stages.
-	fetching, installing []*wire.Version
-	isDead               bool
+	idle, cached             []*wire.Version
+	cachedBytes              uint64
+	plan                     []*wire.PlanEntry
+	isFetching, isInstalling bool
+	isDead                   bool
 	// report and disconnect are nil when no scheduler listens.
 	report     func(*wire.HostReport)
 	disconnect func()
@@ -41,6 +46,7 @@ type host struct {
 type holding struct {
 	busyCount, idleCount, runCount int
 	cached, isFilled               bool
+	usage                          wire.VersionUsage
 	// storedFraction and installedFraction are shares of the version's bytes.
 	storedFraction, installedFraction float64
 	waiters                           []func()
@@ -48,9 +54,18 @@ type holding struct {
 
 // useCPU calls done when the first core to become free has run for duration.
 func (h *host) useCPU(duration time.Duration, done func()) {
-	core := &h.coreFreeAt[slices.Index(h.coreFreeAt[:], slices.Min(h.coreFreeAt[:]))]
+	core := &h.coreFreeAt[slices.Index(h.coreFreeAt, slices.Min(h.coreFreeAt))]
 	*core = max(*core, h.elapsed) + duration
 	h.schedule(*core-h.elapsed, done)
+}
+
+// runThread is useCPU for work that counts as CPU load.
+func (h *host) runThread(duration time.Duration, done func()) {
+	startedAt := h.elapsed
+	h.useCPU(duration, func() {
+		h.threadTime += h.elapsed - startedAt
+		done()
+	})
 }
 
 // crash returns the invocations that were running.
@@ -74,9 +89,6 @@ func (h *host) CancelReservation(uint64) { panic("unexpected cancellation") }
 func (h *host) Prefetch(prefetch *wire.Prefetch) {
 	h.schedule(networkDelay, func() {
 		h.load(prefetch.Version, func() {
-			if prefetch.Fill {
-				h.fill(prefetch.Version)
-			}
 			h.sendReport(prefetch.Version, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}}})
 		})
 	})
@@ -108,9 +120,13 @@ func (h *host) start(call *invocation) bool {
 	}
 	call.wasCold = !held.cached
 	h.restoringCount++
+	held.usage.RestoreCount++
 	h.load(call.version, func() {
-		h.useCPU(restoreTime, func() {
+		startedAt := h.elapsed
+		h.runThread(restoreTime, func() {
 			h.restoringCount--
+			held.usage.StartCount++
+			held.usage.StartUs += uint64((h.elapsed - startedAt).Microseconds())
 			h.sendReport(call.version, &wire.HostReport{})
 			h.runHandler(call, firstHandlerCPUTime)
 		})
@@ -127,14 +143,19 @@ func (h *host) removeIdle(index int) *wire.Version {
 
 func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 	call.latency = h.elapsed - call.arrivedAt
-	h.runFaults(call, cpuTime, func() {
+	h.runFaults(call, cpuTime+call.cpuTime, func() {
 		call.overhead = h.elapsed - call.arrivedAt
 		h.schedule(call.duration, func() {
 			index := slices.Index(h.running, call)
 			h.running = slices.Delete(h.running, index, index+1)
-			h.holdings[call.version].busyCount--
-			h.holdings[call.version].idleCount++
-			h.idle = append(h.idle, call.version)
+			held := h.holdings[call.version]
+			held.busyCount--
+			held.usage.EndedCount++
+			held.usage.CpuUs += uint64((cpuTime + call.cpuTime).Microseconds())
+			if !call.version.Config.GetNoReuse() {
+				held.idleCount++
+				h.idle = append(h.idle, call.version)
+			}
 			h.sendReport(call.version, &wire.HostReport{})
 		})
 	})
@@ -151,30 +172,34 @@ func (h *host) load(version *wire.Version, done func()) {
 	if held.waiters = append(held.waiters, done); len(held.waiters) > 1 {
 		return
 	}
-	h.deliveredBytes += version.WorkingSetBytes
 	h.holders[version] = append(h.holders[version], h)
-	h.linkFreeAt = max(h.linkFreeAt, h.elapsed+deliverySetupTime) + time.Duration(version.WorkingSetBytes)*linkTimePerByte
-	arrivedAt := h.linkFreeAt
+	arrivedAt := h.elapsed
+	if held.storedFraction == 0 {
+		h.deliveredBytes += version.WorkingSetBytes
+		h.linkFreeAt = max(h.linkFreeAt, h.elapsed+deliverySetupTime) + time.Duration(version.WorkingSetBytes)*linkTimePerByte
+		arrivedAt = h.linkFreeAt
+	}
 	finish := func() {
 		h.addToCache(version)
+		h.sendReport(version, &wire.HostReport{})
 		waiters := held.waiters
 		held.waiters = nil
 		for _, waiter := range waiters {
 			waiter()
 		}
 	}
-	h.useCPU(time.Duration(version.WorkingSetBytes)*workingSetCPUPerByte, func() { h.schedule(max(0, arrivedAt-h.elapsed), finish) })
+	h.runThread(time.Duration(version.WorkingSetBytes)*workingSetCPUPerByte, func() { h.schedule(max(0, arrivedAt-h.elapsed), finish) })
 }
 
 // addToCache evicts the least recently restored working sets that are neither running nor filled.
 func (h *host) addToCache(version *wire.Version) {
 	h.cachedBytes += version.WorkingSetBytes
 	h.cached = slices.DeleteFunc(h.cached, func(old *wire.Version) bool {
-		if h.cachedBytes <= cacheBytes || h.holdings[old].busyCount > 0 || h.holdings[old].isFilled {
+		if h.cachedBytes <= cacheBytes || h.holdings[old].busyCount > 0 || h.getLevel(old) == wire.PlanLevel_PLAN_LEVEL_RESIDENT {
 			return false
 		}
 		h.cachedBytes -= old.WorkingSetBytes
-		h.holdings[old].cached, h.holdings[old].runCount = false, 0
+		h.holdings[old].cached = false
 		h.holders[old] = slices.DeleteFunc(h.holders[old], func(other *host) bool { return other == h })
 		h.sendReport(old, &wire.HostReport{})
 		return true
@@ -183,21 +208,43 @@ func (h *host) addToCache(version *wire.Version) {
 	h.holdings[version].cached = true
 }
 
+func (h *host) getLoad() *wire.HostLoad {
+	if age := h.elapsed - h.sampledAt; age >= cpuSampleInterval {
+		h.cpuLoad, h.threadTime, h.sampledAt = float64(h.threadTime)/float64(age), 0, h.elapsed
+	}
+	return &wire.HostLoad{
+		BusyCount: uint32(len(h.running)), RestoringCount: uint32(h.restoringCount), CoreCount: uint32(len(h.coreFreeAt)),
+		CpuLoad: float32(h.cpuLoad), ResidencyBytes: residencyBytes, PlanBytes: h.planBytes,
+	}
+}
+
+// reportLoadChange is a host's periodic check, which covers the times without other reports.
+func (h *host) reportLoadChange() {
+	if previous := h.cpuLoad; !h.isDead && (previous > 0 || h.threadTime > 0) {
+		h.report(&wire.HostReport{Load: h.getLoad()})
+	}
+	h.schedule(250*time.Millisecond, h.reportLoadChange)
+}
+
 // sendReport adds the load and the state of version to report.
 func (h *host) sendReport(version *wire.Version, report *wire.HostReport) {
 	if h.report == nil {
 		return
 	}
 	held := h.getHolding(version)
-	report.Load = &wire.HostLoad{
-		BusyCount: uint32(len(h.running)), RestoringCount: uint32(h.restoringCount), CoreCount: coreCount, ResidencyBytes: residencyBytes,
+	report.Load = h.getLoad()
+	state := wire.VersionState_VERSION_STATE_ABSENT
+	switch {
+	case held.cached:
+		state = wire.VersionState_VERSION_STATE_OPEN
+	case len(held.waiters) > 0:
+		state = wire.VersionState_VERSION_STATE_LOADING
+	case held.storedFraction > 0:
+		state = wire.VersionState_VERSION_STATE_STORED
 	}
 	report.Versions = []*wire.VersionReport{{
-		Key:       policy.KeyOf(version.Manifest),
-		BusyCount: uint32(held.busyCount),
-		IdleCount: uint32(held.idleCount),
-		Cached:    held.cached,
-		Loading:   len(held.waiters) > 0,
+		Key: placement.KeyOf(version.Manifest), BusyCount: uint32(held.busyCount), IdleCount: uint32(held.idleCount),
+		State: state, Usage: proto.CloneOf(&held.usage),
 
 		StoredPermille:    uint32(1000 * weighByUse(held.storedFraction)),
 		InstalledPermille: uint32(1000 * weighByUse(held.installedFraction)),

@@ -16,8 +16,11 @@ type world struct {
 	// arrivals has its own generator, so that every strategy sees the same ones.
 	random, arrivals *rand.Rand
 	place            func(*invocation)
-	// preseed is nil if the strategy has no schedulers.
-	preseed      func(*wire.Version)
+	deploy           func([]*wire.FunctionState)
+	// storedUntil ends the time before the scenario, in which the hosts have stored their plans.
+	storedUntil  time.Duration
+	planBytes    uint64
+	fillingCount int
 	slotsPerHost int
 	hosts        []*host
 	holders      map[*wire.Version][]*host
@@ -28,19 +31,32 @@ type world struct {
 }
 
 type invocation struct {
-	id                  uint64
-	version             *wire.Version
-	arrivedAt, duration time.Duration
+	id        uint64
+	version   *wire.Version
+	arrivedAt time.Duration
+	// The handler uses cpuTime, and then sleeps for duration.
+	cpuTime, duration time.Duration
 	// latency and overhead stay zero if the invocation is refused.
 	latency, overhead time.Duration
 	remoteFaultCount  int
 	wasCold, isRerun  bool
 }
 
+type fleet struct {
+	hostCount, slotsPerHost, coreCount int
+	planBytes                          uint64
+}
+
+var (
+	// denseFleet and sparseFleet have the benchmark's two densities.
+	denseFleet  = fleet{hostCount: 100, slotsPerHost: 253, coreCount: 2, planBytes: 3 << 30}
+	sparseFleet = fleet{hostCount: 1000, slotsPerHost: 25, coreCount: 2, planBytes: 3 << 30}
+)
+
 // scenario is a fleet and its load. run returns the invocations of the burst and of the long tail beside it.
 type scenario struct {
-	hostCount, slotsPerHost int
-	run                     func(*world) (sale, tail []*invocation)
+	fleet
+	run func(*world) (sale, tail []*invocation)
 }
 
 // population describes the invocations of one kind that arrived during the burst.
@@ -77,13 +93,25 @@ func appendVersions(versions []*wire.Version, totalCount int, workingSetBytes, s
 	for index := len(versions); index < totalCount; index++ {
 		versions = append(versions, &wire.Version{
 			Function:        fmt.Sprintf("function-%d", index),
-			Manifest:        binary.BigEndian.AppendUint64(nil, uint64(index)),
+			Manifest:        binary.BigEndian.AppendUint64(nil, uint64(index+1)),
+			Config:          &wire.FunctionConfig{},
 			WorkingSetBytes: workingSetBytes,
 			StoredBytes:     storedBytes,
 			SnapshotBytes:   storedBytes * 7 / 2,
 		})
 	}
 	return versions
+}
+
+// deployVersions deploys before the scenario's first second. The first surgedCount functions have surged before.
+func (w *world) deployVersions(versions []*wire.Version, isPreseeded bool, surgedCount int) {
+	var states []*wire.FunctionState
+	for index, version := range versions {
+		version.Config.NoPreseed = !isPreseeded
+		history := &wire.DemandHistory{PeakDemand: uint32(burstCount * countIf(index < surgedCount))}
+		states = append(states, &wire.FunctionState{Name: version.Function, Version: version, History: history})
+	}
+	w.deploy(states)
 }
 
 func (w *world) drawUniform(versions []*wire.Version) func() *wire.Version {
@@ -123,14 +151,19 @@ func (w *world) crashBusiestHost() (reruns []*invocation) {
 	return reruns
 }
 
-// newBurstScenario is the benchmark's burst profile on 100 hosts, or its cold profile if leadIn is zero.
-func newBurstScenario(leadIn time.Duration) scenario {
-	return scenario{hostCount: 100, slotsPerHost: 253, run: func(w *world) (sale, tail []*invocation) {
+// newBurstScenario is the benchmark's burst profile, or from silence if leadIn is zero. The disks have room for
+// storedShare of the versions, which are not preseeded if that is zero.
+func newBurstScenario(hosts fleet, leadIn time.Duration, storedShare float64) scenario {
+	return scenario{fleet: hosts, run: func(w *world) (sale, tail []*invocation) {
 		var versions []*wire.Version
 		for _, storedBytes := range []uint64{75 << 20, 134 << 20, 125 << 20} {
 			versions = appendVersions(versions, len(versions)+1, largeWorkingSetBytes, storedBytes)
 		}
 		draw := w.drawUniform(versions)
+		if storedShare > 0 {
+			versions = appendVersions(versions, int(float64(hosts.planBytes/largeStoredBytes)/storedShare), largeWorkingSetBytes, largeStoredBytes)
+		}
+		w.deployVersions(versions, storedShare > 0, 0)
 		if leadIn > 0 {
 			w.addArrivals(runningCount, time.Second, time.Second, time.Hour, draw)
 		}
@@ -146,14 +179,10 @@ func newBurstScenario(leadIn time.Duration) scenario {
 
 // mixedScenario is the benchmark's mixed profile: Zipf traffic over 5 large and 240 small versions, all
 // preseeded, at a rate that falls linearly to zero.
-var mixedScenario = scenario{hostCount: 100, slotsPerHost: 253, run: func(w *world) (sale, tail []*invocation) {
+var mixedScenario = scenario{fleet: denseFleet, run: func(w *world) (sale, tail []*invocation) {
 	const deployDuration, start = 5 * time.Second, 15 * time.Second
 	versions := appendVersions(appendVersions(nil, 5, largeWorkingSetBytes, largeStoredBytes), 245, smallWorkingSetBytes, smallStoredBytes)
-	for _, version := range versions {
-		if w.preseed != nil {
-			w.preseed(version)
-		}
-	}
+	w.deployVersions(versions, true, 0)
 	draw := w.drawZipf(versions)
 	w.addArrivals(runningCount, deployDuration, time.Second, time.Hour, draw)
 	sale = w.addArrivals(burstCount, 0, burstDuration, time.Hour, draw)
@@ -166,8 +195,8 @@ var mixedScenario = scenario{hostCount: 100, slotsPerHost: 253, run: func(w *wor
 }}
 
 // newOnSaleScenario scales with the number of hosts: two functions go from 0.1 to 20 sandboxes a host,
-// over long-tail traffic. No version is preseeded.
-func newOnSaleScenario(hostCount, versionCount int) scenario {
+// over long-tail traffic. The first surgedCount of the two have surged before.
+func newOnSaleScenario(hostCount, versionCount, surgedCount int) scenario {
 	const (
 		warmupDuration      = 30 * time.Second
 		saleDuration        = 15 * time.Second
@@ -179,12 +208,14 @@ func newOnSaleScenario(hostCount, versionCount int) scenario {
 		tailWorkingSetBytes = 5 << 20
 		tailHandlerDuration = 100 * time.Millisecond
 	)
-	return scenario{hostCount: hostCount, slotsPerHost: 25, run: func(w *world) (sale, tail []*invocation) {
+	return scenario{fleet: fleet{hostCount: hostCount, slotsPerHost: 25, coreCount: 2, planBytes: 512 << 20}, run: func(w *world) (sale, tail []*invocation) {
 		versions := appendVersions(appendVersions(nil, 2, saleWorkingSetBytes, largeStoredBytes), versionCount, tailWorkingSetBytes, smallStoredBytes)
+		w.storedUntil = warmupDuration / 2
+		w.deployVersions(versions, true, surgedCount)
 		drawTail, drawSale := w.drawZipf(versions[2:]), w.drawUniform(versions[:2])
 		scale := func(perHost float64) int { return int(perHost * float64(hostCount)) }
 		w.addArrivals(scale(tailRatePerHost*warmupDuration.Seconds()), 0, warmupDuration, tailHandlerDuration, drawTail)
-		w.addArrivals(scale(presalePerHost), 0, warmupDuration-time.Second, time.Hour, drawSale)
+		w.addArrivals(scale(presalePerHost), w.storedUntil, warmupDuration-w.storedUntil-time.Second, time.Hour, drawSale)
 		tail = w.addArrivals(scale(tailRatePerHost*saleDuration.Seconds()), warmupDuration, saleDuration, tailHandlerDuration, drawTail)
 		sale = w.addArrivals(scale(salePerHost), warmupDuration, saleDuration, time.Hour, drawSale)
 		w.scheduleArrivals()
@@ -193,22 +224,68 @@ func newOnSaleScenario(hostCount, versionCount int) scenario {
 	}}
 }
 
-func newWorld(install strategy, hostCount, slotsPerHost int, seed uint64) *world {
+// newOrdinaryScenario runs a minute of traffic on four one-core hosts, of which the second half is measured.
+func newOrdinaryScenario(functionCount int, addTraffic func(*world, []*wire.Version, time.Duration) []*invocation) scenario {
+	const period = time.Minute
+	return scenario{fleet: fleet{hostCount: 4, slotsPerHost: 256, coreCount: 1, planBytes: 768 << 20}, run: func(w *world) (sale, tail []*invocation) {
+		versions := appendVersions(nil, functionCount, largeWorkingSetBytes, largeStoredBytes)
+		w.deployVersions(versions, true, 0)
+		addTraffic(w, versions, time.Second)
+		sale = addTraffic(w, versions, time.Second+period)
+		w.scheduleArrivals()
+		w.runUntil(time.Second + period)
+		w.deliveredBytes = 0
+		w.runUntil(2*period + drainDuration)
+		return sale, nil
+	}}
+}
+
+var (
+	// computeScenario needs half of the fleet's CPU in one function, beside another that sleeps.
+	computeScenario = newOrdinaryScenario(2, func(w *world, versions []*wire.Version, start time.Duration) []*invocation {
+		w.addArrivals(20*60, start, time.Minute, time.Second, w.drawUniform(versions[1:]))
+		calls := w.addArrivals(20*60, start, time.Minute, 0, w.drawUniform(versions[:1]))
+		for _, call := range calls {
+			call.cpuTime = 100 * time.Millisecond
+		}
+		return calls
+	})
+	// steadyScenario restores each of more functions than a disk holds three times a second.
+	steadyScenario = newOrdinaryScenario(24, func(w *world, versions []*wire.Version, start time.Duration) []*invocation {
+		for _, version := range versions {
+			version.Config.NoReuse = true
+		}
+		return w.addArrivals(3*60*len(versions), start, time.Minute, 0, w.drawUniform(versions))
+	})
+	// periodicScenario calls each function four times at once, twice a minute.
+	periodicScenario = newOrdinaryScenario(12, func(w *world, versions []*wire.Version, start time.Duration) (calls []*invocation) {
+		for index := range 2 * len(versions) {
+			at := start + time.Duration(index)*time.Minute/time.Duration(2*len(versions))
+			calls = append(calls, w.addArrivals(4, at, time.Millisecond, 200*time.Millisecond, w.drawUniform(versions[index%len(versions):][:1]))...)
+		}
+		return calls
+	})
+)
+
+func newWorld(install strategy, hosts fleet, seed uint64) *world {
 	w := &world{
 		random:       rand.New(rand.NewPCG(seed, 0)),
 		arrivals:     rand.New(rand.NewPCG(seed, 1)),
-		slotsPerHost: slotsPerHost,
+		slotsPerHost: hosts.slotsPerHost,
+		planBytes:    hosts.planBytes,
+		storedUntil:  time.Second,
+		deploy:       func([]*wire.FunctionState) {},
 		holders:      make(map[*wire.Version][]*host),
 	}
-	for range hostCount {
-		w.hosts = append(w.hosts, &host{world: w, holdings: make(map[*wire.Version]*holding)})
+	for range hosts.hostCount {
+		w.hosts = append(w.hosts, &host{world: w, coreFreeAt: make([]time.Duration, hosts.coreCount), holdings: make(map[*wire.Version]*holding)})
 	}
 	w.place = install(w)
 	return w
 }
 
 func simulate(install strategy, s scenario, seed uint64) outcome {
-	w := newWorld(install, s.hostCount, s.slotsPerHost, seed)
+	w := newWorld(install, s.fleet, seed)
 	sale, tail := s.run(w)
 	result := outcome{
 		sale: describe(sale), tail: describe(tail),
@@ -217,7 +294,7 @@ func simulate(install strategy, s scenario, seed uint64) outcome {
 	for _, h := range w.hosts {
 		openCount := 0
 		for version, held := range h.holdings {
-			if version.StoredBytes > smallStoredBytes {
+			if version.StoredBytes > smallStoredBytes && (held.cached || held.runCount > 0) {
 				openCount++
 				result.largeFillCount += countIf(held.isFilled)
 			}

@@ -7,22 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 )
 
-var strategies = []struct {
-	name    string
-	install strategy
-}{
-	{"load_only", newProductionStrategy(policy.Options{IgnoreCache: true, DisableDeliveryAhead: true})},
-	{"stale_greedy", newGreedyStrategy},
-	{"no_delivery_ahead", newProductionStrategy(policy.Options{DisableDeliveryAhead: true})},
-	{"production", newProductionStrategy(policy.Options{})},
-}
+var (
+	defaultStrategy = newProductionStrategy(placement.Options{})
+	strategies      = []struct {
+		name    string
+		install strategy
+	}{
+		{"load_only", newProductionStrategy(placement.Options{IgnoreCache: true, DisableDeliveryAhead: true})},
+		{"stale_greedy", newGreedyStrategy},
+		{"no_delivery_ahead", newProductionStrategy(placement.Options{DisableDeliveryAhead: true})},
+		{"production", defaultStrategy},
+	}
+)
 
 func TestOnSaleBurstAt2000Hosts(t *testing.T) {
 	t.Parallel()
-	actual := simulate(newProductionStrategy(policy.Options{}), newOnSaleScenario(2000, 6000), 1)
+	actual := simulate(defaultStrategy, newOnSaleScenario(2000, 6000, 0), 1)
 	require.Zero(t, actual.sale.refusedPercent)
 	require.Zero(t, actual.tail.refusedPercent)
 	require.Zero(t, actual.rejectedCount, "a scheduler offered a slot that was not free")
@@ -32,15 +35,15 @@ func TestOnSaleBurstAt2000Hosts(t *testing.T) {
 
 func TestDeliveryAheadRemovesMostColdStarts(t *testing.T) {
 	t.Parallel()
-	with := simulate(newProductionStrategy(policy.Options{}), newOnSaleScenario(512, 1000), 2)
-	without := simulate(newProductionStrategy(policy.Options{DisableDeliveryAhead: true}), newOnSaleScenario(512, 1000), 2)
+	with := simulate(defaultStrategy, newOnSaleScenario(512, 1000, 0), 2)
+	without := simulate(newProductionStrategy(placement.Options{DisableDeliveryAhead: true}), newOnSaleScenario(512, 1000, 0), 2)
 	require.Less(t, with.sale.coldPercent, without.sale.coldPercent/4)
 }
 
 func TestBurstStartsOnResidentHosts(t *testing.T) {
 	t.Parallel()
 	for seed, leadIn := range []time.Duration{10 * time.Second, 4 * time.Second} {
-		actual := simulate(newProductionStrategy(policy.Options{}), newBurstScenario(leadIn), uint64(seed+1))
+		actual := simulate(defaultStrategy, newBurstScenario(denseFleet, leadIn, 0), uint64(seed+1))
 		require.Zero(t, actual.sale.refusedPercent)
 		require.Less(t, actual.sale.faultingPercent, 1.0)
 		require.Less(t, actual.sale.overheadP99, 50*time.Millisecond)
@@ -48,21 +51,10 @@ func TestBurstStartsOnResidentHosts(t *testing.T) {
 	}
 }
 
-func TestHostsFillOneVersionEachWithin600Milliseconds(t *testing.T) {
-	t.Parallel()
-	w := newWorld(newProductionStrategy(policy.Options{}), 100, 253, 1)
-	w.addArrivals(runningCount, time.Second, time.Second, time.Hour, w.drawUniform(appendVersions(nil, 3, largeWorkingSetBytes, largeStoredBytes)))
-	w.scheduleArrivals()
-	w.runUntil(time.Second + 600*time.Millisecond)
-	for _, h := range w.hosts {
-		require.Len(t, h.fetching, 1)
-	}
-}
-
 func TestColdAndMixedBursts(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scenario{newBurstScenario(0), mixedScenario} {
-		actual := simulate(newProductionStrategy(policy.Options{}), s, 1)
+	for _, s := range []scenario{newBurstScenario(denseFleet, 0, 0), mixedScenario} {
+		actual := simulate(defaultStrategy, s, 1)
 		require.Zero(t, actual.sale.refusedPercent)
 		require.Less(t, actual.sale.p99, 150*time.Millisecond)
 		require.Less(t, actual.sale.overheadP99, 500*time.Millisecond)
@@ -70,45 +62,76 @@ func TestColdAndMixedBursts(t *testing.T) {
 	}
 }
 
+func TestMoreCopiesOnDiskAreFaster(t *testing.T) {
+	t.Parallel()
+	previous := time.Hour
+	for _, storedShare := range []float64{0, 0.15, 1} {
+		actual := simulate(defaultStrategy, newBurstScenario(denseFleet, 0, storedShare), 1).sale.overheadP99
+		require.Less(t, actual, previous, "with copies on %v of the hosts", storedShare)
+		previous = actual
+	}
+}
+
+func TestCPUBoundHandlersSpread(t *testing.T) {
+	t.Parallel()
+	require.Less(t, simulate(defaultStrategy, computeScenario, 1).sale.overheadP99, 500*time.Millisecond)
+}
+
+func TestSteadyTrafficMovesNoVersionAgain(t *testing.T) {
+	t.Parallel()
+	const maxBytesPerCall = 200 << 10
+	require.Less(t, simulate(defaultStrategy, steadyScenario, 1).deliveredBytes, uint64(24*3*60*maxBytesPerCall))
+	require.Zero(t, simulate(defaultStrategy, periodicScenario, 1).largeFillCount)
+}
+
 func TestDemandReportsDoNotGrowWithTheBurst(t *testing.T) {
 	t.Parallel()
-	countReports := func(startCount int) int {
-		w := newWorld(newProductionStrategy(policy.Options{}), 100, 253, 1)
-		w.addArrivals(startCount, time.Second, 2*time.Second, time.Hour, w.drawUniform(appendVersions(nil, 3, smallWorkingSetBytes, smallStoredBytes)))
-		w.scheduleArrivals()
-		w.runUntil(3 * time.Second)
-		return w.demandReportCount
-	}
-	require.LessOrEqual(t, countReports(10_000), countReports(500))
+	const startCount, duration = 20_000, 3 * time.Second
+	w := newWorld(defaultStrategy, denseFleet, 1)
+	versions := appendVersions(nil, 3, smallWorkingSetBytes, smallStoredBytes)
+	w.deployVersions(versions, true, 0)
+	w.addArrivals(startCount, 0, duration, time.Hour, w.drawUniform(versions))
+	w.scheduleArrivals()
+	w.runUntil(duration)
+	require.Less(t, w.demandReportCount, schedulerCount*int(duration/placement.StepInterval)/4)
 }
 
 func TestSameSeedGivesSameOutcome(t *testing.T) {
 	t.Parallel()
 	for _, each := range strategies {
-		require.Equal(t, simulate(each.install, newOnSaleScenario(128, 200), 3), simulate(each.install, newOnSaleScenario(128, 200), 3), each.name)
+		require.Equal(t, simulate(each.install, newOnSaleScenario(128, 200, 0), 3), simulate(each.install, newOnSaleScenario(128, 200, 0), 3), each.name)
 	}
 }
 
 // A stale view sends every arrival to the same few warm hosts, which then refuse work while slots are free.
 func TestStaleGreedyViewHerdsAndProductionDoesNot(t *testing.T) {
 	t.Parallel()
-	s := newOnSaleScenario(512, 1000)
+	s := newOnSaleScenario(512, 1000, 0)
 	require.Greater(t, simulate(newGreedyStrategy, s, 4).rejectedCount, 1000)
-	require.Zero(t, simulate(newProductionStrategy(policy.Options{}), s, 4).rejectedCount)
+	require.Zero(t, simulate(defaultStrategy, s, 4).rejectedCount)
 }
 
 func BenchmarkScenarios(b *testing.B) {
-	for _, s := range []struct {
+	type namedScenario struct {
 		name string
 		scenario
-	}{
-		{"burst", newBurstScenario(10 * time.Second)},
-		{"burst_4s", newBurstScenario(4 * time.Second)},
-		{"cold", newBurstScenario(0)},
-		{"mixed", mixedScenario},
-		{"onsale_2000", newOnSaleScenario(2000, 6000)},
-		{"onsale_20000", newOnSaleScenario(20000, 6000)},
-	} {
+	}
+	scenarios := []namedScenario{
+		{"mixed", mixedScenario}, {"compute", computeScenario}, {"steady", steadyScenario}, {"periodic", periodicScenario},
+		{"onsale_2000", newOnSaleScenario(2000, 6000, 0)},
+		{"onsale_2000_with_history", newOnSaleScenario(2000, 6000, 2)},
+		{"onsale_20000", newOnSaleScenario(20000, 6000, 0)},
+	}
+	for _, hosts := range []fleet{denseFleet, sparseFleet} {
+		suffix := fmt.Sprintf("_%d_hosts", hosts.hostCount)
+		scenarios = append(scenarios,
+			namedScenario{"burst" + suffix, newBurstScenario(hosts, 10*time.Second, 0)},
+			namedScenario{"burst_4s" + suffix, newBurstScenario(hosts, 4*time.Second, 0)},
+			namedScenario{"silent" + suffix, newBurstScenario(hosts, 0, 1)},
+			namedScenario{"silent_15_percent" + suffix, newBurstScenario(hosts, 0, 0.15)},
+			namedScenario{"cold" + suffix, newBurstScenario(hosts, 0, 0)})
+	}
+	for _, s := range scenarios {
 		for _, each := range strategies {
 			b.Run(fmt.Sprintf("%s/%s", s.name, each.name), func(b *testing.B) {
 				var actual outcome
@@ -127,6 +150,7 @@ func BenchmarkScenarios(b *testing.B) {
 				}
 				b.ReportMetric(float64(actual.rejectedCount), "host-rejections")
 				b.ReportMetric(float64(actual.largeFillCount), "large-fills")
+				b.ReportMetric(float64(actual.largeOpenCount), "large-openings")
 				b.ReportMetric(float64(actual.deliveredBytes)/1e9, "delivered-GB")
 			})
 		}

@@ -2,10 +2,10 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -13,6 +13,7 @@ import (
 const (
 	cellSize         = 64
 	placerCount      = 8
+	schedulerCount   = 2
 	tickInterval     = 2 * time.Millisecond
 	cleanupInterval  = 2 * time.Second
 	maxProbes        = 3
@@ -25,50 +26,74 @@ type strategy func(*world) (place func(*invocation))
 // production is the two-level policy, driven as packages placer and scheduler drive it.
 type production struct {
 	*world
-	cells   map[string]*policy.Cell
-	placers []*placer
+	cells    map[string]*policy.Cell
+	placers  []*placer
+	planners []*placement.Planner
 }
 
 type placer struct {
 	fleet     *policy.Fleet
 	estimates []*policy.CellEstimate
-	// nextDemandAt is the earliest time of the next report, which isDemandPending says is scheduled.
-	nextDemandAt    time.Duration
-	isDemandPending bool
 }
 
-func newProductionStrategy(options policy.Options) strategy {
+func newProductionStrategy(options placement.Options) strategy {
 	return func(w *world) func(*invocation) {
 		p := &production{world: w, cells: make(map[string]*policy.Cell)}
 		for range placerCount {
-			p.placers = append(p.placers, &placer{fleet: policy.NewFleet(options, w.random)})
+			p.placers = append(p.placers, &placer{fleet: policy.NewFleet(policy.Options{Options: options}, w.random)})
+		}
+		for index := range schedulerCount {
+			p.addPlanner(index, options)
 		}
 		for hosts := range slices.Chunk(w.hosts, cellSize) {
-			p.addCell(hosts, options)
+			p.addCell(hosts)
 		}
-		var refresh func()
-		refresh = func() {
-			for _, each := range p.placers {
-				p.scheduleDemand(each)
+		w.deploy = func(states []*wire.FunctionState) {
+			for _, planner := range p.planners {
+				planner.UpdateFunctions(&wire.FunctionUpdate{IsComplete: true, Functions: states})
 			}
-			p.schedule(policy.DemandRefreshInterval, refresh)
 		}
-		refresh()
-		w.preseed = p.preseedHomeCell
 		return func(call *invocation) { p.place(call, p.placers[w.random.IntN(placerCount)], nil) }
 	}
 }
 
-func (p *production) addCell(hosts []*host, options policy.Options) {
+// addPlanner adds the planner of a scheduler that is active for every schedulerCount-th cell.
+func (p *production) addPlanner(index int, options placement.Options) {
+	planner := placement.NewPlanner(options)
+	p.planners = append(p.planners, planner)
+	var fleet []placement.CellSize
+	for hosts := range slices.Chunk(p.hosts, cellSize) {
+		fleet = append(fleet, placement.CellSize{Name: fmt.Sprint("cell-", len(fleet)), HostCount: len(hosts), IsActive: len(fleet)%schedulerCount == index})
+	}
+	planner.SetFleet(fleet)
+	var step func()
+	step = func() {
+		planner.Step(p.getTime())
+		if report := planner.TakeDemandReport(p.getTime()); report != nil {
+			report.Scheduler = fmt.Sprint(index)
+			p.demandReportCount++
+			for _, peer := range p.planners {
+				if peer != planner {
+					p.schedule(networkDelay, func() { peer.ApplyDemandReport(report) })
+				}
+			}
+		}
+		p.schedule(placement.StepInterval, step)
+	}
+	step()
+}
+
+func (p *production) addCell(hosts []*host) {
 	index := len(p.cells)
 	name := fmt.Sprintf("cell-%d", index)
-	cell := policy.NewCell(name, options)
+	cell := policy.NewCell(name, p.planners[index%schedulerCount])
 	p.cells[name] = cell
-	for _, h := range hosts {
-		session := cell.AddHost(&wire.Member{Slots: uint32(p.slotsPerHost)}, h)
+	for offset, h := range hosts {
+		session := cell.AddHost(&wire.Member{Name: fmt.Sprint(name, "/", offset), Slots: uint32(p.slotsPerHost)}, h)
 		h.report = func(report *wire.HostReport) { cell.ApplyReport(session, report, p.getTime()) }
 		h.disconnect = func() { cell.RemoveHost(session, p.getTime()) }
-		h.report(&wire.HostReport{})
+		h.report(&wire.HostReport{Load: h.getLoad()})
+		h.reportLoadChange()
 	}
 	for i := range p.placers {
 		p.placers[i].estimates = append(p.placers[i].estimates, new(policy.CellEstimate))
@@ -82,44 +107,13 @@ func (p *production) addCell(hosts []*host, options policy.Options) {
 		if summary := cell.TakeSummary(p.getTime()); summary != nil {
 			p.schedule(networkDelay, func() {
 				for _, each := range p.placers {
-					each.estimates[index].ApplySummary(summary, p.getTime())
-					if len(summary.Loads) > 0 {
-						p.scheduleDemand(each)
-					}
+					each.estimates[index].ApplySummary(summary)
 				}
 			})
 		}
 		p.schedule(tickInterval, tick)
 	}
 	tick()
-}
-
-func (p *production) preseedHomeCell(version *wire.Version) {
-	names := slices.Sorted(maps.Keys(p.cells))
-	home := policy.FindHomeCell(version.Function, len(names), func(index int) (string, int) {
-		return names[index], len(p.cells[names[index]].DescribeHosts(nil, p.getTime()))
-	})
-	p.cells[names[home]].Preseed(&wire.PreseedRequest{Version: version}, true, func() {}, p.getTime())
-}
-
-func (p *production) scheduleDemand(from *placer) {
-	if from.isDemandPending {
-		return
-	}
-	from.isDemandPending = true
-	p.schedule(max(0, from.nextDemandAt-p.elapsed), func() {
-		demand, delay := from.fleet.TakeDemand(from.estimates, p.getTime())
-		from.isDemandPending, from.nextDemandAt = false, p.elapsed+delay
-		if demand == nil {
-			return
-		}
-		p.demandReportCount++
-		p.schedule(networkDelay, func() {
-			for _, cell := range p.cells {
-				cell.ApplyDemand(demand, p.getTime())
-			}
-		})
-	})
 }
 
 func (p *production) place(call *invocation, from *placer, refused []*policy.CellEstimate) {

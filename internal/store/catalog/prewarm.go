@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/scheduler/policy"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -114,7 +114,7 @@ func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wi
 	}
 	countSlots := func(hosts []*wire.Member) (slotCount uint64) {
 		for _, host := range hosts {
-			if !host.Draining && policy.HasCPUFeatures(host.CpuFeatures, version) {
+			if !host.Draining && placement.HasCPUFeatures(host.CpuFeatures, version) {
 				slotCount += uint64(host.Slots)
 			}
 		}

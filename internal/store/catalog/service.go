@@ -78,6 +78,7 @@ func New(config Config) (*Service, error) {
 	}
 	wire.RegisterVersionAgeServer(config.Endpoint, versionAgeServer{Service: s})
 	wire.RegisterRosterServer(config.Endpoint, rosterServer{Service: s})
+	wire.RegisterFunctionsServer(config.Endpoint, functionsServer{Service: s})
 	wire.RegisterTokensServer(config.Endpoint, tokensServer{Service: s})
 	wire.RegisterCatalogServer(config.Endpoint, catalogServer{Service: s})
 	wire.RegisterMembershipServer(config.Endpoint, membershipServer{Service: s})

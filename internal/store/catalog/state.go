@@ -173,6 +173,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
 	case *wire.CatalogCommand_FinishPrewarm:
 		return s.finishPrewarm(store, operation.FinishPrewarm)
+	case *wire.CatalogCommand_RecordDemand:
+		return s.recordDemand(store, operation.RecordDemand)
 	case *wire.CatalogCommand_CreateToken:
 		token := operation.CreateToken
 		return applyChange(describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })

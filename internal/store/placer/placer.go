@@ -4,7 +4,7 @@
 // cell's active scheduler. A request that stays unanswered is hedged to the standby, and a scheduler
 // that loses a hedge is passed over until it is heard from again, so a silent scheduler delays only
 // the requests of its first few milliseconds. While a version is in a burst, the placer also reserves
-// a few slots ahead of its arrivals. It sums the cells' loads, and reports that demand to the schedulers.
+// a few slots ahead of its arrivals.
 package placer
 
 import (
@@ -48,10 +48,9 @@ type Config struct {
 
 // Placer is shared by all shards of a store. It is safe for concurrent use.
 type Placer struct {
-	config       Config
-	events       *prometheus.CounterVec
-	takenAhead   prometheus.Counter
-	loadsChanged chan struct{}
+	config     Config
+	events     *prometheus.CounterVec
+	takenAhead prometheus.Counter
 
 	// mu guards the fields below, and every session and call. It is taken before an outbox's lock.
 	mu       sync.Mutex
@@ -79,12 +78,11 @@ func New(config Config) (*Placer, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &Placer{
-		config:       config,
-		loadsChanged: make(chan struct{}, 1),
-		hedger:       policy.NewHedger(minHedgeDelay),
-		sessions:     make(map[string]*schedulerStream),
-		pools:        make(map[string]*aheadPool),
-		fleet:        policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		config:   config,
+		hedger:   policy.NewHedger(minHedgeDelay),
+		sessions: make(map[string]*schedulerStream),
+		pools:    make(map[string]*aheadPool),
+		fleet:    policy.NewFleet(config.Policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_placer_events_total",
 			Help: "Placement events: taken_ahead, expired_ahead, hedged, failed_over and refused.",
@@ -106,7 +104,6 @@ func (p *Placer) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { p.expireAhead(ctx) })
-	loops.Go(func() { p.reportDemand(ctx) })
 	p.config.Members.Follow(ctx, func(view *membership.View) {
 		expected := make(map[*schedulerStream]func(context.Context))
 		for _, s := range p.applyView(view) {

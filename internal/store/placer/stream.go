@@ -112,10 +112,7 @@ func (s *schedulerStream) applyUpdate(update *wire.PlacerUpdate) {
 		}
 	}
 	for _, summary := range update.Summaries {
-		s.getLinkLocked(summary.Cell).estimate.ApplySummary(summary, s.heardAt)
-		if len(summary.Loads) > 0 {
-			s.placer.markLoadsChanged()
-		}
+		s.getLinkLocked(summary.Cell).estimate.ApplySummary(summary)
 	}
 }
 

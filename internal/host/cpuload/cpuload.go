@@ -1,0 +1,80 @@
+// Package cpuload measures how many threads compete for the CPUs on which this process may run.
+//
+// It counts every process, so it sees handlers, the kernel and other hosts on the machine, with or without
+// cgroups.
+package cpuload
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// minSampleInterval is ten of the kernel's accounting ticks.
+const minSampleInterval = 100 * time.Millisecond
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	// GetIdleClassTime returns the total CPU time of the threads that yield to all others, which do not count.
+	GetIdleClassTime func() time.Duration
+
+	mutex     sync.Mutex
+	sampledAt time.Time
+	previous  sample
+	load      float64
+}
+
+// sample holds CPU seconds since boot.
+type sample struct {
+	// ownBusy and ownTotal cover the ownCount allowed CPUs, and machineBusy all CPUs and all threads.
+	ownBusy, ownTotal, machineBusy float64
+	ownCount                       int
+	// runnableCount is the machine's running and waiting threads at that instant, without the reader.
+	runnableCount int
+}
+
+// GetLoad returns the mean number of running and waiting threads since the previous sample. It takes a new
+// sample if that is older than maxAge, and returns zero if the kernel provides none.
+func (m *Monitor) GetLoad(maxAge time.Duration) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now := time.Now(); now.Sub(m.sampledAt) >= max(maxAge, minSampleInterval) {
+		current := readSample()
+		current.ownBusy -= m.GetIdleClassTime().Seconds()
+		m.load, m.previous, m.sampledAt = computeLoad(m.previous, current), current, now
+	}
+	return m.load
+}
+
+// computeLoad has only the machine's total of waiting threads. Threads wait for CPUs that are busy, so it divides
+// them by the use of CPUs, and discounts them as far as the allowed ones were idle.
+func computeLoad(previous, current sample) float64 {
+	ownTime, ownBusy := current.ownTotal-previous.ownTotal, current.ownBusy-previous.ownBusy
+	if previous.ownTotal == 0 || ownTime <= 0 || ownBusy <= 0 {
+		return 0
+	}
+	elapsed := ownTime / float64(current.ownCount)
+	ownUse, machineUse := ownBusy/elapsed, max(ownBusy, current.machineBusy-previous.machineBusy)/elapsed
+	waitingCount := max(0, float64(current.runnableCount)-machineUse)
+	return ownUse + waitingCount*(ownUse/machineUse)*(ownBusy/ownTime)
+}
+
+func readSample() (s sample) {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return s
+	}
+	stat, _ := proc.Stat()
+	s.runnableCount = int(stat.ProcessesRunning) - 1
+	for index, cpu := range stat.CPU {
+		busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		s.machineBusy += busy
+		if allowed.IsSet(int(index)) {
+			s.ownBusy, s.ownTotal, s.ownCount = s.ownBusy+busy, s.ownTotal+busy+cpu.Idle+cpu.Iowait, s.ownCount+1
+		}
+	}
+	return s
+}

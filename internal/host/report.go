@@ -1,0 +1,62 @@
+package host
+
+import (
+	"math"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// idleSampleInterval is how often a host without invocations measures its CPU load.
+	idleSampleInterval = time.Second
+	// minReportedLoadChange, in threads for each core, is the change of CPU load that causes a report of its own.
+	minReportedLoadChange = 0.25
+)
+
+// reportCPULoadChange covers the times in which no start or result causes a report.
+func (h *Host) reportCPULoadChange(reportedLoad float64) (newReportedLoad float64) {
+	maxAge := idleSampleInterval
+	if reportedLoad >= 1 || h.slots.GetCounts().Busy() > 0 {
+		maxAge = 0
+	}
+	load := h.cpu.GetLoad(maxAge)
+	if math.Abs(load-reportedLoad) < minReportedLoadChange*max(reportedLoad, float64(runtime.NumCPU())) {
+		return reportedLoad
+	}
+	h.sessions.MarkLoadChanged()
+	return load
+}
+
+func (h schedulerInterface) GetLoad() *wire.HostLoad {
+	counts, cache := h.slots.GetCounts(), h.swarm.Cache()
+	startCapacity, isLimited := h.versions.GetStartCapacity()
+	load := &wire.HostLoad{
+		BusyCount: uint32(counts.Busy()), RestoringCount: uint32(counts.Restoring),
+		StartCapacity: uint32(startCapacity), Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
+		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(h.cpu.GetLoad(0)), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
+		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
+		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(),
+	}
+	if err := h.selfTest.GetFault(); err != nil {
+		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
+	}
+	return load
+}
+
+func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionReport {
+	counts, residency := h.slots.GetVersionCounts(manifest), h.versions.GetResidency(manifest)
+	return &wire.VersionReport{
+		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Busy()), IdleCount: uint32(counts.Idle),
+		State: wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
+		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille),
+	}
+}
+
+func (h schedulerInterface) ListVersions() []chunk.Hash {
+	return append(h.slots.ListVersions(), h.versions.ListVersions()...)
+}

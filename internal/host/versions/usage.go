@@ -1,0 +1,49 @@
+package versions
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// usage holds the totals of one opening of a version, from which schedulers learn its costs; see wire.VersionUsage.
+type usage struct {
+	restoreCount, runCount atomic.Uint64
+	starts, cpu            durationTotal
+}
+
+type durationTotal struct{ count, microseconds atomic.Uint64 }
+
+func (t *durationTotal) add(duration time.Duration) {
+	t.microseconds.Add(uint64(duration.Microseconds()))
+	t.count.Add(1)
+}
+
+// GetUsage returns nil for a version that is not open.
+func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
+	c.mutex.Lock()
+	e := c.entries[manifest]
+	c.mutex.Unlock()
+	if e == nil {
+		return nil
+	}
+	totals := &wire.VersionUsage{
+		RestoreCount: e.usage.restoreCount.Load(), RunCount: e.usage.runCount.Load(),
+		StartCount: e.usage.starts.count.Load(), StartUs: e.usage.starts.microseconds.Load(),
+		EndedCount: e.usage.cpu.count.Load(), CpuUs: e.usage.cpu.microseconds.Load(),
+	}
+	if isClosed(e.startable) {
+		totals.StallUs = uint64(e.volume.GetLoadTime().Microseconds())
+	}
+	return totals
+}
+
+// recordRun counts an invocation that has ended. The CPU time of a sandbox that has exited is unknown.
+func (s *Sandbox) recordRun() {
+	if total := s.GetCPUTime(); total > s.recordedCPUTime {
+		s.entry.usage.cpu.add(total - s.recordedCPUTime)
+		s.recordedCPUTime = total
+	}
+}

@@ -1,0 +1,380 @@
+package placement
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// evictionNoticePeriod is how long the status shows that a host has evicted chunks that it owned.
+const evictionNoticePeriod = 5 * time.Minute
+
+// VersionKey abbreviates a manifest hash in reports and summaries. Those are hints: a collision
+// costs a slower start, because the host checks the whole hash.
+type VersionKey = uint64
+
+// KeyOf returns the key of a manifest hash.
+func KeyOf(manifest []byte) VersionKey {
+	var prefix [8]byte
+	copy(prefix[:], manifest)
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+// HasCPUFeatures reports whether a CPU with the features in available can run a version.
+func HasCPUFeatures(available uint64, v *wire.Version) bool {
+	return v.RequiredCpuFeatures&^available == 0
+}
+
+// Commander sends commands to one host, in order. Its methods must not call back into the Planner.
+type Commander interface {
+	Prefetch(*wire.Prefetch)
+	// UpdatePlan adds entry to the host's plan, or empties the plan if it is nil.
+	UpdatePlan(entry *wire.PlanEntry)
+}
+
+// Cell is what the hosts of one cell hold, as they have reported it.
+type Cell struct {
+	// OnBusyChange is called when the busy and pending slots of a function change. It must not call back.
+	OnBusyChange func(function string, change int)
+	// FillCount counts the times that a host has joined a replica set.
+	FillCount uint64
+
+	planner  *Planner
+	name     string
+	hash     uint64
+	isActive bool
+	hosts    []*Host
+	// scanStart rotates the first host of each scan, which spreads ties.
+	scanStart int
+
+	versions map[VersionKey]*Version
+	// changedVersions holds the versions whose warmth may differ from the last summary.
+	changedVersions map[*Version]struct{}
+
+	sets map[*function]*replicaSet
+	// remoteStall sums the seconds for which recent runs are expected to wait for other nodes.
+	remoteStall   decayingSum
+	areHomesStale bool
+}
+
+// Host is one host's session with a Cell.
+type Host struct {
+	cell                  *Cell
+	member                *wire.Member
+	hash                  uint64
+	commander             Commander
+	isDraining, isRemoved bool
+
+	// load is nil until the first report.
+	load      *wire.HostLoad
+	evictedAt time.Time
+	holdings  map[*Version]*holding
+	// pendingCount counts the placements that no report includes yet, and pendingRestoreCount those without an idle sandbox.
+	pendingCount, pendingRestoreCount int
+	// placedWork sums the CPU seconds of recent placements. otherLoad is what it did not explain of the last report.
+	placedWork decayingSum
+	otherLoad  float64
+
+	sets []*replicaSet
+	storagePlan
+	prefetches
+}
+
+// Version sums the holdings of one version over a cell.
+type Version struct {
+	cell *Cell
+	key  VersionKey
+	// function and descriptor are nil until a request or the catalog has named the version.
+	function   *function
+	descriptor *wire.Version
+
+	holdings                          map[*Host]*holding
+	busyCount, pendingCount           int
+	idleCount, openCount, storedCount int
+	summarizedWarmth                  wire.Warmth
+}
+
+// holding is what one host has of one version: as reported, and as commanded since. The zero value is nothing.
+type holding struct {
+	state                             wire.VersionState
+	busyCount, idleCount              int
+	storedPermille, installedPermille int
+	usage                             *wire.VersionUsage
+	// runCount outlasts the closing of the version, as do the chunks that those runs have fetched.
+	runCount int
+	// pendingReuseCount of the pendingCount placements take an idle sandbox.
+	pendingCount, pendingReuseCount, prefetchingCount int
+}
+
+func (h *holding) getFreeIdleCount() int { return max(0, h.idleCount-h.pendingReuseCount) }
+
+func (h *holding) isOpen() bool { return h.state == wire.VersionState_VERSION_STATE_OPEN }
+
+func (h *holding) isOpening() bool {
+	return !h.isOpen() && (h.state == wire.VersionState_VERSION_STATE_LOADING || h.busyCount+h.pendingCount+h.prefetchingCount > 0)
+}
+
+func newCell(planner *Planner, name string) *Cell {
+	return &Cell{
+		OnBusyChange: func(string, int) {}, planner: planner, name: name, hash: xxhash.Sum64String(name), versions: make(map[VersionKey]*Version),
+		changedVersions: make(map[*Version]struct{}), sets: make(map[*function]*replicaSet),
+	}
+}
+
+// setActive starts or stops commanding the hosts. Their plans remain until the next active planner replaces them.
+func (c *Cell) setActive(isActive bool) {
+	if c.isActive == isActive {
+		return
+	}
+	c.isActive, c.areHomesStale = isActive, true
+	for _, v := range c.versions {
+		if v.function != nil {
+			c.planner.addDemand(v.function, v.busyCount*(countIf(isActive)-countIf(!isActive)), 0, time.Time{})
+		}
+	}
+	clear(c.sets)
+	for _, h := range c.hosts {
+		h.sets, h.planned = nil, nil
+		h.markStale()
+	}
+	c.planner.markChanged()
+}
+
+// AddHost starts a session. The caller passes the host's first report to ApplyReport next.
+func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
+	h := &Host{
+		cell: c, member: member, hash: xxhash.Sum64String(member.Name), commander: commander, isDraining: member.Draining,
+		holdings: make(map[*Version]*holding),
+	}
+	c.hosts = append(c.hosts, h)
+	return h
+}
+
+// Remove ends the session. Later calls of the host's methods have no effect.
+func (h *Host) Remove() {
+	for v := range h.holdings {
+		h.updateHolding(v, func(held *holding) { *held = holding{} })
+	}
+	h.isRemoved, h.planned = true, nil
+	h.cell.hosts = slices.DeleteFunc(h.cell.hosts, func(other *Host) bool { return other == h })
+	h.handleEligibilityChange()
+	h.endPrefetches()
+}
+
+// SetDraining takes a host out of the plans, or returns it to them.
+func (h *Host) SetDraining(isDraining bool) {
+	if h.isDraining != isDraining {
+		h.isDraining = isDraining
+		h.handleEligibilityChange()
+	}
+}
+
+func (h *Host) isEligible() bool {
+	return h.load != nil && h.load.Fault == "" && !h.isDraining && !h.isRemoved
+}
+
+func (h *Host) canHold(descriptor *wire.Version) bool {
+	return h.isEligible() && HasCPUFeatures(h.member.CpuFeatures, descriptor)
+}
+
+func (h *Host) handleEligibilityChange() {
+	for len(h.sets) > 0 && !h.isEligible() {
+		h.sets[0].removeHost(h)
+	}
+	h.cell.areHomesStale = true
+	h.markStale()
+	h.cell.planner.markChanged()
+}
+
+// ApplyReport takes in the load, the versions and the prefetch results of a report.
+func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
+	previous, wasEligible := h.load, h.isEligible()
+	if h.load = report.Load; h.load == nil {
+		h.load = &wire.HostLoad{}
+	}
+	if previous != nil && h.load.EvictedOwnedBytes > previous.EvictedOwnedBytes {
+		h.evictedAt = now
+	}
+	if h.isEligible() != wasEligible || h.load.PlanBytes != previous.GetPlanBytes() {
+		h.handleEligibilityChange()
+	}
+	h.otherLoad = max(0, float64(h.load.CpuLoad)-h.placedWork.getRate(cpuWindow, now)-float64(h.load.RestoringCount))
+	for _, state := range report.Versions {
+		v := h.cell.getVersionByKey(state.Key)
+		h.updateHolding(v, func(held *holding) {
+			if previous != nil {
+				h.recordUsage(v, held, state.Usage, now)
+			}
+			held.state, held.usage = state.State, state.Usage
+			held.busyCount, held.idleCount = int(state.BusyCount), int(state.IdleCount)
+			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
+			held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
+		})
+	}
+	h.finishPrefetches(report.PrefetchResults)
+}
+
+// ReleasePending ends a placement of ChooseHosts, which a report has included or which will not start.
+func (h *Host) ReleasePending(v *Version, isRestore bool) {
+	h.updateHolding(v, func(held *holding) {
+		held.pendingCount--
+		held.pendingReuseCount -= countIf(!isRestore)
+	})
+}
+
+// updateHolding runs change and keeps the totals of the host, the version and its function up to date.
+func (h *Host) updateHolding(v *Version, change func(*holding)) {
+	if h.isRemoved {
+		return
+	}
+	held := v.holdings[h]
+	if held == nil {
+		held = new(holding)
+		v.holdings[h], h.holdings[v] = held, held
+	}
+	before := *held
+	change(held)
+	busyChange, pendingChange := held.busyCount-before.busyCount, held.pendingCount-before.pendingCount
+	h.pendingCount += pendingChange
+	h.pendingRestoreCount += pendingChange - (held.pendingReuseCount - before.pendingReuseCount)
+	v.busyCount, v.pendingCount = v.busyCount+busyChange, v.pendingCount+pendingChange
+	v.idleCount += held.getFreeIdleCount() - before.getFreeIdleCount()
+	v.openCount += countIf(held.isOpen()) - countIf(before.isOpen())
+	v.storedCount += countIf(held.state == wire.VersionState_VERSION_STATE_STORED) - countIf(before.state == wire.VersionState_VERSION_STATE_STORED)
+	v.addToFunction(busyChange, pendingChange)
+	if held.state == wire.VersionState_VERSION_STATE_ABSENT && held.busyCount+held.idleCount+held.pendingCount+held.prefetchingCount == 0 {
+		delete(v.holdings, h)
+		delete(h.holdings, v)
+	}
+	h.cell.changedVersions[v] = struct{}{}
+}
+
+func (v *Version) addToFunction(busyChange, pendingChange int) {
+	if v.function == nil {
+		return
+	}
+	if busyChange+pendingChange != 0 {
+		v.cell.OnBusyChange(v.function.name, busyChange+pendingChange)
+	}
+	if busyChange != 0 && v.cell.isActive {
+		v.cell.planner.addDemand(v.function, busyChange, 0, time.Time{})
+	}
+}
+
+// getHolding returns an empty holding for a nil version too.
+func (v *Version) getHolding(h *Host) *holding {
+	if v != nil {
+		if held := v.holdings[h]; held != nil {
+			return held
+		}
+	}
+	return &emptyHolding
+}
+
+var emptyHolding holding
+
+// GetVersion returns the totals of a version. They are valid until TakeWarmthChanges, or while a placement is pending.
+func (c *Cell) GetVersion(descriptor *wire.Version) *Version {
+	v := c.getVersionByKey(KeyOf(descriptor.Manifest))
+	if v.function == nil {
+		v.function, v.descriptor = c.planner.getFunction(descriptor.Function), descriptor
+		v.addToFunction(v.busyCount, v.pendingCount)
+	}
+	return v
+}
+
+func (c *Cell) getVersionByKey(key VersionKey) *Version {
+	v := c.versions[key]
+	if v == nil {
+		v = &Version{cell: c, key: key, holdings: make(map[*Host]*holding)}
+		if f := c.planner.byKey[key]; f != nil {
+			v.function, v.descriptor = f, f.version
+		}
+		c.versions[key], c.changedVersions[v] = v, struct{}{}
+	}
+	return v
+}
+
+// findVersion returns nil if no host has the version.
+func (c *Cell) findVersion(descriptor *wire.Version) *Version {
+	return c.versions[KeyOf(descriptor.GetManifest())]
+}
+
+func (v *Version) getWarmth() wire.Warmth {
+	switch {
+	case v.idleCount > 0:
+		return wire.Warmth_WARMTH_IDLE
+	case v.openCount > 0:
+		return wire.Warmth_WARMTH_USED
+	case v.storedCount > 0:
+		return wire.Warmth_WARMTH_CACHED
+	default:
+		return wire.Warmth_WARMTH_COLD
+	}
+}
+
+// TakeWarmthChanges returns what differs from its previous call, and forgets the versions that no host holds.
+func (c *Cell) TakeWarmthChanges() (changes map[VersionKey]wire.Warmth) {
+	for v := range c.changedVersions {
+		if warmth := v.getWarmth(); warmth != v.summarizedWarmth {
+			if changes == nil {
+				changes = make(map[VersionKey]wire.Warmth)
+			}
+			changes[v.key], v.summarizedWarmth = warmth, warmth
+		}
+		if len(v.holdings) == 0 && c.versions[v.key] == v {
+			delete(c.versions, v.key)
+		}
+	}
+	clear(c.changedVersions)
+	return changes
+}
+
+// ListWarmth returns the state to which the next TakeWarmthChanges is a delta.
+func (c *Cell) ListWarmth() map[VersionKey]wire.Warmth {
+	warmth := make(map[VersionKey]wire.Warmth)
+	for _, v := range c.versions {
+		if v.summarizedWarmth != wire.Warmth_WARMTH_COLD {
+			warmth[v.key] = v.summarizedWarmth
+		}
+	}
+	return warmth
+}
+
+// DescribeHosts returns the status of the hosts of the active cells. The fields about a version refer to manifest.
+func (p *Planner) DescribeHosts(manifest []byte, now time.Time) (statuses []*wire.HostStatus) {
+	for _, c := range p.cells {
+		for _, h := range c.hosts {
+			if c.isActive {
+				statuses = append(statuses, h.describe(c.versions[KeyOf(manifest)].getHolding(h), now))
+			}
+		}
+	}
+	return statuses
+}
+
+func (h *Host) describe(held *holding, now time.Time) *wire.HostStatus {
+	status := &wire.HostStatus{
+		Name: h.member.Name, Cell: h.cell.name, Slots: h.member.Slots, Draining: h.isDraining,
+		BusyCount: h.load.GetBusyCount(), PeerBytes: h.load.GetPeerBytes(), CacheBytes: h.load.GetCacheBytes(), Fault: h.load.GetFault(),
+		IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
+
+		HasVersion: held.isOpen() || held.state == wire.VersionState_VERSION_STATE_STORED, IsVersionArriving: held.isOpening(),
+		StoredPermille: uint32(held.storedPermille), InstalledPermille: uint32(held.installedPermille),
+	}
+	for _, other := range h.holdings {
+		status.IdleCount += uint32(other.idleCount)
+	}
+	return status
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

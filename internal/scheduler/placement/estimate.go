@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// The priors apply until a function has run: seconds for a start and for a handler, and the stall of a
+	// first run as a share of the time to transfer the whole version.
+	priorStartTime  = 0.010
+	priorCPUTime    = 0.001
+	priorStallShare = 0.25
+	// localFaultShare is the cost of a fault that the disk serves, relative to one that leaves the host.
+	localFaultShare = 0.1
+	// halvingRunCount is the number of runs whose faults halve those of the next on the same host.
+	halvingRunCount = 16
+
+	// cpuWindow is the time over which hosts measure their CPU load.
+	cpuWindow = 100 * time.Millisecond
+)
+
+// costs are what hosts have measured of a function, in seconds on a host with a free core.
+type costs struct {
+	// start is a restore up to the handler's entry, and cpu one invocation.
+	start, cpu movingAverage
+	// stall is the page faults of a first run on a host that has only the working set.
+	stall movingAverage
+}
+
+// versionCosts are the terms of the estimates for one version, in seconds.
+type versionCosts struct{ start, cpu, stall, opening, transfer float64 }
+
+func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
+	start, transfer := f.costs.start.getMean(priorStartTime), p.getTransferTime(descriptor.StoredBytes)
+	return versionCosts{
+		start: start, cpu: f.costs.cpu.getMean(priorCPUTime), stall: f.costs.stall.getMean(priorStallShare * transfer),
+		opening: start + p.getTransferTime(descriptor.WorkingSetBytes), transfer: transfer,
+	}
+}
+
+func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermille)/1000 }
+
+// getExposure returns the shares of a first run's stall that the next run spends on remote and on local faults.
+func (h *holding) getExposure() (remote, local float64) {
+	remaining := 1 / (1 + float64(h.runCount)/halvingRunCount)
+	return remaining * h.getMissingShare(), remaining * localFaultShare * (1 - float64(h.installedPermille)/1000)
+}
+
+// recordUsage learns from the growth of a version's totals on the host. held is the state in which that occurred.
+func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, now time.Time) {
+	f, previous := v.function, held.usage
+	if f == nil || usage == nil {
+		return
+	}
+	if usage.RunCount < previous.GetRunCount() || usage.RestoreCount < previous.GetRestoreCount() {
+		previous = nil
+	}
+	subtract := func(get func(*wire.VersionUsage) uint64) float64 {
+		return max(0, float64(get(usage))-float64(get(previous)))
+	}
+	const secondsPerMicrosecond = 1e-6
+	// Start time and stall are wall times, so they include the wait for a CPU.
+	scale := secondsPerMicrosecond / h.getSlowdown(float64(h.load.CpuLoad)-1)
+	f.costs.start.add(scale*subtract((*wire.VersionUsage).GetStartUs), subtract((*wire.VersionUsage).GetStartCount))
+	f.costs.cpu.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetCpuUs), subtract((*wire.VersionUsage).GetEndedCount))
+	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
+	remote, local := held.getExposure()
+	exposure, runCount := remote+local, subtract((*wire.VersionUsage).GetRunCount)
+	f.costs.stall.add(exposure*scale*subtract((*wire.VersionUsage).GetStallUs), exposure*exposure*runCount)
+
+	p := h.cell.planner
+	h.cell.remoteStall.add(runCount*remote*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
+	if restoreCount := subtract((*wire.VersionUsage).GetRestoreCount); restoreCount > 0 && h.cell.isActive {
+		p.addDemand(f, 0, restoreCount, now)
+	}
+}
+
+// predictLoad returns the threads that compete for the host's CPUs: those measured, and those placed since.
+func (h *Host) predictLoad(now time.Time) float64 {
+	predicted := h.otherLoad + h.placedWork.getRate(cpuWindow, now) + float64(h.load.GetRestoringCount())
+	return max(float64(h.load.GetCpuLoad()), predicted) + float64(h.pendingRestoreCount)
+}
+
+// getSlowdown returns the factor by which load stretches a further thread's work.
+func (h *Host) getSlowdown(load float64) float64 {
+	return max(1, (load+1)/float64(max(1, h.load.GetCoreCount())))
+}
+
+func (h *Host) getFreeSlots() int {
+	return max(0, int(h.member.Slots)-int(h.load.GetBusyCount())-h.pendingCount)
+}
+
+func (h *Host) getUtilization() float64 {
+	return 1 - float64(h.getFreeSlots())/float64(max(1, h.member.Slots))
+}
+
+// estimateCost returns the seconds of delay that one more invocation of v on h adds, to itself and to others,
+// and the seconds of work that it brings.
+func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, now time.Time) (cost, work float64) {
+	held := v.getHolding(h)
+	if h.cell.planner.options.IgnoreCache {
+		return h.getUtilization(), 0
+	}
+	remote, local := held.getExposure()
+	stall := costs.stall * (remote + local)
+	work = costs.cpu + stall
+	if held.getFreeIdleCount() == 0 {
+		work += costs.start
+		cost += costs.start * h.getUtilization() // A full host leaves later starts no choice.
+	}
+	switch {
+	case held.isOpen():
+	case held.isOpening():
+		cost += costs.opening / 2
+	case slices.Contains(h.sets, set):
+		cost += costs.opening
+	default:
+		// No plan needs these pages here, so their bytes and memory count as much as the wait for them.
+		cost += 2*costs.opening + stall
+	}
+	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
+	slowdown := h.getSlowdown(h.predictLoad(now))
+	return (cost + work) * slowdown * slowdown, work
+}
+
+// Candidate is a type that embeds *Host.
+type Candidate interface{ getHost() *Host }
+
+func (h *Host) getHost() *Host { return h }
+
+// ChooseHosts yields, for one invocation of v after another, the host of the lowest cost among those that
+// isAllowed accepts, and whether it needs a restore there. Each is pending until ReleasePending. The sequence
+// ends when no host is allowed. isAllowed is asked again only about the host that was yielded last.
+func ChooseHosts[H Candidate](v *Version, hosts []H, isAllowed func(H) bool, now time.Time) iter.Seq2[H, bool] {
+	type option struct {
+		host       H
+		cost, work float64
+	}
+	return func(yield func(H, bool) bool) {
+		c := v.cell
+		costs, set := c.planner.getCosts(v.function, v.descriptor), c.sets[v.function]
+		var buffer [64]option
+		options := buffer[:0]
+		addOption := func(host H) {
+			if isAllowed(host) {
+				cost, work := host.getHost().estimateCost(v, &costs, set, now)
+				options = append(options, option{host, cost, work})
+			}
+		}
+		c.scanStart++
+		for offset := range hosts {
+			addOption(hosts[(c.scanStart+offset)%len(hosts)])
+		}
+		for len(options) > 0 {
+			bestIndex := 0
+			for index := range options {
+				if options[index].cost < options[bestIndex].cost {
+					bestIndex = index
+				}
+			}
+			best, isRestore := options[bestIndex], false
+			h := best.host.getHost()
+			// One invocation keeps at most one thread running for the whole window.
+			h.placedWork.add(min(best.work, cpuWindow.Seconds()), cpuWindow, now)
+			h.updateHolding(v, func(held *holding) {
+				isRestore = held.getFreeIdleCount() == 0
+				held.pendingCount++
+				held.pendingReuseCount += countIf(!isRestore)
+			})
+			if !yield(best.host, isRestore) {
+				return
+			}
+			options = slices.Delete(options, bestIndex, bestIndex+1)
+			addOption(best.host)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+// Package placement decides which host starts an invocation, and which versions each host holds beforehand.
+// Package policy decides whether and how many may start.
+//
+// Both decisions rest on what hosts measure: their CPU load, and each function's start time, CPU time and
+// stall. Bytes move by one rule: when the stall that they are expected to save is worth more than the capacity
+// that they take now. Idle disks cost nothing, so storage.go fills them with current versions. Memory and
+// fast transfers have a price, which residency.go weighs against demand.
+//
+// The package performs no I/O and reads no clock, so a simulation runs the production logic. No type is safe
+// for concurrent use.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// StepInterval is the least time between two calls of Planner.Step.
+	StepInterval = 10 * time.Millisecond
+	// stepWork bounds a step's evaluations of one function for one cell or host, which take about 0.1 µs each.
+	stepWork = 8192
+
+	defaultLinkBitsPerSecond = 1_000_000_000
+)
+
+// Options tunes a Planner. The zero value is the production setting.
+type Options struct {
+	// LinkBitsPerSecond is a host's link rate.
+	LinkBitsPerSecond int64
+	// IgnoreCache places by load alone. It is the reference in journal/placement-policy.md, where it
+	// multiplies cold starts, and has no use in production.
+	IgnoreCache bool
+	// DisableDeliveryAhead stores no version beyond its home copies and forms no replica set from demand. It saves
+	// the bytes, memory and CPU of fills but puts remote faults into every burst; see
+	// journal/measured-placement.md. Set it only where link bytes cost more than latency.
+	DisableDeliveryAhead bool
+}
+
+// Planner is one scheduler's soft state: the functions, and the cells whose hosts report to it.
+type Planner struct {
+	// OnChange is called when a Step has become necessary. It must not call back.
+	OnChange func()
+
+	options   Options
+	functions map[string]*function
+	// deployed lists the functions that have a current version, and byKey finds them by that version.
+	deployed []*function
+	byKey    map[VersionKey]*function
+	demand   demandTracker
+
+	cells []*Cell
+	// fleet lists the cells of all schedulers, which have fleetHostCount hosts.
+	fleet          []CellSize
+	fleetHostCount int
+	// nextCell is the index at which planning continues, and staleCellCount the cells that it has yet to reach.
+	nextCell, staleCellCount int
+	// staleHosts await a new storage plan.
+	staleHosts []*Host
+	// hasFunctions is set once the catalog has listed them. An earlier plan would release every version.
+	hasFunctions bool
+}
+
+// function is what the planner knows of one function, over all cells and versions.
+type function struct {
+	name string
+	hash uint64
+	// version is nil unless the function is deployed. next is a version whose deploy began at nextAt.
+	version, next *wire.Version
+	nextAt        time.Time
+	history       *wire.DemandHistory
+	costs         costs
+	functionDemand
+
+	// homeHosts keep a copy whatever else needs the space. They are nil unless this planner is active for homeCell.
+	homeCell  string
+	homeHosts [homeCopyCount]*Host
+}
+
+// CellSize describes one cell of the fleet.
+type CellSize struct {
+	Name      string
+	HostCount int
+	// IsActive is set if this planner commands the cell's hosts.
+	IsActive bool
+}
+
+// NewPlanner returns a planner without functions or cells.
+func NewPlanner(options Options) *Planner {
+	options.LinkBitsPerSecond = cmp.Or(options.LinkBitsPerSecond, defaultLinkBitsPerSecond)
+	return &Planner{
+		OnChange: func() {}, options: options, functions: make(map[string]*function), byKey: make(map[VersionKey]*function),
+		demand: demandTracker{byPeer: make(map[string]map[*function]float64)},
+	}
+}
+
+// GetCell returns the cell with the given name, which it creates if necessary.
+func (p *Planner) GetCell(name string) *Cell {
+	index := slices.IndexFunc(p.cells, func(c *Cell) bool { return c.name == name })
+	if index < 0 {
+		index, p.cells = len(p.cells), append(p.cells, newCell(p, name))
+	}
+	return p.cells[index]
+}
+
+// SetFleet takes in the cells of the member view.
+func (p *Planner) SetFleet(fleet []CellSize) {
+	areHomesStale := !slices.EqualFunc(p.fleet, fleet, func(a, b CellSize) bool {
+		return a.Name == b.Name && getHomeWeight(a.HostCount) == getHomeWeight(b.HostCount)
+	})
+	p.fleet, p.fleetHostCount = fleet, 0
+	for _, size := range fleet {
+		p.fleetHostCount += size.HostCount
+		p.GetCell(size.Name).setActive(size.IsActive)
+	}
+	if areHomesStale {
+		for _, f := range p.deployed {
+			p.assignHomeCell(f)
+		}
+	}
+}
+
+// UpdateFunctions takes in a message of the catalog.
+func (p *Planner) UpdateFunctions(update *wire.FunctionUpdate) {
+	isListed := make(map[*function]bool, len(update.Functions))
+	for _, state := range update.Functions {
+		f := p.getFunction(state.Name)
+		isListed[f] = true
+		p.updateFunction(f, state)
+	}
+	if update.IsComplete {
+		for _, f := range slices.Clone(p.deployed) {
+			if !isListed[f] {
+				p.updateFunction(f, nil)
+			}
+		}
+		p.hasFunctions = true
+	}
+	p.OnChange()
+}
+
+func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
+	previous := f.version
+	f.version, f.history = state.GetVersion(), state.GetHistory()
+	delete(p.byKey, KeyOf(previous.GetManifest()))
+	switch {
+	case f.version == nil:
+		p.deployed = slices.DeleteFunc(p.deployed, func(other *function) bool { return other == f })
+		p.demand.track(f) // which forgets it in the end
+	case previous == nil:
+		p.deployed = append(p.deployed, f)
+		p.assignHomeCell(f)
+		fallthrough
+	default:
+		p.byKey[KeyOf(f.version.Manifest)] = f
+	}
+	for _, c := range p.cells {
+		if v := c.versions[KeyOf(f.version.GetManifest())]; v != nil && f.version != nil {
+			c.GetVersion(f.version)
+		}
+		// Only present demand passes a set to another version.
+		for set := c.sets[f]; set != nil && set.quota == 0 && len(set.replicas) > 0 && KeyOf(previous.GetManifest()) != KeyOf(f.version.GetManifest()); {
+			set.removeHost(set.replicas[0].host)
+		}
+		for _, h := range c.hosts {
+			h.updateStoredFunction(f, previous)
+		}
+	}
+}
+
+func (p *Planner) getFunction(name string) *function {
+	f := p.functions[name]
+	if f == nil {
+		f = &function{name: name, hash: xxhash.Sum64String(name)}
+		p.functions[name] = f
+		p.demand.track(f)
+	}
+	return f
+}
+
+// Step brings the hosts' plans closer to the demand, in a time that does not grow with cells or hosts.
+// The caller repeats it after OnChange, while it returns true, and every DemandRefreshInterval.
+func (p *Planner) Step(now time.Time) (isUnfinished bool) {
+	if p.updateDemand(now) {
+		p.staleCellCount = len(p.cells)
+	}
+	for work := 0; p.staleCellCount > 0 && work < stepWork; p.staleCellCount-- {
+		p.nextCell = (p.nextCell + 1) % len(p.cells)
+		if c := p.cells[p.nextCell]; c.isActive {
+			work += c.planHomes() + c.planResidency(now)
+		}
+	}
+	for work := 0; p.hasFunctions && len(p.staleHosts) > 0 && work < stepWork; p.staleHosts = p.staleHosts[1:] {
+		work += p.staleHosts[0].planStorage()
+	}
+	return p.staleCellCount > 0 || p.hasFunctions && len(p.staleHosts) > 0
+}
+
+// markChanged has every cell planned again.
+func (p *Planner) markChanged() {
+	p.demand.isChanged = true
+	p.OnChange()
+}
+
+// getTransferTime returns seconds.
+func (p *Planner) getTransferTime(byteCount uint64) float64 {
+	return float64(byteCount) * 8 / float64(p.options.LinkBitsPerSecond)
+}

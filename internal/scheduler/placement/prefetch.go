@@ -1,0 +1,180 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// PreseedTimeout bounds the delay that preseeding adds to a deploy. Deliveries continue after it.
+	PreseedTimeout = 8 * time.Second
+	// filledPermille is the share of a version from which a fill counts as finished.
+	filledPermille = 950
+	maxPeerCount   = 2
+)
+
+// prefetches are the commands to one host that someone may wait for.
+type prefetches struct {
+	lastPrefetchID uint64
+	prefetchTasks  map[uint64]prefetchTask
+	// fillWaiters are deploys that wait for the host to store their version.
+	fillWaiters []prefetchTask
+}
+
+type prefetchTask struct {
+	version *Version
+	// done receives nil if the host's session has ended.
+	done func(*wire.PrefetchResult)
+}
+
+func (h *Host) startPrefetch(prefetch *wire.Prefetch, done func(*wire.PrefetchResult)) {
+	v := h.cell.GetVersion(prefetch.Version)
+	if h.prefetchTasks == nil {
+		h.prefetchTasks = make(map[uint64]prefetchTask)
+	}
+	h.lastPrefetchID++
+	prefetch.Id, prefetch.Peers = h.lastPrefetchID, h.ListPeers(v)
+	h.prefetchTasks[prefetch.Id] = prefetchTask{v, done}
+	h.updateHolding(v, func(held *holding) { held.prefetchingCount++ })
+	h.commander.Prefetch(prefetch)
+}
+
+// finishPrefetches follows the versions of a report.
+func (h *Host) finishPrefetches(results []*wire.PrefetchResult) {
+	for _, result := range results {
+		if task, found := h.prefetchTasks[result.Id]; found {
+			delete(h.prefetchTasks, result.Id)
+			h.updateHolding(task.version, func(held *holding) { held.prefetchingCount-- })
+			task.done(result)
+		}
+	}
+	h.fillWaiters = slices.DeleteFunc(h.fillWaiters, func(waiter prefetchTask) bool {
+		isFilling := h.load.GetResidencyBytes() > 0 && h.planned[waiter.version.key].GetLevel() == wire.PlanLevel_PLAN_LEVEL_RESIDENT
+		if isFilling && waiter.version.getHolding(h).storedPermille < filledPermille {
+			return false
+		}
+		waiter.done(nil)
+		return true
+	})
+}
+
+func (h *Host) endPrefetches() {
+	for _, task := range h.prefetchTasks {
+		task.done(nil)
+	}
+	clear(h.prefetchTasks)
+	h.finishPrefetches(nil)
+}
+
+// ListPeers returns the addresses of hosts that have run v, if h has neither run nor stored it.
+func (h *Host) ListPeers(v *Version) (addresses []string) {
+	if held := v.getHolding(h); v.openCount == 0 || held.runCount > 0 || held.storedPermille >= filledPermille {
+		return nil
+	}
+	c := h.cell
+	c.scanStart++
+	for offset := 0; offset < len(c.hosts) && len(addresses) < maxPeerCount; offset++ {
+		peer := c.hosts[(c.scanStart+offset)%len(c.hosts)]
+		if held := v.getHolding(peer); held.isOpen() && held.runCount > 0 {
+			addresses = append(addresses, peer.member.Address)
+		}
+	}
+	return addresses
+}
+
+func (p *Planner) setNextVersion(f *function, descriptor *wire.Version, now time.Time) {
+	previous := f.next
+	f.next, f.nextAt = descriptor, now
+	for _, c := range p.cells {
+		if set := c.sets[f]; set != nil {
+			for _, r := range set.replicas {
+				r.host.sendPlanEntry(f, descriptor)
+				r.host.sendPlanEntry(f, previous)
+			}
+		}
+	}
+}
+
+// Preseed prepares the active cells for a version that is about to become current. The function's replicas fill it.
+// Hosts with sandboxes of the current version open it, or else its first home host. Preseed returns the number of
+// hosts, and calls done once for each: when a replica in demand is filled, or another host has the working set.
+func (p *Planner) Preseed(descriptor *wire.Version, done func(), now time.Time) (hostCount int) {
+	f := p.getFunction(descriptor.Function)
+	p.demand.track(f)
+	p.setNextVersion(f, descriptor, now)
+	homeCell := p.findHomeCell(f)
+	for _, c := range p.cells {
+		set, current := c.sets[f], c.findVersion(f.version)
+		isAwaited := func(h *Host) bool { return set.findReplica(h) != nil && set.quota > 0 }
+		targets := slices.DeleteFunc(slices.Clone(c.hosts), func(h *Host) bool {
+			held := current.getHolding(h)
+			return !c.isActive || !h.canHold(descriptor) || !isAwaited(h) && held.busyCount+held.idleCount == 0
+		})
+		if home := c.findHomeHosts(f, descriptor)[0]; c.isActive && c.name == homeCell && len(targets) == 0 && home != nil {
+			targets = append(targets, home)
+		}
+		for _, h := range targets {
+			h.startPrefetch(&wire.Prefetch{Version: descriptor}, func(result *wire.PrefetchResult) {
+				if result.GetSucceeded() && isAwaited(h) {
+					h.fillWaiters = append(h.fillWaiters, prefetchTask{c.GetVersion(descriptor), func(*wire.PrefetchResult) { done() }})
+				} else {
+					done()
+				}
+			})
+		}
+		hostCount += len(targets)
+	}
+	return hostCount
+}
+
+// Prewarm grows the function's replica set to twice the slots of the requested idle sandboxes, and spreads them
+// evenly over it. It returns the number of hosts asked, and calls done once for each with its ready sandboxes.
+func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount int), now time.Time) (hostCount int) {
+	v := c.GetVersion(request.Version)
+	f := v.function
+	if f.version.GetGeneration() < request.Version.Generation || f.version == nil { // The catalog's update is on its way.
+		c.planner.updateFunction(f, &wire.FunctionState{Version: request.Version, History: f.history})
+	}
+	if c.sets[f] == nil {
+		c.sets[f] = &replicaSet{cell: c, function: f}
+	}
+	// Prewarming evicts no idle sandbox.
+	countRoom := func(h *Host) int {
+		count := h.getFreeSlots()
+		for other, held := range h.holdings {
+			count -= held.idleCount * countIf(other != v)
+		}
+		return max(0, count) * countIf(h.canHold(request.Version) && !h.load.Exhausted)
+	}
+	set, remaining := c.sets[f], int(request.SandboxCount)
+	var targets []*Host
+	room := 0
+	for _, r := range set.replicas {
+		targets, room = append(targets, r.host), room+countRoom(r.host)
+	}
+	for room < 2*remaining {
+		h := set.findBestHost(func(h *Host) bool { return countRoom(h) > 0 })
+		if h == nil {
+			break
+		}
+		set.addHost(h, now)
+		targets, room = append(targets, h), room+countRoom(h)
+	}
+	set.prewarmedQuota = float64(len(targets)) * min(1, float64(2*remaining)/float64(max(1, room)))
+	set.quota, set.prewarmedUntil = max(set.quota, set.prewarmedQuota), now.Add(time.Duration(request.HoldMs)*time.Millisecond)
+	c.planner.markChanged()
+
+	// Hosts with little room go first, so that the others take up what they cannot.
+	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(countRoom(a), countRoom(b)) })
+	for index, h := range targets {
+		if sandboxCount := min(countRoom(h), remaining/(len(targets)-index)); sandboxCount > 0 {
+			remaining, hostCount = remaining-sandboxCount, hostCount+1
+			prefetch := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
+			h.startPrefetch(prefetch, func(result *wire.PrefetchResult) { done(int(result.GetSandboxCount())) })
+		}
+	}
+	return hostCount
+}

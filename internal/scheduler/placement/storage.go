@@ -1,0 +1,231 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Each host stores the current versions in the order of its own priorities, as far as its disk allows. A priority
+// is the function's weight divided by a hash of function and host. So the number of copies is proportional to the
+// weight, hosts need not agree on anything, and a change of one host or function moves no other copy.
+//
+// A version's stall grows with its size as its cost does, so the weight is the peak demand alone.
+const (
+	// homeCopyCount hosts store a version whatever else needs the space, which spares the origin while one restarts.
+	homeCopyCount = 2
+	// Home copies have the priorities from 1 to homeCopyCount, and the others less.
+	residentPriority = homeCopyCount + 1
+	// maxStoredCount bounds the scheduler's memory for a host with a large disk.
+	maxStoredCount = 1024
+)
+
+// storagePlan is one host's part of the plans.
+type storagePlan struct {
+	// stored holds the priority of each function whose current version the host is to store.
+	stored map[*function]float32
+	// minPriority is what a further function must exceed, or zero if the disk has room.
+	minPriority float32
+	// planned holds what the host has been told. It is nil until its plan has been reset.
+	planned map[VersionKey]*wire.PlanEntry
+	isStale bool
+}
+
+// FindHomeCell returns the index of the cell that keeps a function's home copies, by rendezvous hashing
+// weighted by host count. Successive versions share a cell, as they share chunks.
+func FindHomeCell(function string, cellCount int, describeCell func(index int) (name string, hostCount int)) (homeIndex int) {
+	functionHash, bestScore := xxhash.Sum64String(function), 0.0
+	for index := range cellCount {
+		name, hostCount := describeCell(index)
+		if score := getHomeWeight(hostCount) / -math.Log(hashToFraction(functionHash, xxhash.Sum64String(name))); score > bestScore {
+			homeIndex, bestScore = index, score
+		}
+	}
+	return homeIndex
+}
+
+// getHomeWeight rounds to a power of two, so that one host's failure moves no home.
+func getHomeWeight(hostCount int) float64 {
+	return math.Exp2(math.Round(math.Log2(float64(hostCount))))
+}
+
+// hashToFraction returns a number that is uniform in (0, 1). It is the finalizer of SplitMix64.
+func hashToFraction(a, b uint64) float64 {
+	x := a + b*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return (float64((x^x>>31)>>12) + 0.5) / (1 << 52)
+}
+
+func (p *Planner) findHomeCell(f *function) string {
+	if len(p.fleet) == 0 {
+		return ""
+	}
+	return p.fleet[FindHomeCell(f.name, len(p.fleet), func(index int) (string, int) { return p.fleet[index].Name, p.fleet[index].HostCount })].Name
+}
+
+func (p *Planner) assignHomeCell(f *function) {
+	if name := p.findHomeCell(f); name != f.homeCell {
+		f.homeCell = name
+		f.setHomeHosts(p.GetCell(name).findHomeHosts(f, f.version))
+	}
+}
+
+// planHomes follows a change of the cell's hosts, and returns its work.
+func (c *Cell) planHomes() (work int) {
+	if !c.areHomesStale {
+		return 0
+	}
+	c.areHomesStale = false
+	for _, f := range c.planner.deployed {
+		if f.homeCell == c.name {
+			f.setHomeHosts(c.findHomeHosts(f, f.version))
+			work += len(c.hosts)
+		}
+	}
+	return work
+}
+
+// findHomeHosts returns the hosts on which f has its highest priorities, the best first.
+func (c *Cell) findHomeHosts(f *function, descriptor *wire.Version) (hosts [homeCopyCount]*Host) {
+	for _, h := range c.hosts {
+		if !h.canHold(descriptor) {
+			continue
+		}
+		for index := 0; index < len(hosts) && h != nil; index++ {
+			if hosts[index] == nil || hashToFraction(f.hash, h.hash) < hashToFraction(f.hash, hosts[index].hash) {
+				hosts[index], h = h, hosts[index]
+			}
+		}
+	}
+	return hosts
+}
+
+func (f *function) setHomeHosts(hosts [homeCopyCount]*Host) {
+	if hosts != f.homeHosts {
+		for _, h := range slices.Concat(hosts[:], f.homeHosts[:]) {
+			h.markStale()
+		}
+		f.homeHosts = hosts
+	}
+}
+
+// hasHomeCopies is false for a version with NoPreseed that has not run.
+func (f *function) hasHomeCopies() bool {
+	return !f.version.GetConfig().GetNoPreseed() || f.history.GetRunVersionKey() == KeyOf(f.version.Manifest)
+}
+
+// getStoragePriority returns zero if h is not to store f's current version.
+func (h *Host) getStoragePriority(f *function) float32 {
+	if f.version == nil || !h.canHold(f.version) {
+		return 0
+	}
+	if index := slices.Index(f.homeHosts[:], h); index >= 0 && f.hasHomeCopies() {
+		return float32(homeCopyCount - index)
+	}
+	if f.version.Config.GetNoPreseed() || h.cell.planner.options.DisableDeliveryAhead {
+		return 0
+	}
+	// The logarithm keeps the order, and the value is below 64.
+	return float32(math.Log2(float64(1+uint64(f.history.GetPeakDemand()))/hashToFraction(f.hash, h.hash)) / 128)
+}
+
+// updateStoredFunction follows a change of f, whose version was previous.
+func (h *Host) updateStoredFunction(f *function, previous *wire.Version) {
+	if h.planned == nil {
+		return
+	}
+	if _, isStored := h.stored[f]; isStored || h.getStoragePriority(f) > h.minPriority {
+		h.markStale()
+	}
+	if previous != nil {
+		h.sendPlanEntry(f, f.version)
+		h.sendPlanEntry(f, previous)
+	}
+}
+
+// markStale has the host's storage planned again. h may be nil.
+func (h *Host) markStale() {
+	if h != nil && !h.isStale {
+		h.isStale, h.cell.planner.staleHosts = true, append(h.cell.planner.staleHosts, h)
+	}
+}
+
+// planStorage returns its work. Home copies may exceed the disk by their nominal sizes, because versions share chunks.
+func (h *Host) planStorage() (work int) {
+	if h.isStale = false; !h.cell.isActive || h.isRemoved || h.load == nil {
+		return 1
+	}
+	work = h.cell.planHomes()
+	type candidate struct {
+		function *function
+		priority float32
+	}
+	var candidates []candidate
+	for _, f := range h.cell.planner.deployed {
+		if priority := h.getStoragePriority(f); priority > 0 {
+			candidates = append(candidates, candidate{f, priority})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
+	previous, usedBytes := h.stored, uint64(0)
+	h.stored, h.minPriority = make(map[*function]float32, len(previous)), 0
+	for _, next := range candidates {
+		size := next.function.version.StoredBytes
+		if next.priority >= 1 || usedBytes+size <= h.load.PlanBytes && len(h.stored) < maxStoredCount {
+			h.stored[next.function], usedBytes = next.priority, usedBytes+size
+		} else if size <= h.load.PlanBytes {
+			h.minPriority = next.priority
+			break
+		}
+	}
+	if h.planned == nil {
+		h.planned = make(map[VersionKey]*wire.PlanEntry)
+		h.commander.UpdatePlan(nil)
+		for _, set := range h.sets {
+			h.sendPlanEntries(set.function)
+		}
+	}
+	for _, next := range candidates {
+		if previous[next.function] > 0 || h.stored[next.function] > 0 {
+			h.sendPlanEntries(next.function)
+		}
+		delete(previous, next.function)
+	}
+	for f := range previous {
+		h.sendPlanEntries(f)
+	}
+	return work + len(h.cell.planner.deployed) + 1
+}
+
+func (h *Host) sendPlanEntries(f *function) {
+	h.sendPlanEntry(f, f.version)
+	h.sendPlanEntry(f, f.next)
+}
+
+// sendPlanEntry tells the host how much of a version of f it is to hold, if that has changed. descriptor may be nil.
+func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
+	if descriptor == nil || h.planned == nil {
+		return
+	}
+	key, r := KeyOf(descriptor.Manifest), h.cell.sets[f].findReplica(h)
+	isCurrent := f.version != nil && key == KeyOf(f.version.Manifest)
+	level, priority := wire.PlanLevel_PLAN_LEVEL_NONE, float32(0)
+	switch {
+	case r != nil && (isCurrent && !r.isPaused || !isCurrent && f.next != nil && key == KeyOf(f.next.Manifest)):
+		level, priority = wire.PlanLevel_PLAN_LEVEL_RESIDENT, residentPriority
+	case isCurrent && h.stored[f] > 0:
+		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
+	}
+	if sent := h.planned[key]; sent.GetLevel() != level || sent.GetPriority() != priority {
+		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority}
+		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
+			delete(h.planned, key)
+		}
+		h.commander.UpdatePlan(entry)
+	}
+}
