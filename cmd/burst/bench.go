@@ -94,6 +94,8 @@ func (r *benchRun) addFlags(flags *pflag.FlagSet) {
 		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions have 1 MiB of state")
 	case report.ProfileSilent:
 		flags.DurationVar(&s.Silence, "silence", s.Silence, "time from the deploy to the load, unless --start-at is set")
+		flags.IntVar(&s.VersionCount, "versions", s.VersionCount, "live versions; those beyond --functions get no traffic, and compete for the disks")
+		flags.IntVar(&s.LargeTailCount, "large-versions", s.LargeTailCount, "of those, the ones with --state-mb of state; the others have 1 MiB")
 	case report.ProfileRateOverload:
 		flags.IntVar(&s.Capacity, "capacity", s.Capacity, "invocations per second that the cluster completes in the sustained profile with --reuse")
 		flags.IntVar(&s.RetryCount, "retries", s.RetryCount, "further tries of a refused invocation, each sent at once")
