@@ -82,6 +82,7 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	if cluster := &r.target.options; cluster.Slots == 0 {
 		cluster.Slots = (options.ClientCount+options.MaxRate/5)/max(cluster.Hosts, 1) + 1
 	}
+	r.target.options.GrowFromOneStore = verify.NeedsGrownCluster(options.FaultKinds)
 	if options.ClientConfig, err = r.target.open(ctx); err != nil {
 		return err
 	}

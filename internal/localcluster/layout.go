@@ -47,6 +47,8 @@ type Options struct {
 	// CombineRoles makes each store a scheduler and a gateway too, in one process named core-N.
 	// Gateways and Schedulers are then ignored.
 	CombineRoles bool
+	// GrowFromOneStore makes the first store bootstrap the cluster alone, before the others join.
+	GrowFromOneStore bool
 
 	// Slots and CacheBytes apply to each host, and LinkMbit to every node.
 	Slots      int

@@ -31,7 +31,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return nil, err
 	}
-	isNew, err := c.startNodes(options)
+	isNew, err := c.startNodes(ctx, options)
 	if err == nil {
 		if err = c.waitServing(ctx); err != nil {
 			err = errors.Join(err, c.Down())
@@ -59,7 +59,7 @@ func FindBinary(name string) (string, error) {
 }
 
 // startNodes leaves no node running if it fails. isNew reports that it has planned a new cluster.
-func (c *Cluster) startNodes(options Options) (isNew bool, err error) {
+func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, err error) {
 	unlock, err := c.lock()
 	if err != nil {
 		return false, err
@@ -79,7 +79,7 @@ func (c *Cluster) startNodes(options Options) (isNew bool, err error) {
 		return false, fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
 	}
 	c.initial = description
-	if err = c.startProcesses(options.Binary); err == nil {
+	if err = c.startProcesses(ctx, options.Binary, isNew && options.GrowFromOneStore); err == nil {
 		err = c.writeDescription(c.initial)
 	}
 	if err != nil {
@@ -98,7 +98,7 @@ func (c *Cluster) checkNoData(nodes []Node) error {
 	return nil
 }
 
-func (c *Cluster) startProcesses(binary string) error {
+func (c *Cluster) startProcesses(ctx context.Context, binary string, growsFromOneStore bool) error {
 	authority, err := pki.OpenAuthority(filepath.Join(c.directory, "authority"))
 	if err != nil {
 		return err
@@ -108,6 +108,11 @@ func (c *Cluster) startProcesses(binary string) error {
 		node.Command[0] = binary
 		if err := authority.Issue(c.certificateDirectory(node.Name), node.Name, pki.DefaultValidity); err != nil {
 			return err
+		}
+		if index == 0 && growsFromOneStore {
+			if err := c.bootstrapFirstStore(ctx); err != nil {
+				return err
+			}
 		}
 		if err := c.startProcess(node); err != nil {
 			return err

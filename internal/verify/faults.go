@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ func ListFaultKinds() []string {
 			kinds = append(kinds, role+":"+action)
 		}
 	}
-	appendKinds(history.RoleAll, history.ActionKill)
+	appendKinds(history.RoleAll, history.ActionKill, actionRollbackUngrown)
 	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
 		appendKinds(role, history.ActionKill, history.ActionPause, history.ActionIsolate)
 		if role == api.RoleStore || role == api.RoleHost {
@@ -48,7 +47,7 @@ func ListFaultKinds() []string {
 		}
 	}
 	appendKinds(api.RoleHost, history.ActionStop)
-	appendKinds(api.RoleStore, history.ActionStop, history.ActionCleanRollback)
+	appendKinds(api.RoleStore, history.ActionStop, history.ActionCleanRollback, actionRollbackUngrown, actionDropResults, actionDropResultsAndWipe)
 	appendKinds(api.RoleStore, listFileActions()...)
 	appendKinds(history.RoleAdmin, listChangeActions()...)
 	return kinds
@@ -91,6 +90,9 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node localcluster.Node) bool { return !node.HasRole(fault.Role) })
 			if len(candidates) > 0 {
 				node := candidates[random.IntN(len(candidates))]
+				if fault.Action == actionRollbackUngrown {
+					node = candidates[0]
+				}
 				fault.Node, fault.NodeRoles = node.Name, node.Roles
 			}
 			plan = append(plan, fault)
@@ -132,8 +134,13 @@ type step func(ctx context.Context, node string) error
 
 // injectFault applies a fault and undoes it.
 func (s *runState) injectFault(ctx context.Context, fault *plannedFault) error {
-	if fault.Role == history.RoleAdmin {
+	switch {
+	case fault.Role == history.RoleAdmin:
 		return s.injectChangeFault(ctx, fault)
+	case fault.Action == actionRollbackUngrown:
+		return s.injectUngrownRollback(ctx, fault)
+	case fault.Action == actionDropResults || fault.Action == actionDropResultsAndWipe:
+		return s.injectResultLoss(ctx, fault)
 	}
 	var nodes []string
 	for _, node := range s.options.Cluster.ListNodes() {
@@ -199,12 +206,8 @@ func (s *runState) getSavedDiskPath(node string) string {
 	return s.options.Cluster.DataDirectory(node) + ".saved"
 }
 
-// saveDisk uses cp because it keeps holes, modes and links.
 func (s *runState) saveDisk(ctx context.Context, node string) error {
-	if output, err := exec.CommandContext(ctx, "cp", "-aT", s.options.Cluster.DataDirectory(node), s.getSavedDiskPath(node)).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy the data directory of %s: %w: %s", node, err, output)
-	}
-	return nil
+	return localcluster.CopyDirectory(ctx, s.options.Cluster.DataDirectory(node), s.getSavedDiskPath(node))
 }
 
 func (s *runState) restoreDisk(_ context.Context, node string) error {

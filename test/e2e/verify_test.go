@@ -15,6 +15,7 @@ func TestPromisesHoldWithCombinedRoles(t *testing.T) {
 	for name, kinds := range map[string][]string{
 		"nodes":   {"store:kill", "store:pause", "store:isolate", "store:wipe", "store:stop", "store:clean-rollback"},
 		"files":   {"store:flip-manifest-tail", "store:truncate-log", "store:delete-chunks", "store:flip-index"},
+		"disks":   {"store:rollback-ungrown", "all:rollback-ungrown", "store:drop-results-and-wipe"},
 		"changes": {"admin:stall-deploy", "admin:repeat-deploy", "admin:delay-rollback", "admin:repeat-delete", "admin:abandon-drain", "admin:delay-prewarm"},
 	} {
 		t.Run(name, func(t *testing.T) {
