@@ -37,7 +37,6 @@ import (
 	"github.com/burst-runtime/burst/internal/host/versions"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -100,7 +99,6 @@ type Host struct {
 	logs       *logexport.Exporter
 	lease      *membership.Lease
 	sessions   *schedulerclient.Client
-	stores     *relay.Client
 	// processors is nil unless the host owns the process.
 	processors *parallelism.Controller
 	memory     memoryMonitor
@@ -147,13 +145,13 @@ func New(config Config) (*Host, error) {
 		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
 		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
 	})
-	h.stores = relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
-		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart, Complete: h.stores.Complete,
+		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
 		SelfTest: h.selfTest,
 		Clock:    config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
+	config.Endpoint.RegisterStream(wire.RunsService, transport.RunStreamOptions, h.runs.ServeStream)
 	config.Endpoint.RegisterService(&wire.Host_ServiceDesc, service{Host: h})
 	return h, nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -12,7 +13,6 @@ const (
 	minOutdatedPollInterval = 250 * time.Millisecond
 	// outdatedPollSpacing is the mean time between two polls of a large fleet.
 	outdatedPollSpacing = 2 * time.Millisecond
-	outdatedPollTimeout = 5 * time.Second
 )
 
 // retireOutdatedVersions ends the sandboxes of replaced and deleted versions, until ctx ends. It polls,
@@ -26,9 +26,8 @@ func (h *Host) retireOutdatedVersions(ctx context.Context) {
 		if len(functions) == 0 {
 			continue
 		}
-		pollCtx, cancel := context.WithTimeout(ctx, outdatedPollTimeout)
-		response, err := h.stores.ListOutdated(pollCtx, &wire.OutdatedRequest{HostEpoch: h.lease.State().Epoch, Functions: functions})
-		cancel()
+		paths := relay.Config{Endpoint: h.config.Endpoint, Router: h.config.Router, Members: h.config.Members}
+		response, err := relay.ListOutdated(ctx, paths, &wire.OutdatedRequest{HostEpoch: h.lease.State().Epoch, Functions: functions})
 		if err != nil {
 			h.config.Logger.Debug("cannot list outdated versions", "error", err)
 		}

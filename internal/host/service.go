@@ -22,13 +22,6 @@ type service struct {
 	*Host
 }
 
-func (s service) Release(ctx context.Context, request *wire.ReleaseRequest) (*wire.ReleaseResponse, error) {
-	if request.Run == nil {
-		return nil, status.Error(codes.InvalidArgument, "release names no run")
-	}
-	return s.runs.Release(ctx, request), nil
-}
-
 func (s service) Build(stream wire.Host_BuildServer) error {
 	first, err := stream.Recv()
 	if err != nil {

@@ -55,7 +55,7 @@ func (n *node) addStore() error {
 	}
 	var replicationNode *replication.Node
 	dispatchService, err := dispatch.New(dispatch.Config{
-		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: placer.Async{Placer: slotPlacer}, Clock: n.clock,
 		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
 		DataDirectory: n.config.DataDirectory, ResultQuotaBytes: n.config.ResultQuotaBytes, FunctionMetrics: n.functionMetrics,
 		CountTableBytes: func() int64 { return replicationNode.CountTableBytes() },

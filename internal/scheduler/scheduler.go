@@ -44,7 +44,6 @@ type Config struct {
 type Scheduler struct {
 	wire.UnimplementedSchedulerServer
 	config     Config
-	runRelay   *relay.Server
 	tickNeeded chan struct{}
 	planning   *planning
 
@@ -78,16 +77,15 @@ func New(config Config) (*Scheduler, error) {
 	s.planning = newPlanning(s)
 	wire.RegisterSchedulerServer(config.Endpoint, s)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
-	s.runRelay = relay.NewServer(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}, config.Metrics)
+	relay.Register(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	return s, nil
 }
 
 // Run drives timeouts and summaries, and follows the member view, until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) error {
-	var relaying sync.WaitGroup
-	defer relaying.Wait()
-	relaying.Go(func() { s.runRelay.Run(ctx) })
-	relaying.Go(func() { s.planning.run(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.planning.run(ctx) })
 	cleanup := time.NewTicker(cleanupInterval)
 	defer cleanup.Stop()
 	viewChanged := s.config.Members.Changed()

@@ -24,11 +24,17 @@ func FormatDetour(relayAddress, targetAddress string) string {
 	return relayAddress + detourSeparator + targetAddress
 }
 
-// ServeDetours relays connections to the addresses that isAllowed accepts. It must precede Serve.
+// ServeDetours relays connections to the addresses that isAllowed accepts. It must precede Serve. Each
+// role of a node may call it.
 func (e *Endpoint) ServeDetours(isAllowed func(targetAddress string) bool) {
+	if other := e.isDetourAllowed; other != nil {
+		e.isDetourAllowed = func(targetAddress string) bool { return other(targetAddress) || isAllowed(targetAddress) }
+		return
+	}
+	e.isDetourAllowed = isAllowed
 	e.RegisterFrames(detourService, func(client *FrameConn) {
 		var targetAddress wrapperspb.StringValue
-		if _, err := client.Receive(&targetAddress); err != nil || !isAllowed(targetAddress.Value) {
+		if _, err := client.Receive(&targetAddress); err != nil || !e.isDetourAllowed(targetAddress.Value) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(e.lifetime, unacknowledgedTimeout)

@@ -86,8 +86,9 @@ type Endpoint struct {
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
 
-	frameTLSConfig *tls.Config
-	frameServices  map[string]func(*FrameConn)
+	frameTLSConfig  *tls.Config
+	frameServices   map[string]func(*FrameConn)
+	isDetourAllowed func(targetAddress string) bool
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

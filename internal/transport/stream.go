@@ -4,18 +4,24 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/retry"
 )
 
 const (
 	defaultMaxPendingBytes = 4 << 20
 	maxSpareBytes          = 64 << 10
 )
+
+// RunStreamOptions is for both ends of the streams between a store and a host. Admission and the host's slots bound
+// what they carry, so the limit is a backstop. A deferred message is an answer or an acknowledgement that delays no caller.
+var RunStreamOptions = StreamOptions{MaxPendingBytes: 256 << 20, MaxDeferral: 50 * time.Millisecond}
 
 // StreamOptions configures the sending side of a Stream.
 type StreamOptions struct {
@@ -50,6 +56,9 @@ type Stream struct {
 
 	mu      sync.Mutex // guards the fields below
 	pending []byte     // starts with room for a frame's header
+	// fullFrames precede pending, and hold fullBytes.
+	fullFrames [][]byte
+	fullBytes  int
 	// pendingSince is when Send added to an empty frame, and writingSince is the same for the frame being written.
 	pendingSince, writingSince time.Time
 	roundTrip                  RoundTrip
@@ -63,13 +72,23 @@ func (e *Endpoint) RegisterStream(service string, options StreamOptions, serve f
 
 // KeepStream calls serve with a stream to address, and with a new one each time that serve returns, until ctx ends.
 func (e *Endpoint) KeepStream(ctx context.Context, address, service string, options StreamOptions, serve func(*Stream)) {
-	backoff := connectParameters.Backoff
-	for delay := backoff.BaseDelay; ctx.Err() == nil; delay = min(2*delay, backoff.MaxDelay) {
-		if conn, err := e.DialFrames(ctx, address, service); err == nil {
-			e.RunStream(ctx, conn, options, serve)
-			delay = backoff.BaseDelay
+	for ctx.Err() == nil {
+		conn, err := e.DialFramesUntilConnected(ctx, address, service)
+		if err != nil {
+			return
 		}
-		clock.Sleep(ctx, delay)
+		e.RunStream(ctx, conn, options, serve)
+		clock.Sleep(ctx, connectParameters.Backoff.BaseDelay)
+	}
+}
+
+// DialFramesUntilConnected repeats DialFrames with a backoff. It fails only when ctx ends.
+func (e *Endpoint) DialFramesUntilConnected(ctx context.Context, address, service string) (*FrameConn, error) {
+	for delays := retry.NewBackoff(connectParameters.Backoff.BaseDelay, connectParameters.Backoff.MaxDelay); ; {
+		conn, err := e.DialFrames(ctx, address, service)
+		if err == nil || !delays.Sleep(ctx) {
+			return conn, err
+		}
 	}
 }
 
@@ -129,9 +148,13 @@ func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
 	byteCount := proto.Size(message)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	pendingBytes := len(s.pending) - frameHeaderSize
+	frameBytes := len(s.pending) - frameHeaderSize
+	pendingBytes := s.fullBytes + frameBytes
 	if pendingBytes > 0 && pendingBytes+byteCount > s.options.MaxPendingBytes {
 		return false
+	}
+	if frameBytes > 0 && frameBytes+byteCount > maxFrameSize {
+		s.fullFrames, s.fullBytes, s.pending = append(s.fullFrames, s.pending), pendingBytes, make([]byte, frameHeaderSize)
 	}
 	pending, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(s.pending, message)
 	if err != nil {
@@ -200,6 +223,12 @@ func (s *Stream) takeFrame(spare []byte) (frame []byte) {
 		s.mu.Unlock()
 		collect()
 		s.mu.Lock()
+	}
+	if len(s.fullFrames) > 0 {
+		frame, s.fullFrames = s.fullFrames[0], slices.Clone(s.fullFrames[1:])
+		s.fullBytes, s.writingSince = s.fullBytes-len(frame)+frameHeaderSize, s.pendingSince
+		s.Flush()
+		return frame
 	}
 	s.deferral.Stop()
 	if frame, s.pending = s.pending, spare; len(frame) > frameHeaderSize {

@@ -79,7 +79,8 @@ func (s *runState) injectResultLoss(ctx context.Context, fault *plannedFault) er
 		return nil
 	}
 	s.faultCaller.invokeBatch(ctx, savedResultCount, 0)
-	s.faultCaller.invokeBatch(ctx, compactingEventCount, largeEventBytes)
+	// Every shard compacts its log, so an empty replica gets a copy of another and not the commands.
+	s.faultCaller.invokeBatch(ctx, 2*flushingEventCount, largeEventBytes)
 	nodes, intactNodes := []string{fault.Node}, []string(nil)
 	if fault.Action == actionDropResultsAndWipe {
 		nodes, intactNodes = append(nodes, others[0]), others[1:2]

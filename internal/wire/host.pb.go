@@ -21,64 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ReleaseStatus int32
-
-const (
-	ReleaseStatus_RELEASE_STATUS_UNSPECIFIED ReleaseStatus = 0
-	// The run is the host's, which will call Ledger.Complete or has done so.
-	ReleaseStatus_RELEASE_STATUS_RUNNING ReleaseStatus = 1
-	// The host never ran this assignment and never will, so the invocation may move at once.
-	ReleaseStatus_RELEASE_STATUS_REJECTED ReleaseStatus = 2
-	// The host is in another epoch. The sender waits for the catalog to end the named one.
-	ReleaseStatus_RELEASE_STATUS_WRONG_EPOCH ReleaseStatus = 3
-	ReleaseStatus_RELEASE_STATUS_STALE_TERM  ReleaseStatus = 4
-)
-
-// Enum value maps for ReleaseStatus.
-var (
-	ReleaseStatus_name = map[int32]string{
-		0: "RELEASE_STATUS_UNSPECIFIED",
-		1: "RELEASE_STATUS_RUNNING",
-		2: "RELEASE_STATUS_REJECTED",
-		3: "RELEASE_STATUS_WRONG_EPOCH",
-		4: "RELEASE_STATUS_STALE_TERM",
-	}
-	ReleaseStatus_value = map[string]int32{
-		"RELEASE_STATUS_UNSPECIFIED": 0,
-		"RELEASE_STATUS_RUNNING":     1,
-		"RELEASE_STATUS_REJECTED":    2,
-		"RELEASE_STATUS_WRONG_EPOCH": 3,
-		"RELEASE_STATUS_STALE_TERM":  4,
-	}
-)
-
-func (x ReleaseStatus) Enum() *ReleaseStatus {
-	p := new(ReleaseStatus)
-	*p = x
-	return p
-}
-
-func (x ReleaseStatus) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReleaseStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_host_proto_enumTypes[0].Descriptor()
-}
-
-func (ReleaseStatus) Type() protoreflect.EnumType {
-	return &file_host_proto_enumTypes[0]
-}
-
-func (x ReleaseStatus) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReleaseStatus.Descriptor instead.
-func (ReleaseStatus) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{0}
-}
-
 type FaultSampleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
@@ -176,196 +118,6 @@ func (x *FaultSample) GetPageIndexes() []uint32 {
 	return nil
 }
 
-type ReleaseRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Run   *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// Raft term of the sender. The host rejects a term below the highest seen for the shard.
-	Term      uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	HostEpoch uint64 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	// Without a matching reservation the host takes a free slot, if it has one.
-	ReservationId uint64   `protobuf:"fixed64,4,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	Version       *Version `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	Event         []byte   `protobuf:"bytes,6,opt,name=event,proto3" json:"event,omitempty"`
-	Attempt       uint32   `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	ClientContext string   `protobuf:"bytes,8,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
-	// The value of Lambda-Runtime-Trace-Id.
-	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
-	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
-	CallDepth     uint32 `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RetryCount    uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	ArrivalUnixNs int64  `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseRequest) Reset() {
-	*x = ReleaseRequest{}
-	mi := &file_host_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseRequest) ProtoMessage() {}
-
-func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ReleaseRequest) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *ReleaseRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetHostEpoch() uint64 {
-	if x != nil {
-		return x.HostEpoch
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetReservationId() uint64 {
-	if x != nil {
-		return x.ReservationId
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetVersion() *Version {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
-func (x *ReleaseRequest) GetEvent() []byte {
-	if x != nil {
-		return x.Event
-	}
-	return nil
-}
-
-func (x *ReleaseRequest) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetClientContext() string {
-	if x != nil {
-		return x.ClientContext
-	}
-	return ""
-}
-
-func (x *ReleaseRequest) GetTraceId() string {
-	if x != nil {
-		return x.TraceId
-	}
-	return ""
-}
-
-func (x *ReleaseRequest) GetCallDepth() uint32 {
-	if x != nil {
-		return x.CallDepth
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetRetryCount() uint32 {
-	if x != nil {
-		return x.RetryCount
-	}
-	return 0
-}
-
-func (x *ReleaseRequest) GetArrivalUnixNs() int64 {
-	if x != nil {
-		return x.ArrivalUnixNs
-	}
-	return 0
-}
-
-type ReleaseResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
-	// Cluster time at which the handler received the event, or zero if it has not yet. The leader
-	// keeps it, so that the start latency of a rerun refers to the first delivery.
-	StartedUnixNs int64 `protobuf:"varint,2,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseResponse) Reset() {
-	*x = ReleaseResponse{}
-	mi := &file_host_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseResponse) ProtoMessage() {}
-
-func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
-func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReleaseResponse) GetStatus() ReleaseStatus {
-	if x != nil {
-		return x.Status
-	}
-	return ReleaseStatus_RELEASE_STATUS_UNSPECIFIED
-}
-
-func (x *ReleaseResponse) GetStartedUnixNs() int64 {
-	if x != nil {
-		return x.StartedUnixNs
-	}
-	return 0
-}
-
 type BuildSpec struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Function     string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
@@ -382,7 +134,7 @@ type BuildSpec struct {
 
 func (x *BuildSpec) Reset() {
 	*x = BuildSpec{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +146,7 @@ func (x *BuildSpec) String() string {
 func (*BuildSpec) ProtoMessage() {}
 
 func (x *BuildSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +159,7 @@ func (x *BuildSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSpec.ProtoReflect.Descriptor instead.
 func (*BuildSpec) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildSpec) GetFunction() string {
@@ -465,7 +217,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +229,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +242,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildRequest) GetPart() isBuildRequest_Part {
@@ -547,7 +299,7 @@ type BuildResponse struct {
 
 func (x *BuildResponse) Reset() {
 	*x = BuildResponse{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +311,7 @@ func (x *BuildResponse) String() string {
 func (*BuildResponse) ProtoMessage() {}
 
 func (x *BuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +324,7 @@ func (x *BuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResponse.ProtoReflect.Descriptor instead.
 func (*BuildResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildResponse) GetVersion() *Version {
@@ -612,7 +364,7 @@ type BuildReport struct {
 
 func (x *BuildReport) Reset() {
 	*x = BuildReport{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +376,7 @@ func (x *BuildReport) String() string {
 func (*BuildReport) ProtoMessage() {}
 
 func (x *BuildReport) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +389,7 @@ func (x *BuildReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReport.ProtoReflect.Descriptor instead.
 func (*BuildReport) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildReport) GetOutput() []byte {
@@ -682,7 +434,7 @@ type WarmupFailure struct {
 
 func (x *WarmupFailure) Reset() {
 	*x = WarmupFailure{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +446,7 @@ func (x *WarmupFailure) String() string {
 func (*WarmupFailure) ProtoMessage() {}
 
 func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +459,7 @@ func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
 func (*WarmupFailure) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WarmupFailure) GetEventNumber() uint32 {
@@ -748,26 +500,7 @@ const file_host_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12!\n" +
-	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\x94\x03\n" +
-	"\x0eReleaseRequest\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
-	"\n" +
-	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12+\n" +
-	"\aversion\x18\x05 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
-	"\x05event\x18\x06 \x01(\fR\x05event\x12\x18\n" +
-	"\aattempt\x18\a \x01(\rR\aattempt\x12%\n" +
-	"\x0eclient_context\x18\b \x01(\tR\rclientContext\x12\x19\n" +
-	"\btrace_id\x18\f \x01(\tR\atraceId\x12\x1d\n" +
-	"\n" +
-	"call_depth\x18\x14 \x01(\rR\tcallDepth\x12\x1f\n" +
-	"\vretry_count\x18\x15 \x01(\rR\n" +
-	"retryCount\x12&\n" +
-	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\"j\n" +
-	"\x0fReleaseResponse\x12/\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\"\xbb\x02\n" +
+	"\fpage_indexes\x18\x02 \x03(\rR\vpageIndexes\"\xbb\x02\n" +
 	"\tBuildSpec\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x06config\x12.\n" +
@@ -796,15 +529,8 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"error_type\x18\x02 \x01(\tR\terrorType\x12!\n" +
 	"\ferror_object\x18\x03 \x01(\fR\verrorObject\x12\x16\n" +
-	"\x06output\x18\x04 \x01(\fR\x06output*\xa7\x01\n" +
-	"\rReleaseStatus\x12\x1e\n" +
-	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
-	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +
-	"\x17RELEASE_STATUS_REJECTED\x10\x02\x12\x1e\n" +
-	"\x1aRELEASE_STATUS_WRONG_EPOCH\x10\x03\x12\x1d\n" +
-	"\x19RELEASE_STATUS_STALE_TERM\x10\x042\xc9\x01\n" +
-	"\x04Host\x12>\n" +
-	"\aRelease\x12\x18.burst.v1.ReleaseRequest\x1a\x19.burst.v1.ReleaseResponse\x12:\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output2\x89\x01\n" +
+	"\x04Host\x12:\n" +
 	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01\x12E\n" +
 	"\x0eGetFaultSample\x12\x1c.burst.v1.FaultSampleRequest\x1a\x15.burst.v1.FaultSampleB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
@@ -820,45 +546,35 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_host_proto_goTypes = []any{
-	(ReleaseStatus)(0),         // 0: burst.v1.ReleaseStatus
-	(*FaultSampleRequest)(nil), // 1: burst.v1.FaultSampleRequest
-	(*FaultSample)(nil),        // 2: burst.v1.FaultSample
-	(*ReleaseRequest)(nil),     // 3: burst.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),    // 4: burst.v1.ReleaseResponse
-	(*BuildSpec)(nil),          // 5: burst.v1.BuildSpec
-	(*BuildRequest)(nil),       // 6: burst.v1.BuildRequest
-	(*BuildResponse)(nil),      // 7: burst.v1.BuildResponse
-	(*BuildReport)(nil),        // 8: burst.v1.BuildReport
-	(*WarmupFailure)(nil),      // 9: burst.v1.WarmupFailure
-	nil,                        // 10: burst.v1.BuildSpec.EnvEntry
-	(*RunID)(nil),              // 11: burst.v1.RunID
-	(*Version)(nil),            // 12: burst.v1.Version
-	(*FunctionConfig)(nil),     // 13: burst.v1.FunctionConfig
+	(*FaultSampleRequest)(nil), // 0: burst.v1.FaultSampleRequest
+	(*FaultSample)(nil),        // 1: burst.v1.FaultSample
+	(*BuildSpec)(nil),          // 2: burst.v1.BuildSpec
+	(*BuildRequest)(nil),       // 3: burst.v1.BuildRequest
+	(*BuildResponse)(nil),      // 4: burst.v1.BuildResponse
+	(*BuildReport)(nil),        // 5: burst.v1.BuildReport
+	(*WarmupFailure)(nil),      // 6: burst.v1.WarmupFailure
+	nil,                        // 7: burst.v1.BuildSpec.EnvEntry
+	(*FunctionConfig)(nil),     // 8: burst.v1.FunctionConfig
+	(*Version)(nil),            // 9: burst.v1.Version
 }
 var file_host_proto_depIdxs = []int32{
-	11, // 0: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	12, // 1: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
-	0,  // 2: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	13, // 3: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	10, // 4: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
-	5,  // 5: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	12, // 6: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	8,  // 7: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	9,  // 8: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	3,  // 9: burst.v1.Host.Release:input_type -> burst.v1.ReleaseRequest
-	6,  // 10: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	1,  // 11: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
-	4,  // 12: burst.v1.Host.Release:output_type -> burst.v1.ReleaseResponse
-	7,  // 13: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	2,  // 14: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	7, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	2, // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
+	9, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	5, // 4: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	6, // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	3, // 6: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	0, // 7: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	4, // 8: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	1, // 9: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -867,7 +583,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_host_proto_msgTypes[5].OneofWrappers = []any{
+	file_host_proto_msgTypes[3].OneofWrappers = []any{
 		(*BuildRequest_Spec)(nil),
 		(*BuildRequest_Bundle)(nil),
 	}
@@ -876,14 +592,13 @@ func file_host_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   10,
+			NumEnums:      0,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_host_proto_goTypes,
 		DependencyIndexes: file_host_proto_depIdxs,
-		EnumInfos:         file_host_proto_enumTypes,
 		MessageInfos:      file_host_proto_msgTypes,
 	}.Build()
 	File_host_proto = out.File

@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Host_Release_FullMethodName        = "/burst.v1.Host/Release"
 	Host_Build_FullMethodName          = "/burst.v1.Host/Build"
 	Host_GetFaultSample_FullMethodName = "/burst.v1.Host/GetFaultSample"
 )
@@ -28,10 +27,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Host runs sandboxes and builds snapshots.
+// Host builds snapshots. Invocations reach it as RunCommands.
 type HostClient interface {
-	// Release hands a committed invocation to its host. A repeat has no effect and gets the same answer.
-	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 	// Build takes a spec, then the bundle in pieces. The chunks are durable when it returns.
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
@@ -46,16 +43,6 @@ type hostClient struct {
 
 func NewHostClient(cc grpc.ClientConnInterface) HostClient {
 	return &hostClient{cc}
-}
-
-func (c *hostClient) Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReleaseResponse)
-	err := c.cc.Invoke(ctx, Host_Release_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *hostClient) Build(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[BuildRequest, BuildResponse], error) {
@@ -85,10 +72,8 @@ func (c *hostClient) GetFaultSample(ctx context.Context, in *FaultSampleRequest,
 // All implementations must embed UnimplementedHostServer
 // for forward compatibility.
 //
-// Host runs sandboxes and builds snapshots.
+// Host builds snapshots. Invocations reach it as RunCommands.
 type HostServer interface {
-	// Release hands a committed invocation to its host. A repeat has no effect and gets the same answer.
-	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Build takes a spec, then the bundle in pieces. The chunks are durable when it returns.
 	// The host sends its header when it is ready for the bundle, and none if it declines the build.
 	// A fault of the function or its package is InvalidArgument.
@@ -105,9 +90,6 @@ type HostServer interface {
 // pointer dereference when methods are called.
 type UnimplementedHostServer struct{}
 
-func (UnimplementedHostServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
-}
 func (UnimplementedHostServer) Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error {
 	return status.Error(codes.Unimplemented, "method Build not implemented")
 }
@@ -133,24 +115,6 @@ func RegisterHostServer(s grpc.ServiceRegistrar, srv HostServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Host_ServiceDesc, srv)
-}
-
-func _Host_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReleaseRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(HostServer).Release(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Host_Release_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HostServer).Release(ctx, req.(*ReleaseRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Host_Build_Handler(srv interface{}, stream grpc.ServerStream) error {
@@ -185,10 +149,6 @@ var Host_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.Host",
 	HandlerType: (*HostServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Release",
-			Handler:    _Host_Release_Handler,
-		},
 		{
 			MethodName: "GetFaultSample",
 			Handler:    _Host_GetFaultSample_Handler,

@@ -1476,85 +1476,6 @@ func (x *InvocationState) GetBodyReference() *BodyReference {
 	return nil
 }
 
-type CompleteRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Run       *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	HostEpoch uint64                 `protobuf:"varint,2,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	// Set when the run ended with a result, which includes function errors.
-	Result *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	// Set instead when the platform failed. The sandbox is dead, and the invocation is run again.
-	PlatformError string `protobuf:"bytes,4,opt,name=platform_error,json=platformError,proto3" json:"platform_error,omitempty"`
-	// The handler never received the event, and the host has failed its self-test. That costs no attempt.
-	IsHostFault   bool `protobuf:"varint,5,opt,name=is_host_fault,json=isHostFault,proto3" json:"is_host_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompleteRequest) Reset() {
-	*x = CompleteRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompleteRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompleteRequest) ProtoMessage() {}
-
-func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
-func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *CompleteRequest) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *CompleteRequest) GetHostEpoch() uint64 {
-	if x != nil {
-		return x.HostEpoch
-	}
-	return 0
-}
-
-func (x *CompleteRequest) GetResult() *Result {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *CompleteRequest) GetPlatformError() string {
-	if x != nil {
-		return x.PlatformError
-	}
-	return ""
-}
-
-func (x *CompleteRequest) GetIsHostFault() bool {
-	if x != nil {
-		return x.IsHostFault
-	}
-	return false
-}
-
 type SetFunctionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1566,7 +1487,7 @@ type SetFunctionRequest struct {
 
 func (x *SetFunctionRequest) Reset() {
 	*x = SetFunctionRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1499,7 @@ func (x *SetFunctionRequest) String() string {
 func (*SetFunctionRequest) ProtoMessage() {}
 
 func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1512,7 @@ func (x *SetFunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFunctionRequest.ProtoReflect.Descriptor instead.
 func (*SetFunctionRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetFunctionRequest) GetShard() uint32 {
@@ -1624,7 +1545,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1557,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1570,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatusRequest) GetShard() uint32 {
@@ -1679,7 +1600,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1612,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1625,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetUnfinishedCount() uint64 {
@@ -1777,7 +1698,7 @@ type TokenHolding struct {
 
 func (x *TokenHolding) Reset() {
 	*x = TokenHolding{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1710,7 @@ func (x *TokenHolding) String() string {
 func (*TokenHolding) ProtoMessage() {}
 
 func (x *TokenHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1723,7 @@ func (x *TokenHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenHolding.ProtoReflect.Descriptor instead.
 func (*TokenHolding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TokenHolding) GetShard() uint32 {
@@ -1848,7 +1769,7 @@ type AcquireTokensRequest struct {
 
 func (x *AcquireTokensRequest) Reset() {
 	*x = AcquireTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1781,7 @@ func (x *AcquireTokensRequest) String() string {
 func (*AcquireTokensRequest) ProtoMessage() {}
 
 func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1794,7 @@ func (x *AcquireTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireTokensRequest.ProtoReflect.Descriptor instead.
 func (*AcquireTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcquireTokensRequest) GetOwnerShard() uint32 {
@@ -1921,7 +1842,7 @@ type TokenGrant struct {
 
 func (x *TokenGrant) Reset() {
 	*x = TokenGrant{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1854,7 @@ func (x *TokenGrant) String() string {
 func (*TokenGrant) ProtoMessage() {}
 
 func (x *TokenGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1867,7 @@ func (x *TokenGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenGrant.ProtoReflect.Descriptor instead.
 func (*TokenGrant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TokenGrant) GetCount() uint32 {
@@ -1966,7 +1887,7 @@ type RecallTokensRequest struct {
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +1899,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +1912,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -2020,7 +1941,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +1953,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +1966,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -2102,7 +2023,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2035,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2048,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -2262,7 +2183,7 @@ type FailedEvent struct {
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2195,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2208,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2329,7 +2250,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2262,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2275,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -2382,7 +2303,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2315,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2328,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2434,7 +2355,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2367,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2380,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2489,7 +2410,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2422,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2435,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2662,7 +2583,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2595,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2608,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2733,7 +2654,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2666,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2679,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2803,7 +2724,7 @@ type LedgerCommand_Move struct {
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2736,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2749,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2873,7 +2794,7 @@ type LedgerCommand_Complete struct {
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2806,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2819,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2941,7 +2862,7 @@ type LedgerCommand_Retry struct {
 
 func (x *LedgerCommand_Retry) Reset() {
 	*x = LedgerCommand_Retry{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +2874,7 @@ func (x *LedgerCommand_Retry) String() string {
 func (*LedgerCommand_Retry) ProtoMessage() {}
 
 func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +2887,7 @@ func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
 }
 
 func (x *LedgerCommand_Retry) GetRun() *RunID {
@@ -3001,7 +2922,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +2934,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +2947,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -3053,7 +2974,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +2986,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +2999,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -3106,7 +3027,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3039,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3052,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 6}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 6}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3267,14 +3188,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12>\n" +
-	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"\xc8\x01\n" +
-	"\x0fCompleteRequest\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
-	"\n" +
-	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12(\n" +
-	"\x06result\x18\x03 \x01(\v2\x10.burst.v1.ResultR\x06result\x12%\n" +
-	"\x0eplatform_error\x18\x04 \x01(\tR\rplatformError\x12\"\n" +
-	"\ris_host_fault\x18\x05 \x01(\bR\visHostFault\"q\n" +
+	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -3422,7 +3336,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xde\x06\n" +
+	"2\xa6\x06\n" +
 	"\x06Ledger\x12>\n" +
 	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
 	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12M\n" +
@@ -3431,8 +3345,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
 	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x128\n" +
-	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x126\n" +
-	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12<\n" +
+	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
 	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
@@ -3451,7 +3364,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -3473,35 +3386,34 @@ var file_ledger_proto_goTypes = []any{
 	(*ActivityReport)(nil),            // 17: burst.v1.ActivityReport
 	(*FunctionActivity)(nil),          // 18: burst.v1.FunctionActivity
 	(*InvocationState)(nil),           // 19: burst.v1.InvocationState
-	(*CompleteRequest)(nil),           // 20: burst.v1.CompleteRequest
-	(*SetFunctionRequest)(nil),        // 21: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 22: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 23: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 24: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 26: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 27: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 28: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 29: burst.v1.LedgerRecord
-	(*FailedEvent)(nil),               // 30: burst.v1.FailedEvent
-	(*LedgerResult)(nil),              // 31: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 32: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 33: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 34: burst.v1.LedgerCommand
-	nil,                               // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 36: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 37: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 38: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 39: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 40: burst.v1.LedgerCommand.Retry
-	(*LedgerCommand_SplitResult)(nil), // 41: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 42: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 43: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 44: burst.v1.FunctionURL
-	(*Result)(nil),                    // 45: burst.v1.Result
+	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 21: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 22: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 23: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 24: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 25: burst.v1.TokenGrant
+	(*RecallTokensRequest)(nil),       // 26: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 27: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 28: burst.v1.LedgerRecord
+	(*FailedEvent)(nil),               // 29: burst.v1.FailedEvent
+	(*LedgerResult)(nil),              // 30: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 31: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 32: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 33: burst.v1.LedgerCommand
+	nil,                               // 34: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 35: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 36: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 37: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 38: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_Retry)(nil),       // 39: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 40: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 41: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 42: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 43: burst.v1.FunctionURL
+	(*Result)(nil),                    // 44: burst.v1.Result
+	(*Version)(nil),                   // 45: burst.v1.Version
 	(*RunID)(nil),                     // 46: burst.v1.RunID
-	(*Version)(nil),                   // 47: burst.v1.Version
-	(*Empty)(nil),                     // 48: burst.v1.Empty
+	(*Empty)(nil),                     // 47: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -3510,71 +3422,67 @@ var file_ledger_proto_depIdxs = []int32{
 	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	44, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	43, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
 	16, // 7: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	16, // 8: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	18, // 9: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 10: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	45, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	44, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	10, // 12: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	46, // 13: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	45, // 14: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	47, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	35, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	47, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	28, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	19, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	36, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	24, // 22: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	37, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	38, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	39, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	42, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	43, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	41, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	40, // 30: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
-	29, // 31: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 32: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	46, // 33: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	28, // 34: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	46, // 35: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	45, // 36: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	46, // 37: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	25, // 38: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 39: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	6,  // 40: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	9,  // 41: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	14, // 42: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 43: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 44: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	7,  // 45: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	48, // 46: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	48, // 47: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 48: burst.v1.Ledger.Complete:input_type -> burst.v1.CompleteRequest
-	21, // 49: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 50: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 51: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	27, // 52: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	19, // 53: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	19, // 54: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	15, // 55: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 56: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	30, // 57: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	8,  // 58: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	13, // 59: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	17, // 60: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	48, // 61: burst.v1.Ledger.Complete:output_type -> burst.v1.Empty
-	48, // 62: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 63: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 64: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 65: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	53, // [53:66] is the sub-list for method output_type
-	40, // [40:53] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	45, // 13: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	34, // 14: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	23, // 15: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	45, // 16: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	27, // 17: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	19, // 18: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	35, // 19: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	23, // 20: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	36, // 21: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	37, // 22: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	38, // 23: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	20, // 24: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	41, // 25: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	42, // 26: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	40, // 27: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	39, // 28: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	28, // 29: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 30: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	46, // 31: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	27, // 32: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	46, // 33: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	44, // 34: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	46, // 35: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	24, // 36: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	23, // 37: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	6,  // 38: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
+	9,  // 39: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
+	14, // 40: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 41: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 42: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	7,  // 43: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	47, // 44: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	47, // 45: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 46: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	21, // 47: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	24, // 48: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	26, // 49: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	19, // 50: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
+	19, // 51: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
+	15, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	29, // 54: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	8,  // 55: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	13, // 56: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	17, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	47, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	22, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	25, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	23, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	50, // [50:62] is the sub-list for method output_type
+	38, // [38:50] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3583,7 +3491,7 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[32].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[31].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -3599,7 +3507,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

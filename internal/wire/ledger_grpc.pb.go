@@ -27,7 +27,6 @@ const (
 	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetStoreSpace_FullMethodName   = "/burst.v1.Ledger/GetStoreSpace"
 	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
-	Ledger_Complete_FullMethodName        = "/burst.v1.Ledger/Complete"
 	Ledger_SetFunction_FullMethodName     = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName  = "/burst.v1.Ledger/GetShardStatus"
 	Ledger_AcquireTokens_FullMethodName   = "/burst.v1.Ledger/AcquireTokens"
@@ -58,8 +57,6 @@ type LedgerClient interface {
 	GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
 	GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ActivityReport, error)
-	// Complete returns once the outcome is committed or the run is superseded.
-	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
 	// an equal generation only replaces the working sets.
 	SetFunction(ctx context.Context, in *SetFunctionRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -167,16 +164,6 @@ func (c *ledgerClient) GetActivity(ctx context.Context, in *Empty, opts ...grpc.
 	return out, nil
 }
 
-func (c *ledgerClient) Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Ledger_Complete_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *ledgerClient) SetFunction(ctx context.Context, in *SetFunctionRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -241,8 +228,6 @@ type LedgerServer interface {
 	GetStoreSpace(context.Context, *Empty) (*StoreSpace, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
 	GetActivity(context.Context, *Empty) (*ActivityReport, error)
-	// Complete returns once the outcome is committed or the run is superseded.
-	Complete(context.Context, *CompleteRequest) (*Empty, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
 	// an equal generation only replaces the working sets.
 	SetFunction(context.Context, *SetFunctionRequest) (*Empty, error)
@@ -284,9 +269,6 @@ func (UnimplementedLedgerServer) GetStoreSpace(context.Context, *Empty) (*StoreS
 }
 func (UnimplementedLedgerServer) GetActivity(context.Context, *Empty) (*ActivityReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
-}
-func (UnimplementedLedgerServer) Complete(context.Context, *CompleteRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Complete not implemented")
 }
 func (UnimplementedLedgerServer) SetFunction(context.Context, *SetFunctionRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFunction not implemented")
@@ -458,24 +440,6 @@ func _Ledger_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Ledger_Complete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CompleteRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LedgerServer).Complete(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Ledger_Complete_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).Complete(ctx, req.(*CompleteRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Ledger_SetFunction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetFunctionRequest)
 	if err := dec(in); err != nil {
@@ -582,10 +546,6 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetActivity",
 			Handler:    _Ledger_GetActivity_Handler,
-		},
-		{
-			MethodName: "Complete",
-			Handler:    _Ledger_Complete_Handler,
 		},
 		{
 			MethodName: "SetFunction",

@@ -24,30 +24,19 @@ var File_relay_proto protoreflect.FileDescriptor
 
 const file_relay_proto_rawDesc = "" +
 	"\n" +
-	"\vrelay.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\n" +
-	"host.proto\x1a\fledger.proto\x1a\x0eoutdated.proto2\xc9\x01\n" +
-	"\bRunRelay\x12>\n" +
-	"\aRelease\x12\x18.burst.v1.ReleaseRequest\x1a\x19.burst.v1.ReleaseResponse\x126\n" +
-	"\bComplete\x12\x19.burst.v1.CompleteRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
+	"\vrelay.proto\x12\bburst.v1\x1a\x0eoutdated.proto2Q\n" +
+	"\bRunRelay\x12E\n" +
 	"\fListOutdated\x12\x19.burst.v1.OutdatedRequest\x1a\x1a.burst.v1.OutdatedResponseB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var file_relay_proto_goTypes = []any{
-	(*ReleaseRequest)(nil),   // 0: burst.v1.ReleaseRequest
-	(*CompleteRequest)(nil),  // 1: burst.v1.CompleteRequest
-	(*OutdatedRequest)(nil),  // 2: burst.v1.OutdatedRequest
-	(*ReleaseResponse)(nil),  // 3: burst.v1.ReleaseResponse
-	(*Empty)(nil),            // 4: burst.v1.Empty
-	(*OutdatedResponse)(nil), // 5: burst.v1.OutdatedResponse
+	(*OutdatedRequest)(nil),  // 0: burst.v1.OutdatedRequest
+	(*OutdatedResponse)(nil), // 1: burst.v1.OutdatedResponse
 }
 var file_relay_proto_depIdxs = []int32{
-	0, // 0: burst.v1.RunRelay.Release:input_type -> burst.v1.ReleaseRequest
-	1, // 1: burst.v1.RunRelay.Complete:input_type -> burst.v1.CompleteRequest
-	2, // 2: burst.v1.RunRelay.ListOutdated:input_type -> burst.v1.OutdatedRequest
-	3, // 3: burst.v1.RunRelay.Release:output_type -> burst.v1.ReleaseResponse
-	4, // 4: burst.v1.RunRelay.Complete:output_type -> burst.v1.Empty
-	5, // 5: burst.v1.RunRelay.ListOutdated:output_type -> burst.v1.OutdatedResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	0, // 0: burst.v1.RunRelay.ListOutdated:input_type -> burst.v1.OutdatedRequest
+	1, // 1: burst.v1.RunRelay.ListOutdated:output_type -> burst.v1.OutdatedResponse
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -58,9 +47,6 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_common_proto_init()
-	file_host_proto_init()
-	file_ledger_proto_init()
 	file_outdated_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -19,8 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RunRelay_Release_FullMethodName      = "/burst.v1.RunRelay/Release"
-	RunRelay_Complete_FullMethodName     = "/burst.v1.RunRelay/Complete"
 	RunRelay_ListOutdated_FullMethodName = "/burst.v1.RunRelay/ListOutdated"
 )
 
@@ -28,13 +26,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// RunRelay is served by schedulers, for a shard leader and a host that cannot reach each other. It
-// returns the receiver's own answer, or an error.
+// RunRelay is served by schedulers, for a host that cannot reach the catalog's leader.
 type RunRelayClient interface {
-	// Release calls Host.Release on the host in the request's epoch.
-	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
-	// Complete calls Ledger.Complete on the leader of the run's shard.
-	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListOutdated calls VersionAge.ListOutdated on the leader of the catalog group.
 	ListOutdated(ctx context.Context, in *OutdatedRequest, opts ...grpc.CallOption) (*OutdatedResponse, error)
 }
@@ -45,26 +38,6 @@ type runRelayClient struct {
 
 func NewRunRelayClient(cc grpc.ClientConnInterface) RunRelayClient {
 	return &runRelayClient{cc}
-}
-
-func (c *runRelayClient) Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReleaseResponse)
-	err := c.cc.Invoke(ctx, RunRelay_Release_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *runRelayClient) Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, RunRelay_Complete_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *runRelayClient) ListOutdated(ctx context.Context, in *OutdatedRequest, opts ...grpc.CallOption) (*OutdatedResponse, error) {
@@ -81,13 +54,8 @@ func (c *runRelayClient) ListOutdated(ctx context.Context, in *OutdatedRequest, 
 // All implementations must embed UnimplementedRunRelayServer
 // for forward compatibility.
 //
-// RunRelay is served by schedulers, for a shard leader and a host that cannot reach each other. It
-// returns the receiver's own answer, or an error.
+// RunRelay is served by schedulers, for a host that cannot reach the catalog's leader.
 type RunRelayServer interface {
-	// Release calls Host.Release on the host in the request's epoch.
-	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
-	// Complete calls Ledger.Complete on the leader of the run's shard.
-	Complete(context.Context, *CompleteRequest) (*Empty, error)
 	// ListOutdated calls VersionAge.ListOutdated on the leader of the catalog group.
 	ListOutdated(context.Context, *OutdatedRequest) (*OutdatedResponse, error)
 	mustEmbedUnimplementedRunRelayServer()
@@ -100,12 +68,6 @@ type RunRelayServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRunRelayServer struct{}
 
-func (UnimplementedRunRelayServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
-}
-func (UnimplementedRunRelayServer) Complete(context.Context, *CompleteRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Complete not implemented")
-}
 func (UnimplementedRunRelayServer) ListOutdated(context.Context, *OutdatedRequest) (*OutdatedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOutdated not implemented")
 }
@@ -128,42 +90,6 @@ func RegisterRunRelayServer(s grpc.ServiceRegistrar, srv RunRelayServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&RunRelay_ServiceDesc, srv)
-}
-
-func _RunRelay_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReleaseRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RunRelayServer).Release(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: RunRelay_Release_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RunRelayServer).Release(ctx, req.(*ReleaseRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _RunRelay_Complete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CompleteRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RunRelayServer).Complete(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: RunRelay_Complete_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RunRelayServer).Complete(ctx, req.(*CompleteRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _RunRelay_ListOutdated_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -191,14 +117,6 @@ var RunRelay_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "burst.v1.RunRelay",
 	HandlerType: (*RunRelayServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Release",
-			Handler:    _RunRelay_Release_Handler,
-		},
-		{
-			MethodName: "Complete",
-			Handler:    _RunRelay_Complete_Handler,
-		},
 		{
 			MethodName: "ListOutdated",
 			Handler:    _RunRelay_ListOutdated_Handler,

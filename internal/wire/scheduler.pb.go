@@ -88,6 +88,8 @@ type PlaceRequest struct {
 	AvoidEpochs []uint64 `protobuf:"varint,4,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	// Set by the placer.
 	Cell string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The caller is a running invocation.
+	Nested bool `protobuf:"varint,7,opt,name=nested,proto3" json:"nested,omitempty"`
 	// Hosts that failed this invocation repeatedly. It waits for any other host of the cell, even a full one.
 	ExcludedAddresses []string `protobuf:"bytes,6,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -157,6 +159,13 @@ func (x *PlaceRequest) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *PlaceRequest) GetNested() bool {
+	if x != nil {
+		return x.Nested
+	}
+	return false
 }
 
 func (x *PlaceRequest) GetExcludedAddresses() []string {
@@ -1292,13 +1301,14 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xe4\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xfc\x01\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\x12-\n" +
+	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x16\n" +
+	"\x06nested\x18\a \x01(\bR\x06nested\x12-\n" +
 	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\"h\n" +
 	"\fCancellation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12%\n" +

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +18,6 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
 	restoreTimeout = time.Minute
-	// completeTimeout bounds one try, so that a leader that never answers is asked again.
-	completeTimeout    = 30 * time.Second
-	completeRetryDelay = 100 * time.Millisecond
 	// maxPageStall bounds the extension of a timeout, because the faults of other copies count too.
 	maxPageStall = time.Minute
 	// A handler can watch its deadline, which no stall moves. Its error after that deadline is the
@@ -31,22 +27,25 @@ const (
 
 // run is an assignment from its release until its outcome has committed.
 type run struct {
-	releasedAt time.Time
-	// delivered is closed when the handler has the event, or never will.
-	delivered      chan struct{}
-	closeDelivered func()
-	startedUnixNs  atomic.Int64
+	key           runKey
+	shard         uint32
+	releasedAt    time.Time
+	startedUnixNs atomic.Int64
+
+	// The fields below are guarded by Table.mutex. calls wait for isAnswered, which is set when the handler has
+	// the event or never will.
+	calls      []releaseCall
+	isAnswered bool
+	outcome    *wire.CompleteRequest
 }
 
-func newRun() *run {
-	r := &run{releasedAt: time.Now(), delivered: make(chan struct{})}
-	r.closeDelivered = sync.OnceFunc(func() { close(r.delivered) })
-	return r
+func (r *run) getAnswer() tombstone {
+	return tombstone{wire.ReleaseStatus_RELEASE_STATUS_RUNNING, r.startedUnixNs.Load()}
 }
 
 // execute runs the invocation, frees its slot and returns its outcome.
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) *wire.CompleteRequest {
-	defer r.closeDelivered()
+	defer t.answerCalls(r)
 	isReused := slot.IsUsed()
 	output := t.config.Logs.OpenStream(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, output.Append)
@@ -99,7 +98,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		StallTime:   func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
-			r.closeDelivered()
+			t.answerCalls(r)
 			t.config.SelfTest.RecordStart(request.Version)
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
@@ -129,22 +128,6 @@ func (t *Table[S]) waitForSandbox(ctx context.Context, slot *slots.Slot[S]) (S, 
 		membership.SleepWithJitter(ctx, leasePollInterval)
 	}
 	return sandbox, context.Cause(ctx)
-}
-
-// sendOutcome repeats Complete until it succeeds or the epoch ends.
-func (t *Table[S]) sendOutcome(ctx context.Context, outcome *wire.CompleteRequest) {
-	startedAt := time.Now()
-	for ctx.Err() == nil {
-		tryCtx, cancel := context.WithTimeout(ctx, completeTimeout)
-		err := t.config.Complete(tryCtx, outcome)
-		cancel()
-		if err == nil {
-			t.observeStage("complete", time.Since(startedAt))
-			return
-		}
-		t.config.Logger.Debug("outcome not committed", "invocation", outcome.Run.InvocationId, "error", err)
-		membership.SleepWithJitter(ctx, completeRetryDelay)
-	}
 }
 
 func (t *Table[S]) observeStage(stage string, duration time.Duration) {

@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// deliveryWaitTimeout is how long Release waits for the handler to receive the event.
-	deliveryWaitTimeout = time.Second
 	// A tombstone lasts one to two generations of running time, or maxTombstoneCount further runs.
 	tombstoneGeneration = 10 * time.Minute
 	maxTombstoneCount   = 200_000
@@ -61,8 +59,6 @@ type Config[S Sandbox] struct {
 	// CanRun reports whether the version is well formed and suits this host.
 	CanRun   func(*wire.Version) bool
 	SelfTest SelfTest
-	// Complete returns nil once the outcome is committed or superseded.
-	Complete func(context.Context, *wire.CompleteRequest) error
 	Clock    *clock.Clock
 	// Logs is nil if output is not exported.
 	Logs *logexport.Exporter
@@ -87,10 +83,13 @@ type Table[S Sandbox] struct {
 	// ctx ends with the epoch.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// terms holds the highest Raft term seen from each shard.
-	terms      map[uint32]uint64
-	active     map[runKey]*run
-	tombstones expiring.Map[runKey, tombstone]
+	// claims holds the highest Raft term seen from each shard.
+	claims map[uint32]claim
+	active map[runKey]*run
+	// unacknowledged holds the active runs that have ended, by the ID of their outcome.
+	unacknowledged map[uint64]*run
+	lastOutcomeID  uint64
+	tombstones     expiring.Map[runKey, tombstone]
 	// rotatedAt is when tombstones last rotated, on a clock that stops during suspension.
 	rotatedAt time.Time
 }
@@ -107,7 +106,7 @@ type tombstone struct {
 func New[S Sandbox](config Config[S]) *Table[S] {
 	t := &Table[S]{
 		config: config, ticker: time.NewTicker(idleTickInterval), suspension: suspensionClock{interval: idleTickInterval},
-		terms: map[uint32]uint64{}, active: map[runKey]*run{},
+		claims: map[uint32]claim{}, active: map[runKey]*run{}, unacknowledged: map[uint64]*run{},
 		tombstones: expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}, rotatedAt: time.Now(),
 		outcomes: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_host_runs_total", Help: "Assignments released to this host, by outcome.",
@@ -129,7 +128,8 @@ func (t *Table[S]) SetLease(state membership.State) {
 	t.config.Slots.Reset()
 	t.epoch = state.Epoch
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	clear(t.terms)
+	clear(t.claims)
+	clear(t.unacknowledged)
 	clear(t.active)
 	t.tombstones = expiring.Map[runKey, tombstone]{Limit: maxTombstoneCount}
 }
@@ -155,7 +155,7 @@ func (t *Table[S]) Tick() {
 		t.tombstones.Rotate()
 		t.rotatedAt = now
 	}
-	if len(t.active) == 0 {
+	if len(t.active) == len(t.unacknowledged) {
 		t.setTickIntervalLocked(idleTickInterval)
 	}
 }
@@ -173,40 +173,27 @@ func (t *Table[S]) Close() {
 	t.goroutines.Wait()
 }
 
-// Release starts a run, or adopts or rejects it. It answers for a live run once the handler has the
-// event, the run has ended, or deliveryWaitTimeout has passed.
-func (t *Table[S]) Release(ctx context.Context, request *wire.ReleaseRequest) *wire.ReleaseResponse {
-	r, answer := t.admitRun(request)
-	if r == nil {
-		return &wire.ReleaseResponse{Status: answer.status, StartedUnixNs: answer.startedUnixNs}
-	}
-	timer := time.NewTimer(deliveryWaitTimeout)
-	defer timer.Stop()
-	select {
-	case <-r.delivered:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_RUNNING, StartedUnixNs: r.startedUnixNs.Load()}
-}
-
-// admitRun returns the live run of request, or else the answer to give.
-func (t *Table[S]) admitRun(request *wire.ReleaseRequest) (*run, tombstone) {
-	key, lease := getRunKey(request), t.config.GetLease()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.epoch == 0 || request.HostEpoch != t.epoch {
+// admitRunLocked starts a run, or adopts or rejects it. It returns a run whose handler does not have the event
+// yet, or else the answer to give.
+func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLeaseValid bool) (*run, tombstone) {
+	if t.epoch == 0 || request.HostEpoch != t.epoch || request.Run == nil {
 		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_WRONG_EPOCH}
 	}
-	if request.Term < t.terms[request.Run.Shard] {
+	if !t.claimShardLocked(peer, request.Run.Shard, request.Term) {
 		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_STALE_TERM}
 	}
-	t.terms[request.Run.Shard] = request.Term
+	key := getRunKey(request)
+	if r := t.active[key]; r != nil && r.isAnswered {
+		return nil, r.getAnswer()
+	}
 	if answer, found := t.tombstones.Get(key); found || t.active[key] != nil {
 		return t.active[key], answer
 	}
+	if request.IsEventOmitted {
+		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_EVENT_NEEDED}
+	}
 	var slot *slots.Slot[S]
-	if lease.Valid && t.config.CanRun(request.Version) {
+	if isLeaseValid && t.config.CanRun(request.Version) {
 		slot = t.config.Slots.Claim(request.ReservationId, request.Version)
 	}
 	if slot == nil {
@@ -216,23 +203,11 @@ func (t *Table[S]) admitRun(request *wire.ReleaseRequest) (*run, tombstone) {
 		t.outcomes.WithLabelValues("rejected").Inc()
 		return nil, answer
 	}
-	r, ctx := newRun(), t.ctx
+	r, ctx := &run{key: key, shard: request.Run.Shard, releasedAt: time.Now()}, t.ctx
 	t.active[key] = r
 	t.setTickIntervalLocked(TickInterval)
-	t.goroutines.Go(func() {
-		t.sendOutcome(ctx, t.execute(ctx, r, request, slot))
-		t.finishRun(key, r)
-	})
+	t.goroutines.Go(func() { t.reportOutcome(r, t.execute(ctx, r, request, slot)) })
 	return r, tombstone{}
-}
-
-func (t *Table[S]) finishRun(key runKey, r *run) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.active[key] == r {
-		delete(t.active, key)
-		t.tombstones.Set(key, tombstone{wire.ReleaseStatus_RELEASE_STATUS_RUNNING, r.startedUnixNs.Load()})
-	}
 }
 
 // getRunKey includes the reservation ID, because an invocation ID can be used again once its result

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/runs"
@@ -61,7 +62,8 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 
 type fixture struct {
 	*runs.Table[*fakeSandbox]
-	pool *slots.Pool[*fakeSandbox]
+	pool  *slots.Pool[*fakeSandbox]
+	store *store
 
 	mutex         sync.Mutex
 	lease         membership.State
@@ -83,18 +85,48 @@ func (f *fixture) setLease(state membership.State) {
 	f.SetLease(state)
 }
 
-func (f *fixture) release(request *wire.ReleaseRequest) wire.ReleaseStatus {
-	return f.Release(context.Background(), request).Status
+// store is the far end of one stream. It acknowledges outcomes while the ledger is up.
+type store struct {
+	fixture *fixture
+	peer    *runs.Peer
+	answers chan *wire.ReleaseResponse
+	// reports holds the answers to probes.
+	reports []*wire.RunReports
 }
 
-func (f *fixture) complete(_ context.Context, outcome *wire.CompleteRequest) error {
+func (f *fixture) openStream(streamNumber uint64, terms map[uint32]uint64) *store {
+	s := &store{fixture: f, answers: make(chan *wire.ReleaseResponse, 1)}
+	s.peer = &runs.Peer{Sender: s}
+	f.ExecuteCommands(s.peer, &wire.RunCommands{Probes: []*wire.RunProbe{{Id: 1, HostEpoch: epoch, StreamNumber: streamNumber, Terms: terms}}})
+	return s
+}
+
+func (*store) Flush() {}
+func (*store) Close() {}
+
+func (s *store) SendDeferred(message proto.Message) bool {
+	f, reports := s.fixture, message.(*wire.RunReports)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isLedgerDown {
-		return errors.New("no leader")
+	switch {
+	case len(reports.Answers) > 0:
+		s.answers <- reports.Answers[0]
+	case len(reports.Outcomes) == 0:
+		s.reports = append(s.reports, reports)
+	case !f.isLedgerDown:
+		f.outcomes = append(f.outcomes, reports.Outcomes[0])
+		go f.ExecuteCommands(s.peer, &wire.RunCommands{AcknowledgedIds: []uint64{reports.Outcomes[0].Id}})
 	}
-	f.outcomes = append(f.outcomes, outcome)
-	return nil
+	return true
+}
+
+func (f *fixture) getAnswer(request *wire.ReleaseRequest) *wire.ReleaseResponse {
+	f.ExecuteCommands(f.store.peer, &wire.RunCommands{Releases: []*wire.ReleaseRequest{request}})
+	return <-f.store.answers
+}
+
+func (f *fixture) release(request *wire.ReleaseRequest) wire.ReleaseStatus {
+	return f.getAnswer(request).Status
 }
 
 func (f *fixture) RecordStart(*wire.Version)                 {}
@@ -126,13 +158,14 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 			},
 		})
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
-			Name: "host-1", Slots: f.pool, Complete: f.complete, Logger: slog.New(slog.DiscardHandler),
+			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler),
 			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
 			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
 			SelfTest:     f,
 			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		f.setLease(membership.State{Epoch: epoch, Valid: true})
+		f.store = f.openStream(1, nil)
 		defer f.pool.Close()
 		defer f.Close()
 		test(t, f)
@@ -142,7 +175,7 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 func TestRepeatedReleaseRunsOnce(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		request := newRequest("a")
-		first := f.Release(t.Context(), request)
+		first := f.getAnswer(request)
 		require.Equal(t, time.Now().UnixNano(), first.StartedUnixNs)
 		adoption := newRequest("a")
 		adoption.Term++
@@ -150,7 +183,7 @@ func TestRepeatedReleaseRunsOnce(t *testing.T) {
 		require.Equal(t, staleTerm, f.release(request))
 		finishRuns()
 		f.Tick()
-		require.Equal(t, first.String(), f.Release(t.Context(), adoption).String())
+		require.Equal(t, first.String(), f.getAnswer(adoption).String())
 		require.Len(t, f.invocations, 1)
 		require.Len(t, f.outcomes, 1)
 	})
@@ -214,8 +247,27 @@ func TestOutcomeIsResentAndHoldsNoSlot(t *testing.T) {
 		finishRuns()
 		require.Zero(t, f.pool.GetCounts().Busy())
 		f.update(func() { f.isLedgerDown = false })
-		finishRuns()
+		f.openStream(0, map[uint32]uint64{1: 5})
+		f.openStream(9, map[uint32]uint64{1: 4, 2: 9})
+		require.Empty(t, f.outcomes, "neither an older stream nor an older term takes the shard")
+
+		next := f.openStream(2, map[uint32]uint64{1: 5})
+		synctest.Wait()
 		require.Len(t, f.outcomes, 1)
+		require.NotZero(t, next.reports[0].BusyProbeId)
+		require.NotZero(t, f.openStream(1, map[uint32]uint64{1: 6}).reports[0].IdleProbeId)
+		require.Len(t, f.outcomes, 1)
+	})
+}
+
+func TestOmittedEventIsNeededOnlyForANewAssignment(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		repeat := newRequest("a")
+		repeat.IsEventOmitted = true
+		require.Equal(t, wire.ReleaseStatus_RELEASE_STATUS_EVENT_NEEDED, f.release(repeat))
+		require.Equal(t, running, f.release(newRequest("a")))
+		require.Equal(t, running, f.release(repeat))
+		require.Len(t, f.invocations, 1)
 	})
 }
 

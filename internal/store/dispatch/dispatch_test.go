@@ -4,20 +4,26 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/runs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/dispatch"
-	"github.com/burst-runtime/burst/internal/store/placer"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -36,101 +42,124 @@ const (
 	statusUnknownInvocation = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION
 )
 
-// fixture is three real stores, and a fake that is their placer and their only host. The host
+var testManifest = bytes.Repeat([]byte{1}, chunk.HashSize)
+
+// fixture is three real stores, a real table of runs as their only host, and a fake placer. The host
 // returns each event as its result once the gate is open. A real relay stands for its scheduler.
 type fixture struct {
-	wire.UnimplementedHostServer
 	tb      testing.TB
 	cluster *replicationtest.Cluster
 	router  *router.Router
 	members *membership.Watcher
-	// address is where the stores call the host, and hostAddress where the scheduler does.
-	address, hostAddress string
-	epoch                atomic.Uint64
-	isFull               atomic.Bool
-	gate                 chan struct{}
-	runs                 sync.Map
-	runCount             atomic.Int64
-
+	// client is the endpoint of the gateway and the host.
+	client    *transport.Endpoint
+	runs      *runs.Table[*echoSandbox]
 	scheduler *wire.Member
-	// results sends the host's reports.
-	results *relay.Client
+	stores    sync.Map // index to *transport.Endpoint
+	streams   sync.Map // address to *atomic.Pointer[transport.Stream]
+	calls     sync.Map // call ID to chan *wire.InvocationState
+
+	epoch, lastID atomic.Uint64
+	isFull        atomic.Bool
+	gate          chan struct{}
+	runCount      atomic.Int64
+}
+
+type echoSandbox struct {
+	fixture *fixture
+	exited  context.Context
+	exit    context.CancelFunc
+}
+
+func (s *echoSandbox) Kill()                  { s.exit() }
+func (*echoSandbox) Freeze()                  {}
+func (s *echoSandbox) WaitExit()              { <-s.exited.Done() }
+func (*echoSandbox) StallTime() time.Duration { return 0 }
+
+func (s *echoSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
+	s.fixture.runCount.Add(1)
+	invocation.OnDelivered(time.Now())
+	select {
+	case <-s.fixture.gate:
+		return runtimeapi.Result{Body: invocation.Event, EnteredAt: time.Now(), Reusable: true}, nil
+	case <-ctx.Done():
+		return runtimeapi.Result{}, ctx.Err()
+	}
 }
 
 func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32) *fixture {
-	return startFixtureWithOldStore(tb, retention, maxConcurrency, false)
-}
-
-// startFixtureWithOldStore limits store 0 to the initial cluster version until its restart, if hasOldStore is set.
-func startFixtureWithOldStore(tb testing.TB, retention time.Duration, maxConcurrency uint32, hasOldStore bool) *fixture {
 	f := &fixture{tb: tb, members: membership.NewStaticWatcher(nil), gate: make(chan struct{})}
 	f.cluster = replicationtest.StartCluster(tb, replicationtest.Config{
 		ShardCount: 4,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
-			if store.Index == 0 && hasOldStore {
-				store.Config.SupportedVersion, hasOldStore = clusterversion.Initial, false
-			}
 			service, err := dispatch.New(dispatch.Config{
 				Endpoint: store.Endpoint, Router: store.Router, Members: f.members, Placer: f, ResultRetention: retention,
 			})
 			require.NoError(tb, err)
+			f.stores.Store(store.Index, store.Endpoint)
 			store.Go(service.Run)
 			return service.NewStateMachine
 		},
 	})
-	endpoint, shards := f.cluster.NewClient("host")
-	f.router, f.address, f.hostAddress = shards, endpoint.Address(), endpoint.Address()
-	wire.RegisterHostServer(endpoint, f)
-	transporttest.Start(tb, endpoint.Serve)
-	f.results = relay.NewClient(relay.Config{Endpoint: endpoint, Router: shards, Members: f.members})
-
+	f.client, f.router = f.cluster.NewClient("host")
+	f.startHost()
 	f.startScheduler()
 	f.startEpoch()
 
-	version := &wire.Version{Function: testFunction, Manifest: []byte("v1"), Generation: 1, Config: &wire.FunctionConfig{MaxConcurrency: maxConcurrency}}
-	for index := range uint32(shards.ShardCount()) {
+	version := &wire.Version{Function: testFunction, Manifest: testManifest, Generation: 1, Config: &wire.FunctionConfig{MaxConcurrency: maxConcurrency}}
+	for index := range uint32(f.router.ShardCount()) {
 		_, err := callLedger(f, index+1, wire.LedgerClient.SetFunction, &wire.SetFunctionRequest{Shard: index + 1, Version: version})
 		require.NoError(tb, err)
 	}
 	return f
 }
 
+func (f *fixture) startHost() {
+	pool := slots.New(slots.Config[*echoSandbox]{
+		Capacity: 10_000, CanRestore: func() bool { return true }, OnChange: func(chunk.Hash) {}, IsCongested: func() bool { return false },
+		Restore: func(context.Context, *wire.Version) (*echoSandbox, error) {
+			exited, exit := context.WithCancel(context.Background())
+			return &echoSandbox{f, exited, exit}, nil
+		},
+	})
+	f.tb.Cleanup(pool.Close)
+	f.runs = runs.New(runs.Config[*echoSandbox]{
+		Slots: pool, GetLease: f.getLease, CanRun: func(*wire.Version) bool { return true }, SelfTest: f, Logger: slog.New(slog.DiscardHandler),
+		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+	})
+	f.tb.Cleanup(f.runs.Close)
+	f.client.RegisterStream(wire.RunsService, transport.RunStreamOptions, f.runs.ServeStream)
+	transporttest.Start(f.tb, f.client.Serve)
+}
+
+func (f *fixture) getLease() membership.State {
+	return membership.State{Epoch: f.epoch.Load(), Valid: true}
+}
+func (*fixture) RecordStart(*wire.Version)                 {}
+func (*fixture) Test(context.Context, *wire.Version) error { return nil }
+
 func (f *fixture) startScheduler() {
 	endpoint, routes := f.cluster.NewClient("scheduler")
-	relay.NewServer(relay.Config{Endpoint: endpoint, Router: routes, Members: f.members}, nil)
+	relay.Register(relay.Config{Endpoint: endpoint, Router: routes, Members: f.members})
 	transporttest.Start(f.tb, endpoint.Serve)
 	f.scheduler = &wire.Member{Name: endpoint.Name(), Role: wire.Role_ROLE_SCHEDULER, Address: endpoint.Address(), Epoch: f.epoch.Add(1)}
 }
 
 func (f *fixture) startEpoch() {
-	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.hostAddress, Epoch: f.epoch.Add(1)}
+	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.client.Address(), Epoch: f.epoch.Add(1)}
+	f.runs.SetLease(f.getLease())
 	f.members.SetView(membership.NewView([]*wire.Member{f.scheduler, host}))
 }
 
-func (f *fixture) Place(context.Context, *wire.PlaceRequest) (*wire.Placement, error) {
+func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 	if f.isFull.Load() {
-		return nil, &placer.RefusedError{RetryAfter: 70 * time.Millisecond, Reason: "full"}
+		done(&wire.PlaceResponse{RetryAfterMs: 70, RefusalReason: "full"})
+		return
 	}
-	return &wire.Placement{Address: f.address, HostEpoch: f.epoch.Load()}, nil
+	done(&wire.PlaceResponse{Placement: &wire.Placement{Address: f.client.Address(), HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
 }
 
 func (*fixture) Cancel(*wire.Placement, uint64) {}
-
-func (f *fixture) Release(_ context.Context, request *wire.ReleaseRequest) (*wire.ReleaseResponse, error) {
-	type runKey struct {
-		id         string
-		assignment uint32
-	}
-	if _, isRepeat := f.runs.LoadOrStore(runKey{request.Run.InvocationId, request.Run.Assignment}, true); !isRepeat {
-		f.runCount.Add(1)
-		go func() {
-			<-f.gate
-			report := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, Result: &wire.Result{Body: request.Event, Attempt: request.Attempt}}
-			_ = f.results.Complete(f.tb.Context(), report) // a lost report fails the test's wait
-		}()
-	}
-	return &wire.ReleaseResponse{Status: wire.ReleaseStatus_RELEASE_STATUS_RUNNING}, nil
-}
 
 func callLedger[Request, Response any](
 	f *fixture, shard uint32, method func(wire.LedgerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
@@ -144,34 +173,82 @@ func callLedger[Request, Response any](
 	return response, err
 }
 
-// submit returns the last state of the stream.
-func (f *fixture) submit(id string, event []byte, wait bool) *wire.InvocationState {
-	request := &wire.SubmitRequest{
-		Shard: f.router.ShardFor(testFunction, id), Function: testFunction, InvocationId: id, Event: event, Wait: wait, DecisionTimeoutUs: 2e6,
+// getStream returns nil while there is no connection to address.
+func (f *fixture) getStream(address string) *transport.Stream {
+	value, isKnown := f.streams.LoadOrStore(address, new(atomic.Pointer[transport.Stream]))
+	current := value.(*atomic.Pointer[transport.Stream])
+	if !isKnown {
+		go f.client.KeepStream(f.tb.Context(), address, wire.LedgerService, transport.StreamOptions{}, func(stream *transport.Stream) {
+			current.Store(stream)
+			_ = transport.ReceiveBatches(stream, func(batch *wire.LedgerReplies) {
+				for _, reply := range batch.Replies {
+					if states, found := f.calls.Load(reply.CallId); found {
+						states.(chan *wire.InvocationState) <- reply.State
+					}
+				}
+			})
+		})
 	}
-	state, err := callLedger(f, request.Shard,
-		func(client wire.LedgerClient, ctx context.Context, request *wire.SubmitRequest, _ ...grpc.CallOption) (*wire.InvocationState, error) {
-			stream, err := client.Submit(ctx, request)
-			if err != nil {
-				return nil, err
+	return current.Load()
+}
+
+// sendCall returns a call's final state, or nil if the call needs to be repeated.
+func (f *fixture) sendCall(shard uint32, call *wire.LedgerCall, wait bool) *wire.InvocationState {
+	route, isKnown := f.router.GetRoute(shard)
+	if !isKnown {
+		return nil
+	}
+	states, stream := make(chan *wire.InvocationState, 2), f.getStream(route.Address)
+	call.Id, call.Term = f.lastID.Add(1), route.Term
+	f.calls.Store(call.Id, states)
+	defer f.calls.Delete(call.Id)
+	for isSent := stream.Send(&wire.LedgerCalls{Calls: []*wire.LedgerCall{call}}); isSent; {
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case state := <-states:
+			if state.Status >= wire.InvocationStatus_INVOCATION_STATUS_NOT_LEADER {
+				return nil
+			} else if !wait || state.Status != statusAccepted {
+				return state
 			}
-			state, err := stream.Recv()
-			if wait && state.GetStatus() == statusAccepted {
-				return stream.Recv()
-			}
-			return state, err
-		}, request)
-	require.NoError(f.tb, err)
-	return state
+		}
+	}
+	return nil
+}
+
+func (f *fixture) repeatCall(shard uint32, call *wire.LedgerCall, wait bool) *wire.InvocationState {
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if state := f.sendCall(shard, call, wait); state != nil {
+			return state
+		}
+	}
+	f.tb.Errorf("shard %d did not answer within %v", shard, waitTimeout)
+	return &wire.InvocationState{}
+}
+
+func (f *fixture) submit(id string, event []byte, wait bool) *wire.InvocationState {
+	shard := f.router.ShardFor(testFunction, id)
+	request := &wire.SubmitRequest{Shard: shard, Function: testFunction, InvocationId: id, Event: event, Wait: wait, DecisionTimeoutUs: 2e6}
+	return f.repeatCall(shard, &wire.LedgerCall{Submit: request}, wait)
 }
 
 func (f *fixture) get(id string, wait time.Duration) *wire.InvocationState {
 	shard := f.router.ShardFor(testFunction, id)
-	state, err := callLedger(f, shard, wire.LedgerClient.Get, &wire.GetRequest{
-		Shard: shard, Function: testFunction, InvocationId: id, WaitMs: uint32(wait.Milliseconds()),
-	})
-	require.NoError(f.tb, err)
-	return state
+	request := &wire.GetRequest{Shard: shard, Function: testFunction, InvocationId: id, WaitMs: uint32(wait.Milliseconds())}
+	return f.repeatCall(shard, &wire.LedgerCall{Get: request}, wait > 0)
+}
+
+// readBody joins the parts of a large result.
+func (f *fixture) readBody(id string, state *wire.InvocationState) []byte {
+	body, reference := state.GetResult().GetBody(), state.BodyReference
+	request := &wire.ReadResultPartRequest{Shard: f.router.ShardFor(testFunction, id), Function: testFunction, InvocationId: id, BucketId: reference.GetBucketId()}
+	for ; len(body) < int(reference.GetByteCount()); request.PartIndex++ {
+		part, err := callLedger(f, request.Shard, wire.LedgerClient.ReadResultPart, request)
+		require.NoError(f.tb, err)
+		body = append(body, part.Data...)
+	}
+	return body
 }
 
 func (f *fixture) waitForRuns(expected int64) {
@@ -207,21 +284,21 @@ func TestNewLeaderAdoptsRunsAndRerunsFromStoredEvents(t *testing.T) {
 
 	shard := f.router.ShardFor(testFunction, "0")
 	f.cluster.Kill(f.cluster.Leader(shard))
-	require.Equal(t, statusAccepted, f.get("0", 50*time.Millisecond).Status)
+	require.Equal(t, statusAccepted, f.get("0", 0).Status)
 	require.Equal(t, wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH, f.submit("0", []byte("other"), false).Status)
 	backlog, err := callLedger(f, shard, wire.LedgerClient.GetShardStatus, &wire.ShardStatusRequest{Shard: shard})
 	require.NoError(t, err)
 	require.NotZero(t, backlog.UnfinishedCount)
-	require.Equal(t, [][]byte{[]byte("v1")}, backlog.ManifestsInUse)
+	require.Equal(t, [][]byte{testManifest}, backlog.ManifestsInUse)
 	require.EqualValues(t, invocationCount, f.runCount.Load())
 
 	f.startEpoch()
 	f.waitForRuns(2 * invocationCount)
-	close(f.gate) // the superseded runs report too
+	close(f.gate)
 	for index := range invocationCount {
-		result := f.get(fmt.Sprint(index), waitTimeout).GetResult()
-		require.True(t, bytes.Equal(buildEvent(index), result.GetBody()))
-		require.EqualValues(t, 2, result.GetAttempt())
+		state := f.get(fmt.Sprint(index), waitTimeout)
+		require.True(t, bytes.Equal(buildEvent(index), f.readBody(fmt.Sprint(index), state)))
+		require.EqualValues(t, 2, state.GetResult().GetAttempt())
 	}
 }
 
@@ -240,33 +317,51 @@ func TestOneTokenMovesBetweenShardsAndSurvivesItsOwner(t *testing.T) {
 }
 
 func TestInvocationsFinishWhileStoresAndHostCannotReachEachOther(t *testing.T) {
-	for name, breakPath := range map[string]func(*transport.Endpoint){
-		"dropped":  func(endpoint *transport.Endpoint) { endpoint.SetIsolated(true) },
-		"rejected": (*transport.Endpoint).Close,
-	} {
-		t.Run(name, func(t *testing.T) {
-			const invocationCount = 12
-			f := startFixture(t, 0, 0)
-			unreachable := transporttest.NewEndpoint(t, "unreachable")
-			breakPath(unreachable)
-			routes, err := router.New(router.Config{Endpoint: transporttest.NewEndpoint(t, "router"), Seeds: []string{unreachable.Address()}})
-			require.NoError(t, err)
-			transporttest.Start(t, routes.Run)
-			f.address = unreachable.Address()
-			f.results = relay.NewClient(relay.Config{Endpoint: transporttest.NewEndpoint(t, "host"), Router: routes, Members: f.members})
-			close(f.gate)
-
-			for index := range invocationCount {
-				require.Equal(t, statusAccepted, f.submit(fmt.Sprint(index), []byte{byte(index)}, false).Status)
-			}
-			for index := range invocationCount {
-				result := f.get(fmt.Sprint(index), waitTimeout/2).GetResult()
-				require.Equal(t, []byte{byte(index)}, result.GetBody())
-				require.EqualValues(t, 1, result.GetAttempt())
-			}
-			require.EqualValues(t, invocationCount, f.runCount.Load())
-		})
+	const invocationCount = 12
+	f := startFixture(t, 0, 0)
+	submitAll := func(prefix string) {
+		for index := range invocationCount {
+			require.Equal(t, statusAccepted, f.submit(fmt.Sprint(prefix, index), []byte{byte(index)}, false).Status)
+		}
 	}
+	submitAll("running")
+	f.waitForRuns(invocationCount)
+	for _, endpoint := range f.stores.Range {
+		endpoint.(*transport.Endpoint).SetIsolatedFrom(f.client.Address(), true)
+	}
+	close(f.gate)
+	for _, prefix := range []string{"running", "later"} {
+		if prefix == "later" {
+			submitAll(prefix)
+		}
+		for index := range invocationCount {
+			result := f.get(fmt.Sprint(prefix, index), waitTimeout).GetResult()
+			require.Equal(t, []byte{byte(index)}, result.GetBody())
+			require.EqualValues(t, 1, result.GetAttempt())
+		}
+	}
+	require.EqualValues(t, 2*invocationCount, f.runCount.Load())
+}
+
+func TestLargeResultsCommitOnceAcrossAFailover(t *testing.T) {
+	const invocationCount = 12
+	f := startFixture(t, 0, 0)
+	buildEvent := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 2<<20) }
+	for index := range invocationCount {
+		require.Equal(t, statusAccepted, f.submit(fmt.Sprint(index), buildEvent(index), false).Status)
+	}
+	f.waitForRuns(invocationCount)
+	close(f.gate)
+	f.cluster.Kill(f.cluster.Leader(f.router.ShardFor(testFunction, "0")))
+	for index := range invocationCount {
+		id := fmt.Sprint(index)
+		require.True(t, bytes.Equal(buildEvent(index), f.readBody(id, f.get(id, waitTimeout))))
+	}
+	require.EqualValues(t, invocationCount, f.runCount.Load())
+
+	request := &wire.ReadResultPartRequest{Shard: f.router.ShardFor(testFunction, "0"), Function: testFunction, InvocationId: "0", BucketId: 9}
+	_, err := callLedger(f, request.Shard, wire.LedgerClient.ReadResultPart, request)
+	require.Equal(t, codes.NotFound, status.Code(err))
 }
 
 // BenchmarkInvocation covers both commits on three replicas with in-memory disks, and both ends of

@@ -3,9 +3,6 @@ package dispatch
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -14,9 +11,6 @@ func (s *server) ListInvocations(ctx context.Context, request *wire.ListInvocati
 	l, err := s.service.getLeader(request.Shard)
 	if err != nil {
 		return nil, err
-	}
-	if !l.isVersion2() {
-		return nil, status.Error(codes.Unimplemented, "results are not indexed before cluster version 2")
 	}
 	if err := l.group.ConfirmLeader(ctx); err != nil {
 		return nil, err

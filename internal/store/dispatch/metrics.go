@@ -10,22 +10,22 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// stageMetrics times the blocking steps of an invocation.
+// stageMetrics times the steps of an invocation.
 type stageMetrics struct {
-	acquireTokens, place, commitAccept, release, commitResult, commitOther, confirm prometheus.Observer
+	queue, acquireTokens, place, commitAccept, commitResult, commitOther, confirm prometheus.Observer
 }
 
 func newStageMetrics(registerer prometheus.Registerer) *stageMetrics {
 	stages := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "burst_ledger_stage_seconds",
-		Help:    "Duration of each step of a shard leader. A release lasts until the handler has the event.",
+		Help:    "Duration of each step of a shard leader.",
 		Buckets: coordinator.LatencyBuckets,
 	}, []string{"stage"})
 	return &stageMetrics{
+		queue:         stages.WithLabelValues("queue"),
 		acquireTokens: stages.WithLabelValues("acquire_tokens"),
 		place:         stages.WithLabelValues("place"),
 		commitAccept:  stages.WithLabelValues("commit_accept"),
-		release:       stages.WithLabelValues("release"),
 		commitResult:  stages.WithLabelValues("commit_result"),
 		commitOther:   stages.WithLabelValues("commit_other"),
 		confirm:       stages.WithLabelValues("confirm_leader"),
@@ -43,8 +43,17 @@ func (m *stageMetrics) selectCommitStage(command *wire.LedgerCommand) prometheus
 	}
 }
 
-func observeSince(observer prometheus.Observer, start time.Time) {
-	observer.Observe(time.Since(start).Seconds())
+func (s *Service) registerLoopMetrics() {
+	factory := promauto.With(s.config.Metrics)
+	s.shedCalls = factory.NewCounter(prometheus.CounterOpts{
+		Name: "burst_ledger_shed_total", Help: "Submits dropped because they had waited in this store beyond their deadline.",
+	})
+	s.detouredHosts = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "burst_ledger_detoured_hosts", Help: "Hosts that this store reaches only through a scheduler.",
+	})
+	s.budgetLimit = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "burst_ledger_budget_bytes", Help: "Limit on the bytes that are admitted and not committed.",
+	})
 }
 
 // registerBacklogMetrics counts only the shards that this node leads, so a sum over the stores
@@ -52,8 +61,8 @@ func observeSince(observer prometheus.Observer, start time.Time) {
 func (s *Service) registerBacklogMetrics() {
 	registerGauge := func(name, help string, fold func(total float64, backlog *wire.ShardStatus) float64) {
 		promauto.With(s.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (total float64) {
-			for _, value := range s.leaders.Range {
-				if backlog := value.(*leader).describeBacklog(); backlog.UnfinishedCount > 0 {
+			for l := range s.listLeaders {
+				if backlog := l.describeBacklog(); backlog.UnfinishedCount > 0 {
 					total = fold(total, backlog)
 				}
 			}

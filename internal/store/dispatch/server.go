@@ -2,14 +2,12 @@ package dispatch
 
 import (
 	"context"
-	"crypto/sha256"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
-	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -22,132 +20,63 @@ type server struct {
 	service *Service
 }
 
-// subscription connects a gRPC handler to the coordinator's replies.
-type subscription struct {
-	coordinator.Caller
-	leader  *leader
-	states  chan *wire.InvocationState
-	isFinal bool
-}
-
-func newSubscription(l *leader, key ledger.Key, wait bool) *subscription {
-	s := &subscription{leader: l, states: make(chan *wire.InvocationState, 2)}
-	s.Caller = coordinator.Caller{Key: key, Wait: wait, Reply: func(state *wire.InvocationState) { s.states <- state }}
-	return s
-}
-
-func (s *subscription) receiveState(ctx context.Context) (*wire.InvocationState, error) {
-	state, err := receiveInTerm(ctx, s.leader, s.states)
-	s.isFinal = err == nil && s.IsFinal(state)
-	return state, err
-}
-
-func (s *subscription) close() {
-	if !s.isFinal {
-		s.leader.startStep(func() { s.leader.coordinator.Detach(&s.Caller) })
-	}
-}
-
-// receiveInTerm waits for a coordinator's reply.
-func receiveInTerm[T any](ctx context.Context, l *leader, replies <-chan T) (reply T, err error) {
+// askLeader runs ask on the loop, and waits for its one reply.
+func askLeader[T any](ctx context.Context, l *leader, ask func(reply func(T))) (answer T, err error) {
+	answers := make(chan T, 1)
+	l.post(func() { ask(func(answer T) { answers <- answer }) })
 	select {
-	case reply = <-replies:
-		return reply, nil
+	case answer = <-answers:
+		return answer, nil
 	case <-ctx.Done():
-		return reply, status.FromContextError(ctx.Err()).Err()
+		return answer, status.FromContextError(ctx.Err()).Err()
 	case <-l.ctx.Done():
-		return reply, errTermEnded
+		return answer, errTermEnded
 	}
-}
-
-// askCoordinator runs ask on a shard's coordinator and waits for its one reply.
-func askCoordinator[T any](ctx context.Context, s *server, groupID uint32, ask func(*coordinator.Coordinator, chan<- *T)) (*T, error) {
-	l, err := s.service.getLeader(groupID)
-	if err != nil {
-		return nil, err
-	}
-	replies := make(chan *T, 1)
-	l.startStep(func() { ask(l.coordinator, replies) })
-	return receiveInTerm(ctx, l, replies)
 }
 
 func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitServer) error {
-	l, err := s.service.getLeader(request.Shard)
-	if err != nil {
-		return err
-	}
-	if err := stream.Context().Err(); err != nil {
-		return status.FromContextError(err).Err()
-	}
-	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.Wait)
-	if kind := request.CallerKind; kind != wire.CallerKind_CALLER_KIND_UNSPECIFIED && !ledger.AdmitsCaller(l.ledger.GetVersion(request.Function), kind) {
-		// Admission checks only new IDs, and a URL that is turned off returns no saved result either.
-		return stream.Send(&wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION})
-	}
-	switch {
-	case request.RequestHash != nil:
-		replies.EventHash = request.RequestHash
-	case request.OfferedEventHash != nil:
-		replies.EventHash = request.OfferedEventHash
-	default:
-		eventHash := sha256.Sum256(request.Event)
-		replies.EventHash = eventHash[:]
-	}
-	defer replies.close()
-	if !l.isVersion2() {
-		request.TraceId = ""
-	}
-	l.startStep(func() { l.coordinator.Submit(request, &replies.Caller) })
-	// The request outlives the wait for the result, but only the coordinator's budget may hold the event.
-	request.Event = nil
-	for !replies.isFinal {
-		state, err := replies.receiveState(stream.Context())
-		if err != nil {
-			return err
-		}
-		if state, err = l.selectBodyForm(replies.Key, state, request.AcceptsBodyReference); err != nil {
-			return err
-		}
-		if err := stream.Send(state); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.runCall(stream.Context(), &wire.LedgerCall{Submit: request}, request.Wait, stream.Send)
 }
 
-func (s *server) Get(ctx context.Context, request *wire.GetRequest) (*wire.InvocationState, error) {
-	l, err := s.service.getLeader(request.Shard)
-	if err != nil {
-		return nil, err
-	}
-	replies := newSubscription(l, ledger.Key{Function: request.Function, InvocationID: request.InvocationId}, request.WaitMs > 0)
-	defer replies.close()
-	l.startStep(func() { l.coordinator.Get(&replies.Caller) })
-	state, err := replies.receiveState(ctx)
-	if err == nil && !replies.isFinal {
-		waitCtx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
-		defer cancel()
-		pending := state
-		if state, err = replies.receiveState(waitCtx); status.Code(err) == codes.DeadlineExceeded {
-			return pending, nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return l.selectBodyForm(replies.Key, state, request.AcceptsBodyReference)
-}
-
-func (s *server) Complete(ctx context.Context, request *wire.CompleteRequest) (*wire.Empty, error) {
-	if request.Run == nil {
-		return nil, status.Error(codes.InvalidArgument, "complete: the request names no run")
-	}
-	return askCoordinator(ctx, s, request.Run.Shard, func(c *coordinator.Coordinator, replies chan<- *wire.Empty) {
-		c.Complete(request, func() { replies <- &wire.Empty{} })
+func (s *server) Get(ctx context.Context, request *wire.GetRequest) (last *wire.InvocationState, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = s.runCall(ctx, &wire.LedgerCall{Get: request}, request.WaitMs > 0, func(state *wire.InvocationState) error {
+		last = state
+		time.AfterFunc(time.Duration(request.WaitMs)*time.Millisecond, cancel)
+		return nil
 	})
+	if last != nil && ctx.Err() != nil {
+		return last, nil
+	}
+	return last, err
 }
 
-func (s *server) SetFunction(_ context.Context, request *wire.SetFunctionRequest) (*wire.Empty, error) {
+// runCall serves a gRPC call as a stream with one call.
+func (s *server) runCall(ctx context.Context, message *wire.LedgerCall, wait bool, send func(*wire.InvocationState) error) error {
+	states := make(chan *wire.InvocationState, 2)
+	gateway := s.service.openGateway(func(reply *wire.LedgerReply) { states <- reply.State })
+	defer s.service.closeGateway(gateway)
+	s.service.postCalls(gateway, &wire.LedgerCalls{Calls: []*wire.LedgerCall{message}}, time.Now())
+	for {
+		select {
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		case state := <-states:
+			switch state {
+			case stateNotLeader:
+				return router.NotLeaderError(0)
+			case stateTermEnded, stateShed:
+				return errTermEnded
+			}
+			if err := send(state); err != nil || !wait || state.Status != wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
+				return err
+			}
+		}
+	}
+}
+
+func (s *server) SetFunction(ctx context.Context, request *wire.SetFunctionRequest) (*wire.Empty, error) {
 	if request.Version.GetFunction() == "" {
 		return nil, status.Error(codes.InvalidArgument, "set function: the version names no function")
 	}
@@ -155,10 +84,7 @@ func (s *server) SetFunction(_ context.Context, request *wire.SetFunctionRequest
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.commitCommand(&wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
-		return nil, err
-	}
-	return &wire.Empty{}, nil
+	return &wire.Empty{}, l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}})
 }
 
 // GetShardStatus confirms the leader first, because chunk collection relies on the manifests in use.
@@ -172,8 +98,10 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 	}
 	shardStatus := l.describeBacklog()
 	shardStatus.SpaceShortage = s.service.getSpaceVerdict().shortage
-	l.startStep(func() { l.coordinator.CopyTotals(shardStatus) })
-	return shardStatus, nil
+	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
+		l.coordinator.CopyTotals(shardStatus)
+		reply(shardStatus)
+	})
 }
 
 func (s *server) GetActivity(context.Context, *wire.Empty) (*wire.ActivityReport, error) {
@@ -181,13 +109,18 @@ func (s *server) GetActivity(context.Context, *wire.Empty) (*wire.ActivityReport
 }
 
 func (s *server) AcquireTokens(ctx context.Context, request *wire.AcquireTokensRequest) (*wire.TokenGrant, error) {
-	return askCoordinator(ctx, s, request.OwnerShard, func(c *coordinator.Coordinator, replies chan<- *wire.TokenGrant) {
-		c.GrantTokens(request, func(grantedCount uint32) { replies <- &wire.TokenGrant{Count: grantedCount} })
-	})
+	l, err := s.service.getLeader(request.OwnerShard)
+	if err != nil {
+		return nil, err
+	}
+	grantedCount, err := askLeader(ctx, l, func(reply func(uint32)) { l.coordinator.GrantTokens(request, reply) })
+	return &wire.TokenGrant{Count: grantedCount}, err
 }
 
 func (s *server) RecallTokens(ctx context.Context, request *wire.RecallTokensRequest) (*wire.TokenHolding, error) {
-	return askCoordinator(ctx, s, request.Shard, func(c *coordinator.Coordinator, replies chan<- *wire.TokenHolding) {
-		replies <- c.RecallTokens(request.Function)
-	})
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return askLeader(ctx, l, func(reply func(*wire.TokenHolding)) { reply(l.coordinator.RecallTokens(request.Function)) })
 }

@@ -1,9 +1,13 @@
-// Package dispatch runs the ledger shards of a store node and serves them over gRPC.
+// Package dispatch runs the ledger shards of a store node.
 //
 // Every replica of a shard applies its log to a ledger.Ledger. While the node leads the shard, a
 // leader connects a coordinator.Coordinator, which makes every decision, to Raft, the schedulers,
 // the hosts and the other shards. All of a leader's work ends with its term; the next leader
 // continues from the ledger alone.
+//
+// One loop (loop.go) runs all of the store's coordinators, on batches from the streams of gateways (calls.go)
+// and hosts (hostlink.go, runs.go) and from Raft (leader.go). No invocation has a goroutine, a runtime timer or a
+// context of its own. Requests that are off the invocation path use gRPC (server.go).
 package dispatch
 
 import (
@@ -17,13 +21,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
-	"github.com/burst-runtime/burst/internal/scheduler/relay"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
@@ -38,19 +40,18 @@ const (
 	DefaultResultRetention = 24 * time.Hour
 	// DefaultMaxAttempts is the number of runs that the platform may fail.
 	DefaultMaxAttempts = 6
-
-	// maxStoredEventBytes bounds the events that a node has read back for releases in flight. A new
-	// leader repeats the release of every unfinished invocation.
-	maxStoredEventBytes = 128 << 20
-	// maxCommittingResultBytes bounds the large results that a node replicates at a
-	// time. The others wait outside the logs, where they delay no acceptance.
-	maxCommittingResultBytes = 1 << 20
 )
 
-// Placer reserves slots. *placer.Placer implements it.
+// A busy loop starts a round once in roundInterval, so that all its messages and log entries are batches.
+const roundInterval = 500 * time.Microsecond
+
+// gatewayStreamOptions has room for a small result for each of thousands of waiting calls.
+var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, MaxDeferral: time.Second}
+
+// Placer reserves slots. No method blocks.
 type Placer interface {
-	// Place returns a *placer.RefusedError if there is no slot. It bounds its own wait.
-	Place(ctx context.Context, request *wire.PlaceRequest) (*wire.Placement, error)
+	// Place calls done once, before it returns or on any goroutine, with nil if no scheduler answered.
+	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
 	Cancel(placement *wire.Placement, reservationID uint64)
 }
 
@@ -81,15 +82,25 @@ type Config struct {
 
 // Service holds the shards of one store node.
 type Service struct {
-	config                Config
-	stages                *stageMetrics
-	activity              *activity.Table
-	coordinatorMetrics    *coordinator.Metrics
-	storedEventBytes      *semaphore.Weighted
-	committingResultBytes *semaphore.Weighted
-	byteBudget            *bytebudget.Budget
-	hosts                 *membership.HostConnections
-	relay                 *relay.Client
+	config             Config
+	stages             *stageMetrics
+	activity           *activity.Table
+	coordinatorMetrics *coordinator.Metrics
+	shedCalls          prometheus.Counter
+	detouredHosts      prometheus.Gauge
+	budgetLimit        prometheus.Gauge
+
+	loop *loop
+	// The fields of this block belong to the loop. ctx ends with Run.
+	ctx      context.Context
+	budget   *bytebudget.Budget
+	gateways map[*gatewayStream]struct{}
+	// hosts is keyed by epoch. sweepTime is the clock of their failure detectors.
+	hosts        map[uint64]*hostLink
+	sweepTime    time.Time
+	largeResults map[outcomeKey]*largeResult
+	// resultQueues is keyed by function.
+	resultQueues map[string]*resultQueue
 
 	// leaders maps a shard's group ID to its *leader while this node leads it.
 	leaders sync.Map
@@ -114,23 +125,26 @@ func New(config Config) (*Service, error) {
 	config.MaxAttempts = cmp.Or(config.MaxAttempts, DefaultMaxAttempts)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
-		config:                config,
-		stages:                newStageMetrics(config.Metrics),
-		activity:              activity.NewTable(),
-		coordinatorMetrics:    coordinator.NewMetrics(config.Metrics),
-		storedEventBytes:      semaphore.NewWeighted(maxStoredEventBytes),
-		committingResultBytes: semaphore.NewWeighted(maxCommittingResultBytes),
-		byteBudget:            bytebudget.New(config.LinkBitsPerSecond),
-		hosts:                 membership.NewHostConnections(config.Endpoint, config.Router),
-		relay:                 relay.NewClient(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members}),
+		config:             config,
+		stages:             newStageMetrics(config.Metrics),
+		activity:           activity.NewTable(),
+		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
+		loop:               newLoop(),
+		budget:             bytebudget.New(config.LinkBitsPerSecond),
+		gateways:           map[*gatewayStream]struct{}{},
+		hosts:              map[uint64]*hostLink{},
+		largeResults:       map[outcomeKey]*largeResult{},
+		resultQueues:       map[string]*resultQueue{},
 	}
 	s.spaceVerdict.Store(&spaceVerdict{})
 	s.shortageLog.Interval = time.Minute
+	s.registerLoopMetrics()
 	s.registerBacklogMetrics()
 	s.registerSpaceMetrics()
 	if config.FunctionMetrics != nil {
 		config.FunctionMetrics.MustRegister(s.activity)
 	}
+	config.Endpoint.RegisterStream(wire.LedgerService, gatewayStreamOptions, s.serveGateway)
 	wire.RegisterLedgerServer(config.Endpoint, &server{service: s})
 	return s, nil
 }
@@ -142,25 +156,47 @@ func (s *Service) NewStateMachine(groupID uint32) replication.StateMachine {
 	return replica
 }
 
-// Run keeps a connection open to every host until ctx ends, so that no release waits for a
-// handshake, not even the first one after this node has become a leader. It also polls the stores' space.
+// Run runs the loop, follows the member view and polls the stores' space, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var poller sync.WaitGroup
-	defer poller.Wait()
-	poller.Go(func() { s.pollSpace(ctx) })
-	s.config.Members.Follow(ctx, func(view *membership.View) {
-		for _, host := range view.Hosts() {
-			s.hosts.Connect(host.Address)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.pollSpace(ctx) })
+	tasks.Go(func() {
+		s.config.Members.Follow(ctx, func(view *membership.View) { s.loop.post(func() { s.applyView(view) }) })
+	})
+	s.ctx = ctx
+	s.loop.post(s.sweepLinks)
+	s.loop.run(ctx, roundInterval, func() {
+		s.requestLargeResults()
+		for l := range s.listLeaders {
+			l.flushToGroup()
 		}
-		s.hosts.DisconnectDeparted(view)
+		s.budgetLimit.Set(float64(s.budget.GetLimit()))
 	})
 	return nil
 }
 
-// getLeader returns a not-leader error unless this node leads the shard.
+// listLeaders is an iterator over the shards that this node leads.
+func (s *Service) listLeaders(yield func(*leader) bool) {
+	for _, value := range s.leaders.Range {
+		if l := value.(*leader); l.isCurrent() && !yield(l) {
+			return
+		}
+	}
+}
+
+// findLeader returns nil unless this node leads the shard.
+func (s *Service) findLeader(groupID uint32) *leader {
+	if value, found := s.leaders.Load(groupID); found && value.(*leader).isCurrent() {
+		return value.(*leader)
+	}
+	return nil
+}
+
+// getLeader is findLeader with a not-leader error.
 func (s *Service) getLeader(groupID uint32) (*leader, error) {
-	if value, found := s.leaders.Load(groupID); found && value.(*leader).ctx.Err() == nil {
-		return value.(*leader), nil
+	if l := s.findLeader(groupID); l != nil {
+		return l, nil
 	}
 	return nil, router.NotLeaderError(groupID)
 }

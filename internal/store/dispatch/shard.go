@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/store/dispatch/bytebudget"
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -41,8 +41,8 @@ func (s *shard) Apply(state kv.ReadWriter, encoded []byte) any {
 }
 
 func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64) {
-	l := &leader{shard: s, ctx: ctx, group: group}
-	l.startStep(func() {
+	l := &leader{shard: s, ctx: ctx, group: group, term: term, reservations: map[*bytebudget.Reservation]struct{}{}}
+	l.post(func() {
 		l.coordinator = coordinator.New(coordinator.Config{
 			Shard:       s.groupID,
 			Term:        term,
@@ -51,13 +51,12 @@ func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64)
 			Metrics:     s.service.coordinatorMetrics,
 			MaxAttempts: uint32(s.service.config.MaxAttempts),
 		})
+		s.service.leaders.Store(s.groupID, l)
 	})
-	s.service.leaders.Store(s.groupID, l)
-	defer s.service.leaders.Delete(s.groupID)
-
-	go l.advanceTime()
-	s.service.config.Members.Follow(ctx, func(*membership.View) {
-		l.startStep(func() { l.coordinator.CheckEpochs() })
+	l.advanceTime()
+	s.service.loop.post(func() {
+		s.service.leaders.Delete(s.groupID)
+		l.endTerm()
 	})
 }
 
@@ -71,7 +70,7 @@ func (l *leader) advanceTime() {
 		if !l.ledger.HasResults() {
 			continue
 		}
-		if _, err := l.commitCommand(&wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
+		if err := l.commitCommand(l.ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
 			return
 		}
 	}

@@ -73,16 +73,6 @@ func evaluateSpace(stores []*wire.Store, spaces []*wire.StoreSpace) (verdict spa
 
 func (s *Service) getSpaceVerdict() spaceVerdict { return *s.spaceVerdict.Load() }
 
-// waitForResultSpace returns false if ctx ends first.
-func (s *Service) waitForResultSpace(ctx context.Context) bool {
-	for s.getSpaceVerdict().isReserveReached {
-		if !clock.Sleep(ctx, spacePollInterval) {
-			return false
-		}
-	}
-	return true
-}
-
 // pollSpace updates the verdict until ctx ends.
 func (s *Service) pollSpace(ctx context.Context) {
 	for clock.Sleep(ctx, spacePollInterval) {
@@ -138,9 +128,9 @@ func (s *Service) measureSpace() (*wire.StoreSpace, error) {
 	tableBytes := s.config.CountTableBytes()
 	compactionBytes := max(min(tableBytes, wholeCompactionBytes), tableBytes/compactionDivisor)
 	space.ReserveBytes = space.MarginBytes + compactionBytes
-	for _, value := range s.leaders.Range {
-		l := value.(*leader)
-		l.startStep(func() { space.ExpectedBytes += l.coordinator.EstimateResultBytes() })
+	for l := range s.listLeaders {
+		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
+		space.ExpectedBytes += expectedBytes
 	}
 	return space, nil
 }

@@ -1,127 +1,132 @@
-// Package bytebudget admits invocations by the bytes that they put on a store's link, so that large
-// payloads are refused before they queue in front of every other commit. It performs no I/O.
-// journal/event-byte-admission.md has the measurements behind the constants.
+// Package bytebudget is a store's admission control. It bounds the bytes that are admitted and not yet
+// committed, so that overload is refused before it queues in front of every commit. It performs no I/O.
+//
+// The limit follows Little's law. While commits take longer than targetDelay, it is what the store has been
+// measured to commit in that time; otherwise it grows. That covers a lack of CPU, a slow disk and a full link alike.
+//
+// Fairness is a dynamic threshold (Choudhury and Hahne): a function may hold up to shareFactor times what is still
+// free, so those that overload the store always leave room for one that does not.
+//
+// journal/store-admission.md has the measurements.
 package bytebudget
 
 import (
 	"cmp"
-	"maps"
-	"sync"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	// A leader sends each payload sendCount times: to two followers, and to a host or a gateway.
-	sendCount = 3
-	// linkShare is the part of the link that admitted payloads use on average.
-	linkShare = 0.5
-	// maxBurst is how far a function may be ahead of its rate.
-	maxBurst = 150 * time.Millisecond
+	// targetDelay is a third of a gateway's decision timeout, which leaves room for the tail and the network.
+	targetDelay = 12 * time.Millisecond
+	// The limit is adjusted after each interval, and lowered from the slowIntervalCount-th slow one in succession,
+	// so that a single stall refuses nothing.
+	interval          = 4 * targetDelay
+	slowIntervalCount = 2
+	growthFactor      = 1.25
+	shareFactor       = 2
 
-	// The limits on bytes in flight are the bytes that the link carries in these times. A function can
-	// fill half of the window. For congestionInterval after it has found the window full, it is
-	// admitted only while the store has less than the congested window in flight.
-	windowTime          = 48 * time.Millisecond
-	congestedWindowTime = 2 * time.Millisecond
-	congestionInterval  = 100 * time.Millisecond
-	// A smaller event has an earlier deadline. It queues behind less than queuedEventCount times its size
-	// of its function's events, or 1/queueWindowDivisor of the window if that is more.
-	queuedEventCount   = 3
-	queueWindowDivisor = 8
-	// defaultBitsPerSecond sizes the windows of a link whose rate is unknown.
+	// overheadBytes is added to each payload. Its time on a link is about an invocation's time on a processor.
+	overheadBytes = 4 << 10
+	minLimitBytes = 64 * overheadBytes
+	maxLimitBytes = 4096 * overheadBytes
+
+	// A payload is sent sendCount times: to two followers, and to or from a host.
+	sendCount            = 3
 	defaultBitsPerSecond = 1e9
 )
 
-// Budget is shared by the shards that one store leads. It is safe for concurrent use.
+// Budget is shared by the shards that one store leads. It is not safe for concurrent use.
 //
-// The rate keeps a link of known speed partly idle. The window follows the real speed of commits, so it
-// also covers an unknown link, a slow disk and a lack of CPU.
+// Small and large payloads fill separate pools, so that one event of several megabytes refuses no small one.
 type Budget struct {
-	// bytesPerSecond is the rate of admitted payloads, and zero for no limit.
-	bytesPerSecond                    float64
-	windowBytes, congestedWindowBytes int
+	linkBytesPerSecond float64
+	limitBytes         float64
+	small, large       pool
 
-	mu            sync.Mutex // guards the fields below
-	inFlightBytes int
-	// accounts is keyed by function. Reserve deletes the idle ones.
-	accounts map[string]*account
+	// These describe the current interval.
+	startTime      time.Time
+	committedBytes int
+	delaySum       time.Duration
+	sampleCount    int
+	// slowCount is the number of slow intervals just before it.
+	slowCount int
 }
 
-type account struct {
-	inFlightBytes int
-	// drainTime is when the function's rate will have covered the bytes admitted so far.
-	drainTime         time.Time
-	congestionEndTime time.Time
+type pool struct {
+	byteCount          int
+	functionByteCounts map[string]int
 }
 
-func (a *account) isIdle(now time.Time) bool {
-	return a.inFlightBytes == 0 && !a.drainTime.After(now) && !a.congestionEndTime.After(now)
+// Reservation is a part of the budget.
+type Reservation struct {
+	pool      *pool
+	function  string
+	byteCount int
 }
 
-// New returns the budget of a link. A linkBitsPerSecond of zero means that its rate is unknown.
+// New returns the budget of a store. A linkBitsPerSecond of zero means that the rate of its link is unknown.
 func New(linkBitsPerSecond int64) *Budget {
-	windowBytesPerSecond := float64(cmp.Or(linkBitsPerSecond, defaultBitsPerSecond)) / 8
 	return &Budget{
-		bytesPerSecond:       float64(linkBitsPerSecond) / 8 * linkShare / sendCount,
-		windowBytes:          int(windowBytesPerSecond * windowTime.Seconds()),
-		congestedWindowBytes: int(windowBytesPerSecond * congestedWindowTime.Seconds()),
-		accounts:             map[string]*account{},
+		linkBytesPerSecond: float64(cmp.Or(linkBitsPerSecond, defaultBitsPerSecond)) / 8, limitBytes: maxLimitBytes,
+		small: pool{functionByteCounts: map[string]int{}}, large: pool{functionByteCounts: map[string]int{}},
 	}
 }
 
-// Reserve admits an invocation of function, or returns nil. eventBytes stay in flight until the one
-// call of release. They and resultBytes count against the rate, unless isUsed is false in that call.
-// The limits apply to earlier reservations only, so an idle store admits a payload of any size.
-func (b *Budget) Reserve(now time.Time, function string, eventBytes, resultBytes int) (release func(isUsed bool)) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	maps.DeleteFunc(b.accounts, func(_ string, a *account) bool { return a.isIdle(now) })
-	a := b.accounts[function]
-	if a == nil {
-		a = &account{}
-		b.accounts[function] = a
+// GetLimit returns the current limit in bytes.
+func (b *Budget) GetLimit() int { return int(b.limitBytes) }
+
+// GetMaxLargeBytes bounds the limit of large payloads, which fill a link before any delay has been measured.
+func (b *Budget) GetMaxLargeBytes() int { return int(b.linkBytesPerSecond * 2 * targetDelay.Seconds()) }
+
+// Reserve returns nil if a payload of function does not fit. Only earlier reservations count, so an idle store
+// admits any size. A nested call has twice the limit and no share, because its caller already holds a slot.
+func (b *Budget) Reserve(now time.Time, function string, payloadBytes int, isNested bool) *Reservation {
+	b.adjustLimit(now)
+	p, limitBytes := &b.small, b.GetLimit()
+	if payloadBytes > wire.SmallPayloadBytes {
+		p, limitBytes = &b.large, min(limitBytes, b.GetMaxLargeBytes())
 	}
-	if a.drainTime.Sub(now) > maxBurst {
+	if p.functionByteCounts[function] >= shareFactor*(limitBytes-p.byteCount) && (!isNested || p.byteCount >= 2*limitBytes) {
 		return nil
 	}
-	if eventBytes > 0 && b.isWindowFull(now, a, eventBytes) {
-		a.congestionEndTime = now.Add(congestionInterval)
-		return nil
+	r := &Reservation{pool: p, function: function, byteCount: payloadBytes + overheadBytes}
+	p.byteCount += r.byteCount
+	p.functionByteCounts[function] += r.byteCount
+	return r
+}
+
+// Release ends a reservation. It must be called once.
+func (b *Budget) Release(r *Reservation, isCommitted bool) {
+	r.pool.byteCount -= r.byteCount
+	if r.pool.functionByteCounts[r.function] -= r.byteCount; r.pool.functionByteCounts[r.function] == 0 {
+		delete(r.pool.functionByteCounts, r.function)
 	}
-	if a.drainTime.Before(now) {
-		a.drainTime = now
-	}
-	// With this cap, one function's events never fill the window for another.
-	weight := min(eventBytes, b.windowBytes/2)
-	cost := b.computeCost(eventBytes + resultBytes)
-	a.drainTime = a.drainTime.Add(cost)
-	a.inFlightBytes += weight
-	b.inFlightBytes += weight
-	return func(isUsed bool) {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		a.inFlightBytes -= weight
-		b.inFlightBytes -= weight
-		if !isUsed {
-			a.drainTime = a.drainTime.Add(-cost)
-		}
+	if isCommitted {
+		b.committedBytes += r.byteCount
 	}
 }
 
-func (b *Budget) isWindowFull(now time.Time, a *account, eventBytes int) bool {
-	if a.congestionEndTime.After(now) {
-		return b.inFlightBytes >= b.congestedWindowBytes
-	}
-	if a.inFlightBytes >= max(queuedEventCount*eventBytes, b.windowBytes/queueWindowDivisor) {
-		return true
-	}
-	return a.inFlightBytes+b.inFlightBytes >= b.windowBytes
+// ObserveCommit records the delay of a log entry. The time that its own bytes need on the link is no queueing.
+func (b *Budget) ObserveCommit(now time.Time, delay time.Duration, entryBytes int) {
+	b.adjustLimit(now)
+	b.delaySum += max(0, delay-time.Duration(float64(entryBytes*sendCount)/b.linkBytesPerSecond*float64(time.Second)))
+	b.sampleCount++
 }
 
-// computeCost divides the rate equally among the functions that are not idle.
-func (b *Budget) computeCost(byteCount int) time.Duration {
-	if b.bytesPerSecond == 0 {
-		return 0
+func (b *Budget) adjustLimit(now time.Time) {
+	elapsed := now.Sub(b.startTime)
+	if elapsed < interval || b.sampleCount == 0 && b.small.byteCount+b.large.byteCount > 0 {
+		return
 	}
-	return time.Duration(float64(byteCount) * float64(len(b.accounts)) / b.bytesPerSecond * float64(time.Second))
+	if b.delaySum <= time.Duration(b.sampleCount)*targetDelay {
+		b.slowCount = 0
+		b.limitBytes *= 1 + (growthFactor-1)*elapsed.Seconds()/interval.Seconds()
+	} else if b.slowCount++; b.slowCount >= slowIntervalCount {
+		// One function alone holds shareFactor/(shareFactor+1) of the limit.
+		b.limitBytes = float64(b.committedBytes) * targetDelay.Seconds() / elapsed.Seconds() * (shareFactor + 1) / shareFactor
+	}
+	b.limitBytes = min(max(b.limitBytes, minLimitBytes), maxLimitBytes)
+	b.startTime, b.committedBytes, b.delaySum, b.sampleCount = now, 0, 0, 0
 }

@@ -1,7 +1,8 @@
 package bytebudget
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,87 +10,110 @@ import (
 )
 
 const (
-	gigabit       = 1e9
-	megabyte      = 1_000_000
-	maxEventBytes = 6 << 20
+	stepTime  = 250 * time.Microsecond
+	baseDelay = 5 * time.Millisecond
 )
 
-var startTime = time.Unix(1e9, 0)
+// modelStore commits reservations in order, at most capacity of them in a second and each after baseDelay.
+type modelStore struct {
+	*Budget
+	random   *rand.Rand
+	now      time.Time
+	capacity float64
+	// busyUntil is when the last queued reservation leaves the bottleneck.
+	busyUntil time.Time
+	queue     []queuedCommit
+	modelCounts
+}
 
-// sendFlood offers an event of each function in every millisecond of ten seconds, with instant
-// commits, and returns the admitted bytes a second.
-func sendFlood(budget *Budget, eventSizes ...int) []float64 {
-	const duration = 10 * time.Second
-	rates := make([]float64, len(eventSizes))
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
-		for index, eventBytes := range eventSizes {
-			if release := budget.Reserve(startTime.Add(elapsed), fmt.Sprint(index), eventBytes, 0); release != nil {
-				rates[index] += float64(eventBytes) / duration.Seconds()
-				release(true)
+type modelCounts struct {
+	offered, admitted map[string]int
+	delays            []time.Duration
+}
+
+type queuedCommit struct {
+	reservation           *Reservation
+	startTime, commitTime time.Time
+}
+
+func newModelStore(capacity float64) *modelStore {
+	return &modelStore{Budget: New(0), random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(1e9, 0), capacity: capacity}
+}
+
+// runLoad offers random arrivals at the rate of each function, and counts from zero.
+func (m *modelStore) runLoad(duration time.Duration, functions []string, rates ...float64) {
+	m.modelCounts = modelCounts{offered: map[string]int{}, admitted: map[string]int{}}
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(stepTime) {
+		for ; len(m.queue) > 0 && !m.queue[0].commitTime.After(m.now); m.queue = m.queue[1:] {
+			m.delays = append(m.delays, m.now.Sub(m.queue[0].startTime))
+			m.ObserveCommit(m.now, m.now.Sub(m.queue[0].startTime), 0)
+			m.Release(m.queue[0].reservation, true)
+		}
+		for index, function := range functions {
+			for range int(rates[index%len(rates)]*stepTime.Seconds() + m.random.Float64()) {
+				m.offerEvent(function)
 			}
 		}
 	}
-	return rates
 }
 
-func fillWindow(budget *Budget, function string, eventBytes int) (releases []func(bool)) {
-	for release := budget.Reserve(startTime, function, eventBytes, 0); release != nil; release = budget.Reserve(startTime, function, eventBytes, 0) {
-		releases = append(releases, release)
-	}
-	return releases
-}
-
-func TestRateIsASixthOfTheLinkAndIsSharedEqually(t *testing.T) {
-	const expectedRate = gigabit / 8 / 6
-	for _, eventSizes := range [][]int{{50_000}, {250_000}, {maxEventBytes}, {megabyte, 50_000}, {megabyte, megabyte, 250_000}} {
-		for _, rate := range sendFlood(New(gigabit), eventSizes...) {
-			require.InEpsilon(t, expectedRate/float64(len(eventSizes)), rate, 0.05, eventSizes)
-		}
+func (m *modelStore) offerEvent(function string) {
+	m.offered[function]++
+	if reservation := m.Reserve(m.now, function, 100, false); reservation != nil {
+		m.admitted[function]++
+		m.busyUntil = slices.MaxFunc([]time.Time{m.now, m.busyUntil}, time.Time.Compare).Add(time.Duration(float64(time.Second) / m.capacity))
+		m.queue = append(m.queue, queuedCommit{reservation, m.now, m.busyUntil.Add(baseDelay)})
 	}
 }
 
-func TestUnknownLinkHasNoRateLimit(t *testing.T) {
-	require.InEpsilon(t, 1000*megabyte, sendFlood(New(0), megabyte)[0], 1e-9)
-}
+func TestOverloadKeepsGoodputAndDelayAndSparesOtherFunctions(t *testing.T) {
+	functions := []string{"surging", "steady"}
+	for _, capacity := range []float64{4000, 20_000, 80_000} {
+		m := newModelStore(capacity)
+		m.runLoad(2*time.Second, functions, 3*capacity, 200)
+		m.runLoad(5*time.Second, functions, 3*capacity, 200)
+		require.Greater(t, float64(len(m.delays)), 0.95*5*capacity)
+		require.Less(t, slices.Max(m.delays), 2*targetDelay)
+		require.Equal(t, m.offered["steady"], m.admitted["steady"])
 
-func TestOneFunctionLeavesRoomForAnotherOfAnySize(t *testing.T) {
-	for _, link := range []int64{0, gigabit} {
-		for eventBytes, expectedCount := range map[int]int{20_000: 38, 250_000: 3, megabyte: 3, maxEventBytes: 1} {
-			budget := New(link)
-			require.Len(t, fillWindow(budget, "flood", eventBytes), expectedCount)
-			require.NotNil(t, budget.Reserve(startTime, "other", maxEventBytes, 0))
-		}
+		m.runLoad(200*time.Millisecond, functions, capacity/2, 200)
+		m.runLoad(time.Second, functions, capacity/2, 200)
+		require.Equal(t, m.offered, m.admitted, "after the overload")
 	}
 }
 
-func TestManyFunctionsShareOneWindow(t *testing.T) {
-	budget, admittedCount := New(0), 0
-	for index := range 100 {
-		admittedCount += len(fillWindow(budget, fmt.Sprint(index), megabyte))
+func TestOverloadByManyFunctionsIsBounded(t *testing.T) {
+	var functions []string
+	for index := range 300 {
+		functions = append(functions, string(rune('a'+index)))
 	}
-	require.Equal(t, 6, admittedCount)
+	m := newModelStore(10_000)
+	m.runLoad(2*time.Second, functions, 100)
+	m.runLoad(2*time.Second, functions, 100)
+	require.Greater(t, len(m.delays), 19_000)
+	require.Less(t, slices.Max(m.delays), 2*targetDelay)
 }
 
-func TestFullWindowShrinksUntilTheRefusalsEnd(t *testing.T) {
-	budget := New(0)
-	for _, release := range fillWindow(budget, "flood", megabyte) {
-		release(true)
-	}
-	releases := fillWindow(budget, "flood", megabyte)
-	require.Len(t, releases, 1)
-	releases[0](true)
-
-	for range 3 {
-		require.NotNil(t, budget.Reserve(startTime.Add(congestionInterval), "flood", megabyte, 0))
-	}
+func TestOneStallRefusesNothing(t *testing.T) {
+	m := newModelStore(20_000)
+	m.runLoad(time.Second, []string{"f"}, 8000)
+	m.busyUntil = m.now.Add(30 * time.Millisecond)
+	m.runLoad(time.Second, []string{"f"}, 8000)
+	require.Equal(t, m.offered, m.admitted)
 }
 
-func TestUnusedBytesAreRefundedAndIdleAccountsDeleted(t *testing.T) {
-	budget := New(gigabit)
-	for index := range 100 {
-		release := budget.Reserve(startTime, fmt.Sprint(index/10), maxEventBytes, 0)
-		require.NotNil(t, release)
-		release(false)
+func TestLargePayloadsRefuseNoSmallOrNestedOnes(t *testing.T) {
+	b, now := New(1e9), time.Unix(1e9, 0)
+	largest := b.Reserve(now, "f", 6<<20, false)
+	require.NotNil(t, largest)
+	require.Nil(t, b.Reserve(now, "other", 1<<20, false))
+	admittedCount := 0
+	for b.Reserve(now, "f", 100, false) != nil {
+		admittedCount++
 	}
-	require.Len(t, budget.accounts, 1)
+	require.Greater(t, admittedCount, 1000)
+	require.NotNil(t, b.Reserve(now, "f", 100, true))
+
+	b.Release(largest, true)
+	require.NotNil(t, b.Reserve(now, "other", 1<<20, false))
 }

@@ -8,18 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// SmallPayloadBytes is the largest event or result that counts against no bandwidth.
-const SmallPayloadBytes = 16 << 10
-
 const (
-	// maxPendingBytes bounds the memory of a shard's invocations between arrival and first release.
-	maxPendingBytes = 32 << 20
-	// Events up to SmallPayloadBytes may use smallEventReserveBytes more, so that a function with large
-	// events cannot starve the others.
-	smallEventReserveBytes = 16 << 20
-	// invocationOverheadBytes is charged in addition to the event, which also bounds the count.
-	invocationOverheadBytes = 4 << 10
-
 	defaultDecisionTimeout = 50 * time.Millisecond
 	// A refusal that no scheduler has estimated asks for a retry after one to two times this delay.
 	baseRetryAfterMs = 100
@@ -31,8 +20,8 @@ const (
 type refusalCause struct{ label, reason string }
 
 var (
-	causeMemory      = refusalCause{"memory", "the shard has too many event bytes in flight"}
-	causeBandwidth   = refusalCause{"bandwidth", "the function's events or results exceed its share of the store's bandwidth"}
+	causeOverload    = refusalCause{"overload", "the function exceeds its share of what the store can commit in time"}
+	causeGateway     = refusalCause{"gateway", "the gateway is overloaded"}
 	causeSpace       = refusalCause{"space", "a store has no room for more results"}
 	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
 	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
@@ -62,11 +51,12 @@ type admission struct {
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
 	maxConcurrency uint32
-	isOverBudget   bool
+	// isIDNew, isNested and isLookupOnly are those of wire.SubmitRequest.
+	isIDNew, isNested, isLookupOnly bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
-	releaseBytes func(isUsed bool)
+	releaseBytes func(isCommitted bool)
 	// isOffer is set while the event is missing, and heldSlot while a slot waits for it.
 	isOffer         bool
 	heldSlot        *placement
@@ -92,24 +82,30 @@ func (inv *invocation) endAdmission() {
 // Submit decides a request. The coordinator keeps request.Event but not request.
 func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 	if inv := c.invocations[caller.Key]; inv != nil {
-		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !caller.isMismatch(inv.admission.draft.EventHash) {
+		if inv.isAtStage(stageEvent) && request.OfferedEventHash == nil && !request.IsLookupOnly && !caller.isMismatch(inv.admission.draft.EventHash) {
 			c.completeOffer(inv, request, caller)
 		} else {
 			c.attachCaller(inv, caller)
 		}
 		return
 	}
-	inv := &invocation{key: caller.Key, callers: []*Caller{caller}}
+	inv := &invocation{key: caller.Key, callers: []*Caller{caller}, event: request.Event}
 	inv.admission = &admission{
 		submitter:       caller,
 		callerKind:      request.CallerKind,
-		isOverBudget:    !c.cacheEvent(inv, request.Event),
+		isIDNew:         request.IsIdNew,
+		isNested:        request.IsNested || request.CallDepth > 0,
+		isLookupOnly:    request.IsLookupOnly,
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
 		isOffer:         request.OfferedEventHash != nil,
 		draft:           buildDraft(request, caller),
 	}
 	c.invocations[inv.key] = inv
+	if request.IsIdNew {
+		c.admitInvocation(inv)
+		return
+	}
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
 		if result != nil {
 			c.metrics.attachments.Inc()
@@ -134,21 +130,6 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 	}
 }
 
-// cacheEvent charges event to the shard's memory budget, and reports whether it fits.
-func (c *Coordinator) cacheEvent(inv *invocation, event []byte) bool {
-	limit := maxPendingBytes
-	if len(event) <= SmallPayloadBytes {
-		limit += smallEventReserveBytes
-	}
-	byteCount := len(event) + invocationOverheadBytes
-	if c.pendingBytes+byteCount > limit {
-		return false
-	}
-	inv.event, inv.pendingBytes = event, byteCount
-	c.pendingBytes += byteCount
-	return true
-}
-
 // admitInvocation decides a new ID. The checks that need no other node come first.
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
@@ -163,12 +144,12 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.announceRefusal(inv, stateUnknownFunction)
 	case shortage != "":
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
-	case state.isOverBudget:
-		c.refuseInvocation(inv, causeMemory, nil)
+	case state.isLookupOnly:
+		c.refuseInvocation(inv, causeGateway, nil)
 	case c.isWaitingForCapacity(state.version):
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
-		c.refuseInvocation(inv, causeBandwidth, nil)
+		c.refuseInvocation(inv, causeOverload, nil)
 	default:
 		c.startAdmissionTimer(inv)
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {
@@ -179,9 +160,23 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	}
 }
 
+func (c *Coordinator) reserveBytes(inv *invocation) bool {
+	state := inv.admission
+	state.releaseBytes = c.env.ReserveBytes(inv.key.Function, state.eventBytes, state.isNested)
+	return state.releaseBytes != nil
+}
+
+// endReservation releases the bytes of reserveBytes, if there are any.
+func (state *admission) endReservation() {
+	if state.releaseBytes != nil {
+		state.releaseBytes(state.stage == stageProposal)
+		state.releaseBytes = nil
+	}
+}
+
 func (c *Coordinator) placeArrival(inv *invocation) {
 	inv.admission.stage = stagePlacement
-	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version}, func(call *placement) {
+	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, Nested: inv.admission.isNested}, func(call *placement) {
 		switch {
 		case call.response == nil:
 			c.refuseInvocation(inv, causeScheduler, nil)
@@ -204,7 +199,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
 	proposalTime := c.env.Now()
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
-		if state.draft.EventBytes <= SmallPayloadBytes {
+		if state.draft.EventBytes <= wire.SmallPayloadBytes {
 			c.commitLatency.addSample(min(c.env.Now().Sub(proposalTime), defaultDecisionTimeout))
 		}
 		state.endReservation()

@@ -12,7 +12,7 @@ import (
 // A new leader repeats adoptionBatchSize releases in each adoptionInterval. Nearly all of them are
 // for runs that are alive, and sending them at once would delay the decisions on new arrivals.
 const (
-	adoptionBatchSize = 16
+	adoptionBatchSize = 256
 	adoptionInterval  = 10 * time.Millisecond
 )
 

@@ -50,6 +50,7 @@ func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord
 		c.resumeWhenDue(inv)
 		return
 	} else if record.Slot == nil {
+		inv.event = nil
 		c.leaveAssignment(inv)
 		return
 	}
@@ -59,7 +60,8 @@ func (c *Coordinator) startAssignment(inv *invocation, record *wire.LedgerRecord
 
 // releaseEvent repeats the release until the host answers for it or the assignment is obsolete.
 func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
-	record := inv.record
+	record, event := inv.record, inv.event
+	inv.event = nil
 	if c.env.IsEpochEnded(record.Slot.HostEpoch) {
 		c.handleEpochEnd(inv)
 		return
@@ -70,7 +72,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		HostEpoch:     record.Slot.HostEpoch,
 		ReservationId: record.Slot.ReservationId,
 		Version:       record.Version,
-		Event:         inv.event,
+		Event:         event,
 		Attempt:       record.Attempt,
 		ClientContext: record.ClientContext,
 		TraceId:       record.TraceId,
@@ -78,8 +80,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		RetryCount:    record.RetryCount,
 		ArrivalUnixNs: record.ArrivalUnixNs,
 	}
-	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(inv.event), func(response *wire.ReleaseResponse) {
-		c.dropEvent(inv)
+	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {
 			return
 		}
@@ -192,7 +193,6 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		case call.response.GetPlacement() == nil:
 			// The avoided host may be the only one with room.
 			inv.run.avoidEpoch = 0
-			c.dropEvent(inv)
 			c.enqueueForSlot(inv, call.response != nil)
 		default:
 			c.env.Propose(c.buildMove(inv, call.getSlot(), inv.run.mayHaveRun), func(outcome ledger.Outcome) {
@@ -228,11 +228,8 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	switch {
 	case command != nil:
 		c.metrics.reruns.WithLabelValues("async_retry").Inc()
-	case len(request.Result.GetBody()) > SmallPayloadBytes:
-		c.commitLargeResult(inv, request, done)
-		return
 	case request.Result != nil:
-		delete(c.resultSizes, inv.key.Function)
+		c.noteResultSize(inv.key.Function, len(request.Result.Body))
 		command = buildComplete(request.Run, request.Result)
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
@@ -275,7 +272,7 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *
 }
 
 func buildComplete(run *wire.RunID, result *wire.Result) *wire.LedgerCommand {
-	complete := &wire.LedgerCommand_Complete{Run: run, Result: result, KeepsEvent: ledger.IsFailure(result)}
+	complete := &wire.LedgerCommand_Complete{Run: run, Result: result, UseParts: true, KeepsEvent: ledger.IsFailure(result)}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 

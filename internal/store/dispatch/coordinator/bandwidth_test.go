@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func newGigabitWorld(t *testing.T, slotCount int, runTime time.Duration) *world {
@@ -26,8 +26,8 @@ func TestExcessEventBytesAreRefusedBeforePlacement(t *testing.T) {
 			w.advanceTime(time.Second)
 
 			w.commitDelay = 20 * time.Millisecond
-			require.Equal(t, statusCounts{statusAccepted: 3, statusRefused: 17}, w.submitAndDecide(20, largeEvent))
-			require.Equal(t, 4, w.placeCount)
+			require.Equal(t, statusCounts{statusAccepted: 2, statusRefused: 18}, w.submitAndDecide(20, largeEvent))
+			require.Equal(t, 3, w.placeCount)
 
 			w.submitEvents(20, largeEvent)
 			w.advanceTime(2 * time.Millisecond)
@@ -49,49 +49,14 @@ func TestRefusalsForCapacityUseNoBandwidth(t *testing.T) {
 	require.EqualValues(t, 10, testutil.ToFloat64(w.metrics.refusals.WithLabelValues(causeCapacity.label)))
 }
 
-func TestLargeResultsAreChargedToLaterArrivals(t *testing.T) {
-	w := newGigabitWorld(t, 1000, time.Second)
-	runOne := func(resultBytes int) {
-		w.resultPadding = make([]byte, resultBytes)
-		require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
-		w.resultPadding = nil
-		w.advanceTime(2 * time.Second)
-	}
-	runOne(1_000_000)
-	require.Equal(t, statusCounts{statusAccepted: 20}, w.submitAndDecide(20, smallEvent), "after one outlier")
-	w.advanceTime(2 * time.Second)
-
-	runOne(1_000_000)
-	runOne(1_000_000)
-	require.Equal(t, statusCounts{statusAccepted: 4, statusRefused: 16}, w.submitAndDecide(20, smallEvent))
-	w.advanceTime(2 * time.Second)
-	require.Equal(t, statusCounts{statusAccepted: 20}, w.submitAndDecide(20, smallEvent), "after small results")
-}
-
-func TestQueuedResultsRefuseOnlyTheirFunctionAndCommitOnce(t *testing.T) {
-	w := newGigabitWorld(t, 1000, 100*time.Millisecond)
-	w.deployVersion(buildVersion("other", 2, 0))
-	w.resultPadding = make([]byte, 1_000_000)
-	require.Equal(t, statusCounts{statusAccepted: 5}, w.submitAndDecide(5, smallEvent))
-	w.commitDelay, w.resultPadding = 10*simCallTimeout, nil
-	w.advanceTime(5 * simCallTimeout)
-	require.Equal(t, 5, w.resultProposalCount, "the host has repeated each report")
-
-	other := w.sendRequest(ledger.Key{Function: "other", InvocationID: "id"}, smallEvent, false)
-	require.Equal(t, statusCounts{statusRefused: 1}, w.submitAndDecide(1, smallEvent))
-	w.advanceTime(2 * w.commitDelay)
-	require.Equal(t, statusAccepted, other.getLastReply().GetStatus())
-	w.commitDelay = 0
-}
-
 func TestSimulationWithLargePayloads(t *testing.T) {
 	metrics := NewMetrics(nil)
 	for seed := range uint64(20) {
 		w := newWorld(t, worldConfig{seed: seed, shardCount: 1 + int(seed%4), hostCount: 4, slotCount: 8, maxAttempts: 3}, metrics)
 		w.linkBitsPerSecond, w.offerShare, w.extraEventBytes = 1e9, 0.5, 1_000_000
-		w.resultPadding = make([]byte, SmallPayloadBytes)
+		w.resultPadding = make([]byte, wire.SmallPayloadBytes)
 		w.faults = faultRates{loss: 0.05, duplication: 0.05, longDelay: 0.02, platformError: 0.1, stalePlacement: 0.1}
 		w.runLoadUntilQuiescent()
 	}
-	require.Positive(t, testutil.ToFloat64(metrics.refusals.WithLabelValues(causeBandwidth.label)))
+	require.Positive(t, testutil.ToFloat64(metrics.refusals.WithLabelValues(causeOverload.label)))
 }

@@ -122,7 +122,13 @@ func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
 
 // announceRefusal forgets an invocation that has no record and no proposal in flight.
 func (c *Coordinator) announceRefusal(inv *invocation, state *wire.InvocationState) {
+	submitter, isIDNew := inv.admission.submitter, inv.admission.isIDNew
 	callers := c.removeInvocation(inv)
+	if isIDNew && state != stateUnknownFunction && len(callers) == 1 && callers[0] == submitter {
+		// No other leader can have heard of the ID. It may have heard of a deploy.
+		submitter.replyState(state)
+		return
+	}
 	c.env.ConfirmLeader(func() {
 		for _, caller := range callers {
 			if caller.EventHash == nil {

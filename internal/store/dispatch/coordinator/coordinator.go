@@ -44,9 +44,9 @@ type Environment interface {
 
 	// GetSpaceShortage returns why the stores have no room for more results, or "" if they have.
 	GetSpaceShortage() string
-	// ReserveBytes is bytebudget.Budget.Reserve on the store's budget. The end of the term releases
+	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
 	// what the coordinator has not.
-	ReserveBytes(function string, eventBytes, resultBytes int) (release func(isUsed bool))
+	ReserveBytes(function string, eventBytes int, isNested bool) (release func(isCommitted bool))
 
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
@@ -86,8 +86,6 @@ type Coordinator struct {
 	tokenPools    map[string]*tokenPool
 	tokenSequence uint64
 
-	// pendingBytes is the sum of invocation.pendingBytes.
-	pendingBytes int
 	// unplacedCount is the number of invocations with isUnplaced set.
 	unplacedCount int
 	// lastFullTime is when a scheduler last refused a placement.
@@ -96,10 +94,6 @@ type Coordinator struct {
 	commitLatency latencyEstimator
 	// resultSizes is keyed by function.
 	resultSizes map[string]resultSizes
-	// pendingResultBytes is keyed by function, and sums the large results that are being committed.
-	pendingResultBytes map[string]int
-	// largeResultReports holds the callbacks of the reports whose large result is being committed.
-	largeResultReports map[*wire.LedgerRecord][]func()
 
 	acceptedCount, refusedCount, completedCount uint64
 }
@@ -109,9 +103,8 @@ type invocation struct {
 	key ledger.Key
 	// callers wait for the decision while record is nil, and afterwards for the result.
 	callers []*Caller
-	// event is cached from arrival until the first release, and charged as pendingBytes.
-	event        []byte
-	pendingBytes int
+	// event is cached from arrival until the first assignment, so the byte budget bounds it.
+	event []byte
 	// admission is nil once the invocation is refused or recorded.
 	admission *admission
 	// record is the committed record. It is nil before acceptance and after completion, so a callback
@@ -129,15 +122,13 @@ type invocation struct {
 // New returns a coordinator that has begun to adopt the unfinished invocations of earlier terms.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		config:             config,
-		env:                config.Environment,
-		metrics:            config.Metrics,
-		invocations:        map[ledger.Key]*invocation{},
-		slotQueues:         map[string]*slotQueue{},
-		tokenPools:         map[string]*tokenPool{},
-		resultSizes:        map[string]resultSizes{},
-		pendingResultBytes: map[string]int{},
-		largeResultReports: map[*wire.LedgerRecord][]func(){},
+		config:      config,
+		env:         config.Environment,
+		metrics:     config.Metrics,
+		invocations: map[ledger.Key]*invocation{},
+		slotQueues:  map[string]*slotQueue{},
+		tokenPools:  map[string]*tokenPool{},
+		resultSizes: map[string]resultSizes{},
 	}
 	c.adoptRecords()
 	return c
@@ -177,15 +168,10 @@ func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	delete(c.invocations, inv.key)
 	inv.endAdmission()
 	inv.record = nil
-	c.dropEvent(inv)
+	inv.event = nil
 	c.setUnplaced(inv, false)
 	c.returnToken(inv)
 	callers := inv.callers
 	inv.callers = nil
 	return callers
-}
-
-func (c *Coordinator) dropEvent(inv *invocation) {
-	c.pendingBytes -= inv.pendingBytes
-	inv.event, inv.pendingBytes = nil, 0
 }

@@ -79,9 +79,8 @@ func TestSlowSchedulerDelaysStartsButNotDecisions(t *testing.T) {
 func TestLargeEventsAreBoundedAndLeaveRoomForSmallOnes(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 4, slotCount: 100}, 0, time.Second)
 	w.schedulerDelay = 100 * time.Millisecond
-	largeEvent := make([]byte, 1<<20)
-	fittingCount := maxPendingBytes / (len(largeEvent) + invocationOverheadBytes)
-	require.Equal(t, statusCounts{statusAccepted: fittingCount, statusRefused: 100 - fittingCount}, w.submitAndDecide(100, largeEvent))
+	w.linkBitsPerSecond, w.commitDelay = 1e9, 10*time.Millisecond
+	require.Equal(t, statusCounts{statusAccepted: 2, statusRefused: 98}, w.submitAndDecide(100, make([]byte, 1<<20)))
 	require.Equal(t, statusCounts{statusAccepted: 200}, w.submitAndDecide(200, smallEvent))
 }
 
@@ -175,7 +174,7 @@ func TestSlowCommitsOverlapPlacement(t *testing.T) {
 }
 
 func TestNewLeaderFirstReleasesWhatItsPredecessorDidNot(t *testing.T) {
-	const runningCount = 100 * adoptionBatchSize
+	const runningCount = 10 * adoptionBatchSize
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 2 * runningCount}, 0, time.Minute)
 	require.Equal(t, statusCounts{statusAccepted: runningCount}, w.submitAndDecide(runningCount, smallEvent))
 	last := w.submitEvents(1, smallEvent)[0]

@@ -24,12 +24,8 @@ func (c *Coordinator) requestEvent(inv *invocation, call *placement) {
 func (c *Coordinator) completeOffer(inv *invocation, request *wire.SubmitRequest, caller *Caller) {
 	state := inv.admission
 	state.submitter, state.draft, state.isOffer = caller, buildDraft(request, caller), false
+	state.isIDNew = request.IsIdNew
 	inv.callers = append(inv.callers, caller)
-	c.dropEvent(inv)
-	if !c.cacheEvent(inv, request.Event) {
-		c.cancelReservation(state.heldSlot)
-		c.refuseInvocation(inv, causeMemory, nil)
-		return
-	}
+	inv.event = request.Event
 	c.proposeAcceptance(inv, state.heldSlot)
 }

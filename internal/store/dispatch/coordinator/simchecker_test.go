@@ -31,7 +31,9 @@ type simRequest struct {
 	replies []*wire.InvocationState
 	// These describe the committed state when the request was sent.
 	wasAccepted, wasCompleted bool
-	deployedGeneration        uint64
+	// isIDNew is set for the only submit of an ID, and isLookupOnly by an overloaded gateway.
+	isIDNew, isLookupOnly bool
+	deployedGeneration    uint64
 }
 
 func (r *simRequest) getLastReply() *wire.InvocationState {
@@ -95,11 +97,17 @@ func (c *checker) noteDeploy(version *wire.Version) {
 
 // sendRequest submits event, or reads if it is nil. An event stands in for its own hash.
 func (w *world) sendRequest(key ledger.Key, event []byte, wait bool) *simRequest {
+	return w.sendRequestWithNewID(key, event, wait, false)
+}
+
+func (w *world) sendRequestWithNewID(key ledger.Key, event []byte, wait, isIDNew bool) *simRequest {
 	past := w.checker.getHistory(key)
 	request := &simRequest{
 		name:               fmt.Sprint("request ", len(w.checker.requests)),
 		key:                key,
 		event:              event,
+		isIDNew:            isIDNew,
+		isLookupOnly:       event != nil && w.offerShare > 0 && w.drawChance(w.faults.loss),
 		wasAccepted:        past.record != nil,
 		wasCompleted:       past.result != nil,
 		deployedGeneration: w.checker.deployedGenerations[key.Function],
@@ -123,7 +131,8 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
 	}
 	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
-	if isOffer {
+	submit.IsIdNew, submit.IsLookupOnly = request.isIDNew, request.isLookupOnly
+	if isOffer || request.isLookupOnly {
 		submit.Event, submit.OfferedEventHash = nil, request.event
 		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)
 	}
@@ -251,11 +260,11 @@ func (c *checker) checkQuiescence() {
 	for _, shard := range c.world.shards {
 		l := shard.getCurrentLeader()
 		final := l.coordinator
-		if len(final.invocations)+len(final.slotQueues)+final.pendingBytes+final.unplacedCount != 0 {
+		if len(final.invocations)+len(final.slotQueues)+final.unplacedCount != 0 {
 			c.world.failf("shard %d leaked state: %+v", shard.id, *final)
 		}
-		if l.reservationCount != 0 || len(final.pendingResultBytes)+len(final.largeResultReports) != 0 {
-			c.world.failf("shard %d leaked %d reservations of bytes, or results: %+v", shard.id, l.reservationCount, *final)
+		if l.reservationCount != 0 {
+			c.world.failf("shard %d leaked %d reservations of bytes: %+v", shard.id, l.reservationCount, *final)
 		}
 		for _, pool := range final.tokenPools {
 			if pool.usedCount != 0 || len(pool.waiters) != 0 {

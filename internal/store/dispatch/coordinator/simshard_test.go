@@ -155,9 +155,6 @@ func (l *simLeader) IsEpochEnded(epoch uint64) bool {
 }
 
 func (l *simLeader) Propose(command *wire.LedgerCommand, done func(ledger.Outcome)) {
-	if command.GetComplete() != nil {
-		l.world.resultProposalCount++
-	}
 	if l.isCurrent() {
 		l.uncommitted = append(l.uncommitted, proposal{proto.CloneOf(command), done})
 		l.schedule(l.world.commitDelay+l.world.drawLatency(), l.commitNext)
@@ -203,21 +200,21 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 
 func (*simLeader) GetSpaceShortage() string { return "" }
 
-func (l *simLeader) ReserveBytes(function string, eventBytes, resultBytes int) func(bool) {
+func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {
 	if l.world.linkBitsPerSecond == 0 {
 		return func(bool) {}
 	}
 	if l.byteBudget == nil {
 		l.byteBudget = bytebudget.New(l.world.linkBitsPerSecond)
 	}
-	release := l.byteBudget.Reserve(l.Now(), function, eventBytes, resultBytes)
-	if release == nil {
+	reservation := l.byteBudget.Reserve(l.Now(), function, eventBytes, isNested)
+	if reservation == nil {
 		return nil
 	}
 	l.reservationCount++
-	return func(isUsed bool) {
+	return func(isCommitted bool) {
 		l.reservationCount--
-		release(isUsed)
+		l.byteBudget.Release(reservation, isCommitted)
 	}
 }
 

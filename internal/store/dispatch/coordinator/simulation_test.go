@@ -61,6 +61,7 @@ func TestSimulation(t *testing.T) {
 		{"refusals for capacity", metrics.refusals.WithLabelValues(causeCapacity.label)},
 		{"refusals for the backlog", metrics.refusals.WithLabelValues(causeBacklog.label)},
 		{"offers without an event", metrics.refusals.WithLabelValues(causeEvent.label)},
+		{"refusals for a gateway", metrics.refusals.WithLabelValues(causeGateway.label)},
 		{"refusals for the cap", metrics.refusals.WithLabelValues(causeConcurrency.label)},
 	} {
 		count := testutil.ToFloat64(path.counter)
@@ -122,7 +123,8 @@ func (w *world) scheduleRequests() {
 	for index := 0; index < simRequestCount; {
 		key := ledger.Key{Function: simFunctions[w.random.IntN(len(simFunctions))].name, InvocationID: fmt.Sprint(index)}
 		delay := w.drawDelay(simLoadTime)
-		for range 1 + w.random.IntN(4) {
+		requestCount := 1 + w.random.IntN(4)
+		for range requestCount {
 			index++
 			event := []byte("event " + key.InvocationID)
 			if w.drawChance(0.2) {
@@ -130,7 +132,7 @@ func (w *world) scheduleRequests() {
 			} else if w.drawChance(0.1) {
 				event = []byte("another event")
 			}
-			w.schedule(delay, func() { w.sendRequest(key, event, w.drawChance(0.5)) })
+			w.schedule(delay, func() { w.sendRequestWithNewID(key, event, w.drawChance(0.5), requestCount == 1) })
 			delay += w.drawDelay([]time.Duration{2 * time.Millisecond, 200 * time.Millisecond}[w.random.IntN(2)])
 		}
 	}

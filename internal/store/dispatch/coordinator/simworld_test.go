@@ -53,8 +53,6 @@ type world struct {
 	// Offers state extraEventBytes more than their event has, and results have resultPadding appended.
 	extraEventBytes int
 	resultPadding   []byte
-	// resultProposalCount counts the proposals of results.
-	resultProposalCount int
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker

@@ -1,0 +1,63 @@
+// Package relay makes the schedulers of a cell a path between its hosts and the stores, for when the network
+// between just one store and one host has failed. The schedulers renew that host's lease and place work there.
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// callTimeout bounds the try on one path. It exceeds a failover of the catalog.
+const callTimeout = time.Second
+
+// Config is a node's view of the cluster.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Router   *router.Router
+	Members  *membership.Watcher
+}
+
+// server implements wire.RunRelayServer by asking the catalog.
+type server struct {
+	wire.UnimplementedRunRelayServer
+	router *router.Router
+}
+
+// Register makes a scheduler tunnel the stores' connections to hosts, and forward the hosts' ListOutdated.
+func Register(config Config) {
+	config.Endpoint.ServeDetours(func(targetAddress string) bool {
+		return slices.ContainsFunc(config.Members.View().Hosts(), func(host *wire.Member) bool { return host.Address == targetAddress })
+	})
+	wire.RegisterRunRelayServer(config.Endpoint, server{router: config.Router})
+}
+
+func (s server) ListOutdated(ctx context.Context, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return router.CallMethod(ctx, s.router, router.CatalogGroup, wire.NewVersionAgeClient, wire.VersionAgeClient.ListOutdated, request)
+}
+
+// ListOutdated asks the catalog's leader: directly, and then through each scheduler of the host's cell.
+func ListOutdated(ctx context.Context, config Config, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
+	response, directErr := server{router: config.Router}.ListOutdated(ctx, request)
+	if directErr == nil {
+		return response, nil
+	}
+	errs, view := []error{directErr}, config.Members.View()
+	for _, scheduler := range view.SchedulersFor(view.MemberByEpoch(request.HostEpoch).GetCell()) {
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := wire.NewRunRelayClient(config.Endpoint.Conn(scheduler.Address, transport.ClassControl)).ListOutdated(callCtx, request)
+		if cancel(); err == nil {
+			return response, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
