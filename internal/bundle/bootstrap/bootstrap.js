@@ -21,6 +21,9 @@ const hooks = require("./snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
+const { now } = Date;
+
+const MAX_FILE_WAIT_MS = 100; // after a result
 const WARM_UP_COUNT = 64; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
@@ -98,6 +101,7 @@ async function warmUp() {
     cannedClient.send(request);
     reseed();
     Math.random();
+    hasFileRequest();
   }
   invocation = globalThis[REQUEST_ID] = undefined;
   fs.closeSync(descriptor);
@@ -114,14 +118,21 @@ async function runHooks(list, errorType) {
   }
 }
 
+/** Loggers such as pino write through the thread pool, and start each write in the previous one's callback. */
+const hasFileRequest = () => process._getActiveRequests().some((request) => request.constructor?.name.startsWith("FSReq"));
+
 function serve(handler) {
   // The result is sent at once, since the process may exit next. The next event is requested from the
   // event loop, not from a microtask: otherwise a handler that never waits would keep the loop from running.
   const sendResult = (request) => {
     client.send(request);
-    setImmediate(serveNext);
+    setImmediate(serveNext, now() + MAX_FILE_WAIT_MS);
   };
-  const serveNext = () => {
+  const serveNext = (deadline) => {
+    if (hasFileRequest() && now() < deadline) {
+      setImmediate(serveNext, deadline);
+      return;
+    }
     client.send(INVOCATION_NEXT);
     client.receiveReply();
     startInvocation(client, handler, sendResult);

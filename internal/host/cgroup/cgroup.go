@@ -13,8 +13,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Limits bound all the processes of a group together. Zero means no limit.
@@ -29,6 +30,7 @@ type Pool struct {
 	subtree *subtree
 
 	mu         sync.Mutex
+	all        []*Group
 	idle       []*Group // oldest first, so that the kernel has freed their memory
 	groupCount int
 }
@@ -52,7 +54,15 @@ func NewPool() (*Pool, error) {
 }
 
 // Close removes every group. Their processes must have exited.
-func (p *Pool) Close() error { return p.subtree.remove() }
+func (p *Pool) Close() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, group := range p.all {
+		group.oomKills.close()
+		group.limitHits.close()
+	}
+	return p.subtree.remove()
+}
 
 // Acquire returns an empty group with the given limits.
 func (p *Pool) Acquire(limits Limits) (*Group, error) {
@@ -87,16 +97,26 @@ func (p *Pool) takeGroup() (*Group, error) {
 	if err := writeValue(group.directory, p.version.swapFile, "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	var err error
+	if group.oomKills, err = openCounter(group.directory, p.version.oomKills); err != nil {
+		return nil, err
+	}
+	if group.limitHits, err = openCounter(group.directory, p.version.limitHits); err != nil {
+		group.oomKills.close()
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.all = append(p.all, group)
 	return group, nil
 }
 
 // Group is the cgroup of one sandbox. It is not safe for concurrent use.
 type Group struct {
-	pool      *Pool
-	directory string
-	limits    Limits
-	// The counters' values at the last TakeOOMCause.
-	oomKills, limitHits int
+	pool                *Pool
+	directory           string
+	limits              Limits
+	oomKills, limitHits watchedCounter
 }
 
 // SetLimits makes no system call if the limits are the current ones.
@@ -119,6 +139,9 @@ func (g *Group) SetLimits(limits Limits) error {
 // join the group. On v1 this avoids the global lock that moving another process takes.
 func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.version.attachFile) }
 
+// IsUnified reports a group of cgroup v2, in which clone3 can create a process.
+func (g *Group) IsUnified() bool { return g.pool.version == version2 }
+
 // OOMCause says why the kernel killed a process of a group for lack of memory. Of two causes, the greater
 // value decides.
 type OOMCause int
@@ -135,14 +158,12 @@ const (
 
 // TakeOOMCause reports on the time since the previous call, or since the group was acquired.
 func (g *Group) TakeOOMCause() OOMCause {
-	earlierOOMKills, earlierLimitHits := g.oomKills, g.limitHits
 	// A refusal precedes its kill, so it is read second.
-	g.oomKills = g.readCounter(g.pool.version.oomKills)
-	g.limitHits = g.readCounter(g.pool.version.limitHits)
+	hasKilled, hasRefused := g.oomKills.hasGrown(), g.limitHits.hasGrown()
 	switch {
-	case g.oomKills <= earlierOOMKills:
+	case !hasKilled:
 		return NoOOMKill
-	case g.limitHits > earlierLimitHits:
+	case hasRefused:
 		return OwnLimit
 	}
 	return OuterLimit
@@ -156,17 +177,31 @@ func (g *Group) Release() {
 	g.pool.idle = append(g.pool.idle, g)
 }
 
-// readCounter returns 0 if the counter is unavailable.
-func (g *Group) readCounter(source counter) int {
-	content, _ := os.ReadFile(filepath.Join(g.directory, source.file))
-	for line := range strings.Lines(string(content)) {
-		if value, ok := strings.CutPrefix(line, source.linePrefix); ok {
-			count, _ := strconv.Atoi(strings.TrimSpace(value))
-			return count
-		}
-	}
-	return 0
+// watchedCounter keeps its file open, because every invocation reads it, and opening costs ten times as much as reading.
+// An os.File would join the runtime's poller.
+type watchedCounter struct {
+	counter
+	descriptor, value int
 }
+
+func openCounter(directory string, source counter) (watchedCounter, error) {
+	descriptor, err := unix.Open(filepath.Join(directory, source.file), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return watchedCounter{}, fmt.Errorf("open %s: %w", source.file, err)
+	}
+	return watchedCounter{counter: source, descriptor: descriptor}, nil
+}
+
+// hasGrown compares with the previous call.
+func (c *watchedCounter) hasGrown() bool {
+	var content [256]byte
+	length, _ := unix.Pread(c.descriptor, content[:], 0)
+	previous := c.value
+	c.value = c.parse(string(content[:max(0, length)]))
+	return c.value > previous
+}
+
+func (c *watchedCounter) close() { unix.Close(c.descriptor) }
 
 func writeValue(directory, name, value string) error {
 	file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY, 0)

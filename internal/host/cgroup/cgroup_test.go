@@ -92,7 +92,7 @@ func TestPrepareUnifiedParent(t *testing.T) {
 	root, self := t.TempDir(), strconv.Itoa(os.Getpid())+"\n"
 	for directory, files := range map[string]struct{ controllers, subtreeControl, processes string }{
 		"slice":                     {"cpu memory", "cpu memory", ""},
-		"slice/session":             {"cpu memory", "", "1\n" + self},
+		"slice/shared":              {"cpu memory", "", "1\n" + self},
 		"slice/service":             {"cpu memory", "", self},
 		"slice/started":             {"cpu memory", "memory", ""},
 		"slice/started/" + hostLeaf: {"memory", "", self},
@@ -109,7 +109,7 @@ func TestPrepareUnifiedParent(t *testing.T) {
 		}
 	}
 	for own, expected := range map[string]string{
-		"slice/session": "slice", "slice/service": "slice/service", "slice/started/" + hostLeaf: "slice/started",
+		"slice/shared": "slice/shared", "slice/service": "slice/service", "slice/started/" + hostLeaf: "slice/started",
 		"container": "container", "racing/" + hostLeaf: "racing",
 	} {
 		parent, err := prepareUnifiedParent(filepath.Join(root, own))

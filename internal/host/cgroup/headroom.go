@@ -9,8 +9,8 @@ import (
 // Headroom reads the memory limits that apply to this process and its sandboxes.
 type Headroom struct {
 	version version
-	// groups holds the process's cgroup and its ancestors.
-	groups []*Group
+	// directories holds the process's cgroup and its ancestors.
+	directories []string
 }
 
 // FindHeadroom finds no limits on a machine without a memory cgroup.
@@ -18,7 +18,7 @@ func FindHeadroom() Headroom {
 	version, directory, err := findMemoryCgroup()
 	headroom := Headroom{version: version}
 	for ; err == nil; directory = filepath.Dir(directory) {
-		headroom.groups = append(headroom.groups, &Group{directory: directory})
+		headroom.directories = append(headroom.directories, directory)
 		_, err = os.Stat(filepath.Join(filepath.Dir(directory), "cgroup.procs"))
 	}
 	return headroom
@@ -28,10 +28,14 @@ func FindHeadroom() Headroom {
 // page cache as available.
 func (h Headroom) GetAvailableBytes() int64 {
 	availableBytes := math.MaxInt64
-	for _, group := range h.groups {
+	for _, directory := range h.directories {
+		readCounter := func(source counter) int {
+			content, _ := os.ReadFile(filepath.Join(directory, source.file))
+			return source.parse(string(content))
+		}
 		// A missing limit reads as zero in version 2, and as nearly the largest integer in version 1.
-		if limit := group.readCounter(counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
-			usedBytes := group.readCounter(h.version.usage) - group.readCounter(h.version.activeFile) - group.readCounter(h.version.inactiveFile)
+		if limit := readCounter(counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
+			usedBytes := readCounter(h.version.usage) - readCounter(h.version.activeFile) - readCounter(h.version.inactiveFile)
 			availableBytes = min(availableBytes, limit-usedBytes)
 		}
 	}

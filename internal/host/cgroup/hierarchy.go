@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -20,6 +22,17 @@ type version struct {
 
 // counter locates a number in a cgroup's file.
 type counter struct{ file, linePrefix string }
+
+// parse returns 0 if content lacks the counter.
+func (c counter) parse(content string) int {
+	for line := range strings.Lines(content) {
+		if value, ok := strings.CutPrefix(line, c.linePrefix); ok {
+			count, _ := strconv.Atoi(strings.TrimSpace(value))
+			return count
+		}
+	}
+	return 0
+}
 
 var (
 	version1 = version{
@@ -43,7 +56,7 @@ func Check() error {
 	if err := unix.Access(own, unix.W_OK); err != nil {
 		return fmt.Errorf("cannot write to %s (%w): run as root, in a container with --privileged", own, err)
 	}
-	if version == version2 && !listsMemory(own, "cgroup.controllers") && findMemoryAncestor(own) == "" {
+	if version == version2 && !hasMemoryController(trimHostLeaf(own)) {
 		return newNoControllerError(own)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -21,23 +20,11 @@ const (
 	maxMoveRounds = 100
 )
 
-// prepareUnifiedParent returns a v2 cgroup whose children have the memory
-// controller, for a process in the cgroup own.
-//
-//   - Alone in own, as in a systemd service, it takes over own.
-//   - With other processes, as in a login session, it uses the nearest
-//     ancestor that is already set up.
-//   - Without such an ancestor, as in a container, it takes over own too.
+// prepareUnifiedParent gives the children of the v2 cgroup own the memory controller, and returns it. Sandboxes stay
+// below the host's own cgroup even if other processes share it, so that its limits bound them and they end with it.
 func prepareUnifiedParent(own string) (string, error) {
-	isAlone := slices.Equal(readFields(own, "cgroup.procs"), []string{strconv.Itoa(os.Getpid())})
-	isLeaf := filepath.Base(own) == hostLeaf
-	if ancestor := findMemoryAncestor(own); ancestor != "" && (isLeaf || !isAlone) {
-		return ancestor, nil
-	}
-	if isLeaf {
-		own = filepath.Dir(own) // another host is taking it over
-	}
-	if !listsMemory(own, "cgroup.controllers") {
+	own = trimHostLeaf(own)
+	if !hasMemoryController(own) {
 		return "", newNoControllerError(own)
 	}
 	err := enableMemoryController(own)
@@ -56,18 +43,8 @@ func newNoControllerError(own string) error {
 	return fmt.Errorf("the cgroup %s has no memory controller: under systemd set Delegate=yes, or start the host with --cgroups=false", own)
 }
 
-// findMemoryAncestor returns the nearest of directory and its ancestors whose
-// children have the memory controller, or "".
-func findMemoryAncestor(directory string) string {
-	for ; ; directory = filepath.Dir(directory) {
-		if _, err := os.Stat(filepath.Join(directory, "cgroup.subtree_control")); err != nil {
-			return ""
-		}
-		if listsMemory(directory, "cgroup.subtree_control") {
-			return directory
-		}
-	}
-}
+// trimHostLeaf returns the cgroup from which a host has moved the processes of directory, if one has.
+func trimHostLeaf(directory string) string { return strings.TrimSuffix(directory, "/"+hostLeaf) }
 
 func moveProcessesToLeaf(directory string) error {
 	leaf := filepath.Join(directory, hostLeaf)
@@ -87,8 +64,8 @@ func enableMemoryController(directory string) error {
 	return writeValue(directory, "cgroup.subtree_control", "+memory")
 }
 
-func listsMemory(directory, name string) bool {
-	return slices.Contains(readFields(directory, name), "memory")
+func hasMemoryController(directory string) bool {
+	return slices.Contains(readFields(directory, "cgroup.controllers"), "memory")
 }
 
 // readFields returns nothing for a file that cannot be read.

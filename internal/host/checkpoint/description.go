@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,7 +63,7 @@ type Process struct {
 	WorkingDirectory string
 	Umask            uint64
 	Limits           Limits
-	Settings         []Setting `json:",omitempty"` // applied before the threads exist
+	Settings         []Setting `json:",omitempty"`
 	CapturedAt       time.Time // when the wall clock agreed with Clocks
 	Clocks           Clocks
 	Threads          []Thread // the main thread first
@@ -330,4 +331,9 @@ func (f *File) validate() error {
 		}
 	}
 	return nil
+}
+
+// HasClosedConnections reports whether a copy starts with a socket whose peer is gone.
+func (p *Process) HasClosedConnections() bool {
+	return slices.ContainsFunc(p.Files, func(file File) bool { return file.Kind == KindSocketPair && len(file.Ends[1].Descriptors) == 0 })
 }

@@ -75,7 +75,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		program := stub.NewProgram(stub.ProgramAddress)
-		process.AppendRestore(program, Environment{Finish: func(uint64) {}, DropCapabilities: func() {}})
+		process.AppendRestore(program, Environment{ReportThreads: func(uint64) {}, WaitResume: func(uint64) {}, DropCapabilities: func() {}})
 		require.Less(t, len(program.Bytes()), 1<<20+1024*len(encoded))
 	})
 }

@@ -40,19 +40,6 @@ func (r *restorer) restoreProcessIDFields() {
 	}
 }
 
-// forkMainThread continues the program in the main thread. The leader only waits, with every signal
-// blocked. It cannot exit, because /proc/self would become empty.
-func (r *restorer) forkMainThread(barrier uint64) {
-	clone := r.cloneThread(r.process.Threads[0])
-	r.applySettings(r.process.Threads[0].Settings) // for calls that name the process
-	r.environment.DropCapabilities()
-	r.Barrier(barrier)
-	pause := r.Call(unix.SYS_PAUSE)
-	pause.IgnoreFailure()
-	r.Jump(pause.Address())
-	clone.BranchIfZero(r.Nop().Address())
-}
-
 // translatePath returns the name in a copy of a file that the process had open.
 func (p *Process) translatePath(original string) string {
 	id := p.Threads[0].ID

@@ -18,8 +18,10 @@ import (
 type Environment struct {
 	Report, RuntimeAPI, Log uint64
 	FirstDataFile           uint64 // the other data files follow it
-	// Finish adds the last calls that may fail with a report, and closes report.
-	Finish func(report uint64)
+	// ReportThreads adds calls that run once every thread exists, in parallel with the rest of the restore.
+	ReportThreads func(report uint64)
+	// WaitResume adds calls that return when the function's code may run, which is after ReportThreads.
+	WaitResume func(report uint64)
 	// DropCapabilities adds calls that every thread runs before it resumes.
 	DropCapabilities func()
 }
@@ -33,6 +35,10 @@ type restorer struct {
 	process     *Process
 	environment Environment
 	countdowns  []Countdown
+	// firstSpare is above the descriptors of the environment and of the copy.
+	firstSpare uint64
+	// barrier is the address of the counter at which the threads meet before they resume.
+	barrier uint64
 }
 
 // AppendRestore adds to program the calls that turn the running process into a
@@ -42,6 +48,11 @@ func (p *Process) AppendRestore(program *stub.Program, environment Environment) 
 	r.restoreZombies()
 	r.Call(unix.SYS_UMASK, 0)
 	r.createTemporaryFiles()
+	r.moveEnvironmentDescriptors()
+	r.restoreSignalActions()
+	r.applySettings(slices.DeleteFunc(slices.Clone(p.Settings), func(s Setting) bool { return !s.needsOneThread() }))
+	r.createThreads()
+
 	r.restoreMemory()
 	r.restoreGuardPages()
 	r.restoreProcessIDFields()
@@ -49,11 +60,10 @@ func (p *Process) AppendRestore(program *stub.Program, environment Environment) 
 	r.Call(unix.SYS_CHDIR, r.String(p.translatePath(p.WorkingDirectory)))
 	r.Call(unix.SYS_UMASK, p.Umask)
 	r.restoreFiles()
-	r.applySettings(p.Settings)
+	r.applySettings(slices.DeleteFunc(slices.Clone(p.Settings), Setting.needsOneThread))
 	r.finishTemporaryFiles()
-	r.restoreSignalActions()
 	r.restoreLimits()
-	r.restoreThreads()
+	r.finishMainThread()
 	return r.countdowns
 }
 

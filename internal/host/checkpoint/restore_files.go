@@ -19,10 +19,7 @@ const (
 // fileRestorer rebuilds the descriptor table. Each file is created as
 // descriptor 0, or 0 and 1, and duplicated to its final numbers. Until the end,
 // descriptors above the final ones hold the Environment's and stand in for 0 and 1.
-type fileRestorer struct {
-	*restorer
-	firstSpare uint64
-}
+type fileRestorer struct{ *restorer }
 
 // Offsets from firstSpare.
 const (
@@ -31,14 +28,19 @@ const (
 	spareReport
 )
 
-func (r *restorer) restoreFiles() {
-	f := fileRestorer{r, ReservedDescriptors}
-	f.forEachDescriptor(func(descriptor Descriptor) { f.firstSpare = max(f.firstSpare, descriptor.Number+1) })
-	r.Call(unix.SYS_DUP2, r.environment.RuntimeAPI, f.firstSpare+spareRuntimeAPI)
-	r.Call(unix.SYS_DUP2, r.environment.Log, f.firstSpare+spareLog)
-	r.Call(unix.SYS_DUP2, r.environment.Report, f.firstSpare+spareReport)
-	r.environment.Report = f.firstSpare + spareReport
+// moveEnvironmentDescriptors also grows the descriptor table, which waits for an RCU grace period once threads share it.
+func (r *restorer) moveEnvironmentDescriptors() {
+	r.firstSpare = ReservedDescriptors
+	fileRestorer{r}.forEachDescriptor(func(descriptor Descriptor) { r.firstSpare = max(r.firstSpare, descriptor.Number+1) })
+	r.Call(unix.SYS_DUP2, r.environment.RuntimeAPI, r.firstSpare+spareRuntimeAPI)
+	r.Call(unix.SYS_DUP2, r.environment.Log, r.firstSpare+spareLog)
+	r.Call(unix.SYS_DUP2, r.environment.Report, r.firstSpare+spareReport)
+	r.environment.Report = r.firstSpare + spareReport
 	r.SetReportDescriptor(r.environment.Report)
+}
+
+func (r *restorer) restoreFiles() {
+	f := fileRestorer{r}
 	r.Call(unix.SYS_CLOSE_RANGE, 0, f.firstSpare-1)
 
 	for _, file := range r.process.Files {

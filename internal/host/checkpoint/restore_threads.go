@@ -21,30 +21,35 @@ const (
 // argumentWords are the indexes in struct ucontext of the registers that hold a system call's arguments.
 var argumentWords = [maxTimeoutArgumentIndex + 1]uint64{13, 14, 17, 7, 5}
 
-// restoreThreads creates each thread with its old ID, which C libraries and the
-// Go runtime cache. No thread resumes before all have dropped their privileges,
-// because the function's code can write to this program.
-func (r *restorer) restoreThreads() {
+// createThreads creates each thread with its old ID, which C libraries and the Go runtime cache, and continues
+// the program in the main thread. It precedes the memory and the descriptors, so that the host attaches to the
+// threads while the main thread restores those.
+//
+// No thread resumes before all have dropped their privileges, because the function's code can write to this program.
+func (r *restorer) createThreads() {
 	main, others := r.process.Threads[0], r.process.Threads[1:]
 	r.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, r.String(main.Name))
-	var barrier uint64
-	if r.process.KeepsProcessID() {
-		barrier = r.Words(uint64(len(r.process.Threads)))
+	hasIdleLeader := !r.process.KeepsProcessID()
+	var toMain stub.Instruction
+	if hasIdleLeader {
+		r.barrier = r.Words(uint64(len(r.process.Threads) + 1))
+		toMain = r.cloneThread(main)
+	} else {
+		r.barrier = r.Words(uint64(len(r.process.Threads)))
 		r.Call(unix.SYS_ARCH_PRCTL, archSetFS, main.Registers.Fs_base)
 		r.Call(unix.SYS_SET_TID_ADDRESS, main.ClearTIDAddress)
-	} else {
-		barrier = r.Words(uint64(len(r.process.Threads) + 1))
-		r.forkMainThread(barrier)
 	}
 	clones := make([]stub.Instruction, len(others))
 	for i, thread := range others {
 		clones[i] = r.cloneThread(thread)
 	}
-	r.restorePendingSignals(main, false, r.process.PendingSignals, r.process.SignalQueue)
-	r.restoreTimers()
-	r.restoreThreadState(main)
-	r.environment.Finish(r.environment.Report)
-	r.resumeThread(main, barrier)
+	r.environment.ReportThreads(r.environment.Report)
+	if hasIdleLeader {
+		r.applySettings(main.Settings) // for calls that name the process
+		r.environment.DropCapabilities()
+		r.Park(r.barrier) // an exit would leave /proc/self empty
+	}
+	afterLeader := r.Nop()
 
 	for i, thread := range others {
 		clones[i].BranchIfZero(r.Nop().Address())
@@ -52,8 +57,25 @@ func (r *restorer) restoreThreads() {
 			r.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, r.String(thread.Name))
 		}
 		r.restoreThreadState(thread)
-		r.resumeThread(thread, barrier)
+		r.resumeThread(thread)
 	}
+
+	mainStart := r.Nop().Address()
+	afterLeader.ContinueAt(mainStart)
+	if hasIdleLeader {
+		toMain.BranchIfZero(mainStart)
+	}
+}
+
+// finishMainThread restores what may name other threads only after the host has heard that they exist.
+func (r *restorer) finishMainThread() {
+	main := r.process.Threads[0]
+	r.environment.WaitResume(r.environment.Report)
+	r.restorePendingSignals(main, false, r.process.PendingSignals, r.process.SignalQueue)
+	r.restoreTimers()
+	r.restoreThreadState(main)
+	r.Call(unix.SYS_CLOSE, r.environment.Report)
+	r.resumeThread(main)
 }
 
 func (r *restorer) cloneThread(thread Thread) stub.Instruction {
@@ -69,9 +91,6 @@ func (r *restorer) restoreThreadState(thread Thread) {
 	if thread.RobustList.Start != 0 {
 		r.Call(unix.SYS_SET_ROBUST_LIST, thread.RobustList.Start, thread.RobustList.Length())
 	}
-	if thread.Rseq.Start != 0 {
-		r.Call(unix.SYS_RSEQ, thread.Rseq.Start, thread.Rseq.Length(), 0, thread.RseqSignature)
-	}
 	r.restorePendingSignals(thread, true, thread.PendingSignals, thread.SignalQueue)
 	r.applySettings(thread.Settings)
 	r.environment.DropCapabilities()
@@ -79,7 +98,7 @@ func (r *restorer) restoreThreadState(thread Thread) {
 
 // resumeThread sets the registers, signal mask and signal stack in one step, by
 // returning from a signal that never arrived.
-func (r *restorer) resumeThread(thread Thread, barrier uint64) {
+func (r *restorer) resumeThread(thread Thread) {
 	g, timeout := thread.Registers, thread.Timeout
 	if timeout != nil && timeout.Unit != time.Millisecond {
 		// The caller's structure may be read-only, or be used again.
@@ -96,6 +115,9 @@ func (r *restorer) resumeThread(thread Thread, barrier uint64) {
 	if timeout != nil && timeout.Unit == time.Millisecond {
 		r.addCountdown(context+8*argumentWords[timeout.ArgumentIndex], timeout.Duration, timeout.Unit)
 	}
-	r.Barrier(barrier)
+	r.Barrier(r.barrier)
+	if thread.Rseq.Start != 0 { // its area is mapped by now
+		r.Call(unix.SYS_RSEQ, thread.Rseq.Start, thread.Rseq.Length(), 0, thread.RseqSignature)
+	}
 	r.Resume(context)
 }

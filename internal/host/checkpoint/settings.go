@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"maps"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // Setting is a system call that sets an attribute that the process changed from its default.
@@ -33,6 +35,9 @@ func (s Setting) asOptional() Setting {
 	s.IsOptional = true
 	return s
 }
+
+// needsOneThread reports a setting that would wait for an RCU grace period in a process with several threads.
+func (s Setting) needsOneThread() bool { return s.Number == unix.SYS_MEMBARRIER }
 
 func (r *restorer) applySettings(settings []Setting) {
 	for _, setting := range settings {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 // minSampleInterval keeps repeated calls of StallMeter.GetTotal from reading /proc.
@@ -88,7 +89,7 @@ type stallSample struct {
 	takenAt                     time.Time
 	ownTime, volumeTime         time.Duration
 	isServing, hasOtherRequests bool
-	threads                     *threadSample // nil if they were not sampled
+	threads                     *threadstate.Sample // nil if they were not sampled
 }
 
 // StartStallMeter starts measuring process, which must have no other meter until Stop.
@@ -121,7 +122,7 @@ func (m *StallMeter) GetTotal() time.Duration {
 	if time.Since(m.previous.takenAt) >= minSampleInterval {
 		current := m.readClocks()
 		if current.volumeTime > m.previous.volumeTime && !current.hasOtherRequests {
-			current.threads = sampleThreads(m.process.ListThreadIDs())
+			current.threads = new(threadstate.Read(m.process.ListThreadIDs()))
 			m.unseenTotal += m.estimateUnseenStall(current)
 		} else {
 			m.isBlocked = false
@@ -147,7 +148,7 @@ func (m *StallMeter) readClocks() stallSample {
 func (m *StallMeter) estimateUnseenStall(current stallSample) time.Duration {
 	unserved := current.takenAt.Sub(m.previous.takenAt) - (current.ownTime - m.previous.ownTime)
 	if !current.isServing {
-		m.isBlocked = current.threads.isBlocked
+		m.isBlocked = current.threads.IsBlocked
 	}
 	if m.isBlocked {
 		return unserved
@@ -156,7 +157,7 @@ func (m *StallMeter) estimateUnseenStall(current stallSample) time.Duration {
 		return 0
 	}
 	// Each reply is followed by a wait for a CPU. Subtracting the run time excludes waits for the process's own threads.
-	runTime, queueTime := current.threads.runTime-m.previous.threads.runTime, current.threads.queueTime-m.previous.threads.queueTime
+	runTime, queueTime := current.threads.RunTime-m.previous.threads.RunTime, current.threads.QueueTime-m.previous.threads.QueueTime
 	return max(0, min(queueTime, unserved-max(0, runTime)))
 }
 

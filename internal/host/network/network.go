@@ -150,6 +150,13 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 	return fd, err
 }
 
+// HasSockets reports whether the sandbox has ever opened a socket.
+func (n *Network) HasSockets() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.namespace != nil
+}
+
 // openDatagramsLocked must run inside the namespace.
 func (n *Network) openDatagramsLocked() error {
 	n.datagrams = newDatagramRelay(n.forwarder)

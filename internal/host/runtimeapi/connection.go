@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,24 +63,26 @@ func (s *Session) serveConnection(conn net.Conn) {
 	defer s.removeConnection(conn)
 	limited := &io.LimitedReader{R: conn}
 	reader := bufio.NewReaderSize(limited, readBufferBytes)
-	for {
+	for isOpen, heldReply := true, []byte(nil); isOpen; {
 		// Waiting in Peek, not in the parser, keeps an idle goroutine's stack small.
 		limited.N = maxHeaderBytes
 		if _, err := reader.Peek(1); err != nil {
 			return
 		}
-		if !s.serveRequest(conn, reader, limited) {
-			return
-		}
+		heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
 	}
 }
 
-// serveRequest reports whether the connection can carry another request.
-func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.LimitedReader) bool {
+// pipelinedPoll is what our own bootstraps send behind a result.
+const pipelinedPoll = "GET " + pathPrefix + string(InvocationNext) + " HTTP/1.1\r\n\r\n"
+
+// serveRequest reports whether the connection can carry another request. The reply to a result that pipelinedPoll
+// follows is held until the poll's answer, because the process would wake only to read it and wait again.
+func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.LimitedReader, heldReply []byte) (nextHeldReply []byte, isOpen bool) {
 	request, err := http.ReadRequest(reader)
 	if err != nil {
 		_, _ = conn.Write(replyMalformed)
-		return false
+		return nil, false
 	}
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_, _ = conn.Write(replyContinue)
@@ -89,38 +92,37 @@ func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.
 	isTooLarge := errors.Is(err, errBodyTooLarge)
 	if err != nil && !isTooLarge {
 		_, _ = conn.Write(replyMalformed)
-		return false
+		return nil, false
 	}
 
-	reply := s.route(conn, request, body, isTooLarge)
+	poll := Poll{Conn: conn, ClosesConnection: request.Close, IsFromGoClient: strings.HasPrefix(request.UserAgent(), "aws-lambda-go/"), heldReply: heldReply}
+	reply := s.route(poll, request, body, isTooLarge)
 	if reply == nil {
-		return true
+		return nil, true
 	}
 	isLast := request.Close || limited.N == 0
-	return writeReply(conn, isLast, reply, nil) == nil && !isLast
+	if buffered, _ := reader.Peek(reader.Buffered()); !isLast && request.Header.Get(enteredHeader) != "" && string(buffered) == pipelinedPoll {
+		return reply, true
+	}
+	return nil, writeReply(conn, isLast, heldReply, reply, nil) == nil && !isLast
 }
 
-// writeReply sends head, which begins with the status line, and then body. If isLast is set, it
+// writeReply sends heldReply, then head, which begins with the status line, and then body. If isLast is set, it
 // announces the end of the connection and closes it: such a client may read until the end of the stream.
-func writeReply(conn net.Conn, isLast bool, head, body []byte) error {
+func writeReply(conn net.Conn, isLast bool, heldReply, head, body []byte) error {
 	if isLast {
 		head = bytes.Replace(head, []byte("\r\n"), []byte("\r\nConnection: close\r\n"), 1)
 		defer conn.Close()
 	}
-	if len(body) == 0 {
-		_, err := conn.Write(head)
-		return err
-	}
-	_, err := (&net.Buffers{head, body}).WriteTo(conn)
+	parts := net.Buffers(slices.DeleteFunc([][]byte{heldReply, head, body}, func(part []byte) bool { return len(part) == 0 }))
+	_, err := parts.WriteTo(conn)
 	return err
 }
 
-func newPoll(endpoint Endpoint, conn net.Conn, request *http.Request) Poll {
-	return Poll{endpoint, conn, request.Close, strings.HasPrefix(request.UserAgent(), "aws-lambda-go/")}
-}
-
 // answer ignores a failed write: the connection's reader sees it, and the process exits or times out.
-func (p Poll) answer(head, body []byte) { _ = writeReply(p.Conn, p.ClosesConnection, head, body) }
+func (p Poll) answer(head, body []byte) {
+	_ = writeReply(p.Conn, p.ClosesConnection, p.heldReply, head, body)
+}
 
 func readBody(request *http.Request) ([]byte, error) {
 	if request.ContentLength == 0 {
@@ -138,18 +140,17 @@ func readBody(request *http.Request) ([]byte, error) {
 	return body.Bytes(), err
 }
 
-// route returns the reply, or nil if the request is now a pending poll.
-func (s *Session) route(conn net.Conn, request *http.Request, body []byte, isTooLarge bool) []byte {
+// route returns the reply, or nil if the request is now pending as poll.
+func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarge bool) []byte {
 	// Clients put the request ID, which may contain slashes, in the path.
 	path, ok := strings.CutPrefix(request.URL.Path, pathPrefix)
 	if !ok {
 		return replyNotFound
 	}
 	switch request.Method + " " + path {
-	case "GET " + string(InvocationNext):
-		return s.acceptPoll(newPoll(InvocationNext, conn, request))
-	case "GET " + string(RestoreNext):
-		return s.acceptPoll(newPoll(RestoreNext, conn, request))
+	case "GET " + string(InvocationNext), "GET " + string(RestoreNext):
+		poll.Endpoint = Endpoint(path)
+		return s.acceptPoll(poll)
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
 	case "POST /restore/hooks":

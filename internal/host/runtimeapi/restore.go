@@ -55,6 +55,12 @@ func (s *Session) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 }
 
 func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime func() time.Duration) error {
+	s.mu.Lock()
+	isIdle := s.isIdleLocked()
+	s.mu.Unlock()
+	if isIdle { // a timer would wake another thread
+		return nil
+	}
 	isInHooks, err := s.waitRestored(ctx, stallTime)
 	if err != nil || !isInHooks {
 		return err

@@ -100,6 +100,9 @@ type Poll struct {
 	ClosesConnection bool
 	// IsFromGoClient reports that the request has the User-Agent of aws-lambda-go.
 	IsFromGoClient bool
+
+	// heldReply answers the previous request on Conn, and precedes the poll's answer.
+	heldReply []byte
 }
 
 // FormatFunctionARN returns the value of Invocation.FunctionARN for a function.

@@ -4,23 +4,31 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 const (
-	// freezeDelay spares a sandbox that is reused at once the cost of freezing and thawing.
+	// freezeDelay spares a sandbox that is reused at once the cost of freezing and thawing. It is also the CPU
+	// time that waitQuiescent allows.
 	freezeDelay = 10 * time.Millisecond
 	// maxHookWait is how long the after-restore hooks of an unused copy may run before they are frozen too.
 	maxHookWait = 10 * time.Second
+	// maxQuiescenceWait bounds waitQuiescent for threads that get no CPU, or wait for pages.
+	maxQuiescenceWait      = time.Second
+	quiescencePollInterval = time.Millisecond
 )
 
 // freezer holds the state of Sandbox.Freeze.
 type freezer struct {
 	mu     sync.Mutex
 	cancel func() // nil unless the sandbox is frozen or about to be
+	// hasBacklog is set if input may have arrived on a connection while the threads did not run.
+	hasBacklog bool
 }
 
 // Freeze stops every thread and subprocess of a restored copy, freezeDelay from now or when it next
-// asks for an event, until the next Invoke. It does not block.
+// asks for an event, until Thaw or Invoke. It does not block.
 func (s *Sandbox) Freeze() {
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
@@ -42,20 +50,56 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 		s.process.Kill() // the session has ended, and keeps its cause
 		return
 	}
+	hasSockets := s.network.HasSockets()
+	if hasSockets {
+		s.waitQuiescent(waitCtx)
+	}
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
 	if ctx.Err() == nil {
+		s.freezer.hasBacklog = s.freezer.hasBacklog || hasSockets
 		s.supervisor.SetFrozen(true)
 	}
 }
 
-// thaw undoes Freeze and does not wait.
-func (s *Sandbox) thaw() {
+// Thaw undoes Freeze and does not wait. A call ahead of Invoke takes the threads' wake-ups off the event's path.
+func (s *Sandbox) Thaw() {
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
 	if s.freezer.cancel != nil {
 		s.freezer.cancel()
 		s.freezer.cancel = nil
 		s.supervisor.SetFrozen(false)
+	}
+}
+
+// processBacklog lets the threads handle their connections' input before they get an event, as they would have
+// if they had kept running. A connection pool would otherwise send a request on a connection that its peer has closed.
+func (s *Sandbox) processBacklog(ctx context.Context) {
+	s.freezer.mu.Lock()
+	hasBacklog := s.freezer.hasBacklog
+	s.freezer.hasBacklog = false
+	s.freezer.mu.Unlock()
+	if hasBacklog {
+		s.waitQuiescent(ctx)
+	}
+}
+
+// waitQuiescent returns when every thread sleeps, or the threads have had freezeDelay of CPU time.
+func (s *Sandbox) waitQuiescent(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxQuiescenceWait)
+	defer cancel()
+	s.supervisor.WaitRunning(ctx)
+	// A sample is not atomic: a thread that has been read can be woken by one that then sleeps. The run time shows that.
+	first := threadstate.Read(s.ListThreadIDs())
+	for previous := first; ctx.Err() == nil; {
+		if previous.IsRunnable || previous.IsBlocked {
+			time.Sleep(quiescencePollInterval)
+		}
+		current := threadstate.Read(s.ListThreadIDs())
+		if current == previous && !current.IsRunnable && !current.IsBlocked || current.RunTime-first.RunTime >= freezeDelay {
+			return
+		}
+		previous = current
 	}
 }

@@ -2,14 +2,19 @@ package sandbox
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // startWorkers starts workers that each append to a file of their own, and resist SIGSTOP in various ways.
@@ -41,11 +46,18 @@ threading.Thread(target=work, args=("thread",), daemon=True).start()
 while len(os.listdir("/tmp")) < 6:
     time.sleep(0.001)`
 
-// listThreadStates returns the state letter of each live thread of s.
+// parkedCall matches pause, called from the stub's code page.
+var parkedCall = regexp.MustCompile(`^34 .* 0x10[0-9a-f]{3}\n$`)
+
+// listThreadStates returns the state letter of each live thread of s, except a leader that is parked in the stub.
 func listThreadStates(t testing.TB, s *Sandbox) (states string) {
 	for _, pid := range listProcesses(t, s) {
 		tasks, _ := os.ReadDir("/proc/" + pid + "/task")
 		for _, task := range tasks {
+			call, _ := os.ReadFile("/proc/" + task.Name() + "/syscall")
+			if task.Name() == strconv.Itoa(s.process.PID) && parkedCall.Match(call) {
+				continue
+			}
 			states += strings.Trim(getProcessState(task.Name()), "ZX")
 		}
 	}
@@ -164,4 +176,51 @@ func TestDeathOfAFrozenSandboxIsNoticed(t *testing.T) {
 	freezeAndWait(t, s)
 	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGKILL))
 	<-s.Done()
+}
+
+func TestConnectionsThatClosedWhileACopyDidNotRunAreNotReused(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	function := golang.withInit(server.URL)
+	function.spec.AllowEgress = []string{server.Listener.Addr().String()}
+	image := function.openImage(t)
+	for range 5 {
+		s := restore(t, image)
+		for range 4 {
+			invoke[any](t, s, "post")
+			freezeAndWait(t, s)
+			server.CloseClientConnections()
+			require.Eventually(t, func() bool { return hasClosedConnection(t, s) }, testTimeout, time.Millisecond)
+		}
+	}
+}
+
+func TestBufferedNodeOutputBelongsToItsInvocation(t *testing.T) {
+	t.Parallel()
+	s := restore(t, node.openImage(t))
+	for range 3 {
+		// Like pino's default destination, it starts each write when the previous one has finished.
+		result, err := tryInvoke(t.Context(), s, `
+const write = (index) => index < 5 && require("fs").write(1, String(index), () => write(index + 1));
+write(0);`)
+		require.NoError(t, err)
+		require.Equal(t, "01234", string(result.LogTail))
+	}
+}
+
+// hasClosedConnection reports whether the peer of one of the sandbox's sockets has closed it.
+func hasClosedConnection(t *testing.T, s *Sandbox) bool {
+	process, err := unix.PidfdOpen(s.process.PID, 0)
+	require.NoError(t, err)
+	defer unix.Close(process)
+	for number := range 32 {
+		if descriptor, err := unix.PidfdGetfd(process, number, 0); err == nil {
+			info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
+			if unix.Close(descriptor); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
+				return true
+			}
+		}
+	}
+	return false
 }

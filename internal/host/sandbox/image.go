@@ -38,6 +38,8 @@ type Image struct {
 	entry         *launcher.Entry
 	process       *checkpoint.Process
 	writableBytes uint64
+	// hasBacklog is set if a copy can read its first event before it has seen its connections close. See freezer.
+	hasBacklog bool
 
 	mountsEntry *launcher.Entry
 	mountsLock  chan struct{} // a mutex whose wait can be cancelled
@@ -77,6 +79,7 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 		return nil, err
 	}
 	image := &Image{manager: m, metadata: settings, entry: launcher.NewRestoreEntry(directory, process), process: process}
+	image.hasBacklog = process.HasClosedConnections() && (settings.Endpoint == runtimeapi.InvocationNext || settings.ResumesInHooks)
 	var largeFileDirectory string
 	if checkpoint.HasLargeFiles(process.TemporaryFiles) {
 		largeFileDirectory = filepath.Join(directory, checkpoint.LargeFileDirectory)

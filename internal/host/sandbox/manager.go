@@ -7,8 +7,8 @@
 //
 // A sandbox has its own user, PID, mount, IPC and time namespaces, a private
 // network, a read-only root, a private /tmp, no capabilities and a seccomp
-// allowlist. It dies with this process. A running sandbox occupies three
-// descriptors here.
+// allowlist. It dies with this process. A running sandbox occupies four
+// descriptors here, and its cgroup two.
 package sandbox
 
 import (

@@ -20,7 +20,7 @@ func (m *Manager) createMounts(ctx context.Context, image *Image, entry *launche
 	s.Kill()
 	s.process.RuntimeAPI.Close()
 	s.process.Log.Close()
-	go s.waitAndRelease()
+	go s.waitAndRelease(entry)
 	if err != nil {
 		return nil, fmt.Errorf("mount the root file system: %w", err)
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,15 +63,15 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 	if s.spare, err = m.spares.take(ctx, image); err != nil {
 		return nil, err
 	}
-	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, tracee.Observer{
+	s.supervisor = tracee.NewSupervisor(s.process.PID, s.process.HostUserID, image != nil && !image.process.KeepsProcessID(), tracee.Observer{
 		OnAttached: s.resumeCopy, OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
 	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
 	var mappedBytes uint64
 	if image != nil {
-		mappedBytes = image.writableBytes
+		mappedBytes, s.freezer.hasBacklog = image.writableBytes, image.hasBacklog
 	}
-	if err = errors.Join(m.memory.apply(s.spare, memoryMB, mappedBytes), m.waitUntilResumed(ctx)); err == nil {
+	if err = errors.Join(s.process.Open(), m.memory.apply(s.spare, memoryMB, mappedBytes), m.waitUntilResumed(ctx)); err == nil {
 		err = m.register(s)
 	}
 	if err != nil {
@@ -90,15 +91,12 @@ func (s *Sandbox) start(entry *launcher.Entry, mounts *launcher.Mounts) {
 }
 
 func (s *Sandbox) supervise(entry *launcher.Entry) {
-	if s.image == nil {
-		s.reportStart(s.process.WaitStarted(entry))
-	} else if err := s.process.WaitRestored(entry); err != nil {
+	if err := s.process.WaitStarted(entry); err != nil {
 		s.reportStart(err)
-	} else {
+	} else if s.image != nil {
 		s.supervisor.Run()
 	}
-	s.process.Resume()
-	s.waitAndRelease()
+	s.waitAndRelease(entry)
 }
 
 func (s *Sandbox) reportStart(err error) {
@@ -111,7 +109,8 @@ func (s *Sandbox) reportStart(err error) {
 }
 
 func (s *Sandbox) resumeCopy(attachErr error) {
-	if s.reportStart(attachErr); attachErr != nil {
+	if attachErr != nil { // usually because the restore has failed
+		s.reportStart(cmp.Or(s.process.GetLateFailure(s.image.entry), attachErr))
 		return
 	}
 	if s.image.metadata.ResumesInHooks {
@@ -127,11 +126,14 @@ func (s *Sandbox) reapProcess() {
 	s.exitStatus, s.isReaped = s.process.Reap(), true
 }
 
-func (s *Sandbox) waitAndRelease() {
+func (s *Sandbox) waitAndRelease(entry *launcher.Entry) {
 	defer s.manager.running.Done()
 	if !s.isReaped {
 		s.process.WaitExited()
 		s.reapProcess()
+	}
+	if !s.isKilled.Load() {
+		s.reportStart(s.process.GetLateFailure(entry))
 	}
 	if cause := s.refreshOOMCause(); cause == cgroup.OuterLimit || s.exitStatus.Signal() == unix.SIGKILL && !s.mayBeOwnKill {
 		s.session.Fail(errOutsideKill)
@@ -170,7 +172,8 @@ func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.forgetOwnOOMKill()
-	s.thaw()
+	s.Thaw()
+	s.processBacklog(ctx)
 	result, err := s.session.Invoke(ctx, invocation)
 	switch {
 	case err != nil:

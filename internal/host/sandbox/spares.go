@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -204,11 +205,13 @@ func (p *sparePool) prepare(l *launcher.Launcher, innerPID int) (prepared spare,
 	if prepared.cgroup, err = p.manager.memory.acquire(); err != nil {
 		return spare{}, err
 	}
-	var cgroupPaths []string
-	if prepared.cgroup != nil {
-		cgroupPaths = []string{prepared.cgroup.AttachPath()}
+	var attachment launcher.Cgroup
+	if prepared.cgroup != nil && prepared.cgroup.IsUnified() {
+		attachment.Directory = filepath.Dir(prepared.cgroup.AttachPath())
+	} else if prepared.cgroup != nil {
+		attachment.TasksPath = prepared.cgroup.AttachPath()
 	}
-	if prepared.process, err = l.Spawn(innerPID, cgroupPaths); err != nil {
+	if prepared.process, err = l.Spawn(innerPID, attachment); err != nil {
 		p.manager.memory.release(prepared.cgroup)
 	}
 	return prepared, err

@@ -25,6 +25,7 @@ const (
 	opSetCookie
 	opSetReportDescriptor
 	opBarrier
+	opPark
 	opResume
 )
 
@@ -100,12 +101,13 @@ func (p *Program) Open(path string, flags uint64) Instruction {
 // CloneOptions describe a new process or thread.
 type CloneOptions struct {
 	Flags, ExitSignal, ClearTIDAddress, ThreadPointer uint64
-	ID                                                int // in the innermost PID namespace
+	Cgroup                                            uint64 // the descriptor for CLONE_INTO_CGROUP
+	ID                                                int    // in the innermost PID namespace
 }
 
 // Clone adds a privileged clone3 call.
 func (p *Program) Clone(o CloneOptions) Instruction {
-	arguments := []uint64{o.Flags, 0, o.ClearTIDAddress, 0, o.ExitSignal, 0, 0, o.ThreadPointer, p.Words(uint64(o.ID)), 1}
+	arguments := []uint64{o.Flags, 0, o.ClearTIDAddress, 0, o.ExitSignal, 0, 0, o.ThreadPointer, p.Words(uint64(o.ID)), 1, o.Cgroup}
 	return p.CallPrivileged(unix.SYS_CLONE3, p.Words(arguments...), uint64(8*len(arguments)))
 }
 
@@ -134,6 +136,9 @@ func (p *Program) SetReportDescriptor(descriptor uint64) { p.Call(opSetReportDes
 // Barrier erases the thread's cookie, decrements the 32-bit counter at address
 // and waits until the counter is zero.
 func (p *Program) Barrier(address uint64) { p.Call(opBarrier, address) }
+
+// Park arrives at a Barrier and then sleeps for ever, without reading the program again. Signals must be blocked.
+func (p *Program) Park(address uint64) { p.Call(opPark, address) }
 
 // Resume leaves the interpreter through rt_sigreturn, with the ucontext at address.
 func (p *Program) Resume(address uint64) { p.Call(opResume, address) }

@@ -6,6 +6,7 @@
 
 #define SYS_write 1
 #define SYS_rt_sigreturn 15
+#define SYS_pause 34
 #define SYS_futex 202
 #define SYS_exit_group 231
 #define SYS_getrandom 318
@@ -85,6 +86,8 @@ special:
 	CMOVQEQ DI, R14
 	CMPL    AX, $const_opBarrier
 	JEQ     barrier
+	CMPL    AX, $const_opPark
+	JEQ     park
 	CMPL    AX, $const_opResume
 	JNE     next
 	MOVQ    DI, SP
@@ -113,6 +116,21 @@ release:
 	MOVL $SYS_futex, AX
 	SYSCALL
 	JMP  next
+
+park:
+	XORL R15, R15
+	LOCK
+	DECL (DI)
+	JNZ  sleep
+	MOVL $FUTEX_WAKE_PRIVATE, SI
+	MOVL $0x7fffffff, DX
+	MOVL $SYS_futex, AX
+	SYSCALL
+
+sleep:
+	MOVL $SYS_pause, AX
+	SYSCALL
+	JMP  sleep
 	QUAD $const_endMarker
 
 // copyAndSyscall copies CX bytes from SI to DI, then makes a system call.

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -42,10 +43,10 @@ type Observer struct {
 // them, which no signal undoes, and it restarts the system calls that only the sandbox makes
 // interruptible. See journal/sandbox-supervisor.md.
 type Supervisor struct {
-	pid      int
-	userID   uint32
-	observer Observer
-	done     chan struct{}
+	pid            int
+	userID         uint32
+	observer       Observer
+	attached, done chan struct{}
 
 	mu           sync.Mutex
 	tracer       *tracerThread // nil until Run
@@ -54,10 +55,12 @@ type Supervisor struct {
 	threads map[int]*supervisedThread
 
 	// Only the tracer's thread uses the fields below.
-	isFrozen     bool
-	heldStops    []Stop
-	heldRequests []func()
-	forwarded    forwardedSignals
+	isFrozen bool
+	// hasIdleLeader is set while the leader is a thread that never runs, and so needs no freezing.
+	hasIdleLeader bool
+	heldStops     []Stop
+	heldRequests  []func()
+	forwarded     forwardedSignals
 }
 
 type supervisedThread struct {
@@ -68,9 +71,10 @@ type supervisedThread struct {
 
 // NewSupervisor returns a supervisor for the child process pid. That process and its descendants, and no
 // others, must run as userID. It does nothing until Run.
-func NewSupervisor(pid int, userID uint32, observer Observer) *Supervisor {
+func NewSupervisor(pid int, userID uint32, hasIdleLeader bool, observer Observer) *Supervisor {
 	return &Supervisor{
-		pid: pid, userID: userID, observer: observer, done: make(chan struct{}), threads: map[int]*supervisedThread{}, forwarded: forwardedSignals{},
+		pid: pid, userID: userID, hasIdleLeader: hasIdleLeader, observer: observer, attached: make(chan struct{}), done: make(chan struct{}),
+		threads: map[int]*supervisedThread{}, forwarded: forwardedSignals{},
 	}
 }
 
@@ -86,6 +90,7 @@ func (s *Supervisor) Run() {
 		err := s.attach()
 		s.setFrozen(isFrozen)
 		s.observer.OnAttached(err)
+		close(s.attached)
 		if s.threads[s.pid] == nil {
 			s.finish()
 		}
@@ -102,6 +107,22 @@ func (s *Supervisor) SetFrozen(isFrozen bool) {
 		s.tracer.enqueueCall(func() { s.setFrozen(isFrozen) })
 	}
 	s.shouldFreeze = isFrozen
+}
+
+// WaitRunning returns once OnAttached and the earlier calls of SetFrozen have taken effect, or when ctx ends.
+func (s *Supervisor) WaitRunning(ctx context.Context) {
+	wait := func(event <-chan struct{}) bool {
+		select {
+		case <-event:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	if applied := make(chan struct{}); wait(s.attached) {
+		s.tracer.enqueueCall(func() { close(applied) })
+		wait(applied)
+	}
 }
 
 // ListThreadIDs returns the traced threads.
@@ -217,7 +238,9 @@ func (s *Supervisor) setFrozen(isFrozen bool) {
 	if s.isFrozen = isFrozen; isFrozen {
 		// A thread that is not listed yet is in the stop with which it began.
 		for tid := range s.threads {
-			_ = (&Thread{ID: tid}).Interrupt() // its exit is reported
+			if tid != s.pid || !s.hasIdleLeader {
+				_ = (&Thread{ID: tid}).Interrupt() // its exit is reported
+			}
 		}
 		return
 	}
@@ -252,6 +275,7 @@ func (s *Supervisor) handleStop(stop Stop) {
 		}
 		s.removeThread(tid)
 		s.addThread(tid)
+		s.hasIdleLeader = s.hasIdleLeader && tid != s.pid
 	}
 	if stop.isSignalDelivery() && s.forwarded.forward(s.pid, stop) {
 		stop.Signal = 0

@@ -60,11 +60,8 @@ func NewRestoreEntry(dataDirectory string, process *checkpoint.Process) *Entry {
 	entry.countdowns = process.AppendRestore(p, checkpoint.Environment{
 		Report: fdControl, RuntimeAPI: fdRuntimeAPI, Log: fdLog, FirstDataFile: fdFirstFile,
 		DropCapabilities: func() { appendDropCapabilities(p) },
-		Finish: func(report uint64) {
-			appendProgressMessage(p, report)
-			p.Call(unix.SYS_READ, report, p.Words(0), 1) // returns at Process.Resume
-			p.Call(unix.SYS_CLOSE, report)
-		},
+		ReportThreads:    func(report uint64) { appendProgressMessage(p, report) },
+		WaitResume:       func(report uint64) { p.Call(unix.SYS_READ, report, p.Words(0), 1) }, // returns at Process.Resume
 	})
 	return entry
 }

@@ -74,7 +74,9 @@ func startProcess(shared *Shared) (*Launcher, error) {
 	}
 	remote := os.NewFile(uintptr(pair[1]), "control")
 	defer remote.Close()
-	control, err := newConn(pair[0])
+	local := os.NewFile(uintptr(pair[0]), "control")
+	defer local.Close()
+	control, err := newConn(local)
 	if err != nil {
 		return nil, err
 	}
@@ -115,9 +117,8 @@ func createExecutable() (*os.File, error) {
 	return file, nil
 }
 
-func newConn(descriptor int) (*net.UnixConn, error) {
-	file := os.NewFile(uintptr(descriptor), "socket")
-	defer file.Close()
+// newConn duplicates file.
+func newConn(file *os.File) (*net.UnixConn, error) {
 	conn, err := net.FileConn(file)
 	if err != nil {
 		return nil, err

@@ -21,12 +21,15 @@ type Process struct {
 	InnerPID   int // in the sandbox's PID namespace
 	HostUserID uint32
 	// RuntimeAPI and Log are the host's ends of the process's connection and
-	// output. Unless the process is discarded, its owner closes them.
+	// output. Open sets them. Unless the process is discarded, its owner closes them.
 	RuntimeAPI *net.UnixConn
 	Log        *os.File
 
-	control *net.UnixConn
-	initPID int
+	// Every change of a descriptor that the runtime's poller watches wakes this process. The files are therefore
+	// in blocking mode until Open, and control, a duplicate of controlFile, is open only until WaitStarted.
+	controlFile, runtimeAPIFile, logFile *os.File
+	control                              *net.UnixConn
+	initPID                              int
 
 	prepareOnce sync.Once
 	prepareErr  error
@@ -37,6 +40,21 @@ type Process struct {
 
 // ExecError reports that the function's executable could not be started.
 type ExecError struct{ error }
+
+// Open must precede every method but Discard.
+func (p *Process) Open() error {
+	defer p.runtimeAPIFile.Close()
+	defer p.logFile.Close()
+	var controlErr, runtimeAPIErr error
+	p.control, controlErr = newConn(p.controlFile)
+	p.RuntimeAPI, runtimeAPIErr = newConn(p.runtimeAPIFile)
+	log, logErr := unix.FcntlInt(p.logFile.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if logErr == nil {
+		logErr = unix.SetNonblock(log, true)
+		p.Log = os.NewFile(uintptr(log), "log")
+	}
+	return errors.Join(controlErr, runtimeAPIErr, logErr)
+}
 
 // Run sends the process its only program, which starts from a copy of mounts.
 func (p *Process) Run(entry *Entry, mounts *Mounts) error {
@@ -50,19 +68,30 @@ func (p *Process) WaitPrepared() error {
 	return p.prepareErr
 }
 
-// WaitStarted waits until entry has handed the process to the function's code.
+// WaitStarted waits until the process has all the threads that entry creates. It need not have finished
+// entry; see GetLateFailure.
 func (p *Process) WaitStarted(entry *Entry) error {
 	defer p.control.Close()
 	if err := p.WaitPrepared(); err != nil {
 		return err
 	}
-	if err := p.readProgress(entry.program.Bytes()); err != nil || !entry.executes {
-		return err
+	return p.readProgress(entry.program.Bytes())
+}
+
+// Resume lets a process that runs an entry from NewRestoreEntry go on to the function's code. It must follow WaitStarted.
+func (p *Process) Resume() { _ = unix.Shutdown(int(p.controlFile.Fd()), unix.SHUT_WR) }
+
+// GetLateFailure returns the error with which entry failed after WaitStarted, or nil. It does not wait.
+func (p *Process) GetLateFailure(entry *Entry) error {
+	report := make([]byte, stub.ReportBytes)
+	if byteCount, _, _ := unix.Recvfrom(int(p.controlFile.Fd()), report, unix.MSG_DONTWAIT); byteCount <= 0 {
+		return nil
 	}
-	if report, _ := io.ReadAll(io.LimitReader(p.control, int64(stub.ReportBytes))); len(report) > 0 {
-		return &ExecError{stub.DecodeFailure(report, entry.program.Bytes())}
+	err := stub.DecodeFailure(report, entry.program.Bytes())
+	if entry.executes {
+		return &ExecError{err}
 	}
-	return nil
+	return err
 }
 
 // readProgress reads the message of appendProgressMessage, or a failure report.
@@ -92,6 +121,9 @@ func (p *Process) Kill() {
 	_ = unix.Kill(p.initPID, unix.SIGKILL)
 }
 
+// WaitExited waits until the process has exited. It stays in /proc until Reap.
+func (p *Process) WaitExited() { waitForExit(p.PID) }
+
 // Reap returns the status of the process, which must have exited, and kills the rest of the sandbox.
 func (p *Process) Reap() unix.WaitStatus {
 	p.mu.Lock()
@@ -103,6 +135,7 @@ func (p *Process) Reap() unix.WaitStatus {
 
 // WaitGone follows Reap, and returns when every process of the sandbox is gone. It occupies no thread while it waits.
 func (p *Process) WaitGone() {
+	p.controlFile.Close()
 	waitForExit(p.initPID)
 	reap(p.initPID)
 }
@@ -110,7 +143,9 @@ func (p *Process) WaitGone() {
 // Discard kills a process that has not been given a program, and waits for it.
 func (p *Process) Discard() {
 	p.Kill()
-	p.Log.Close()
+	for _, file := range []*os.File{p.Log, p.logFile, p.runtimeAPIFile} {
+		file.Close()
+	}
 	for _, conn := range []*net.UnixConn{p.control, p.RuntimeAPI} {
 		if conn != nil {
 			conn.Close()

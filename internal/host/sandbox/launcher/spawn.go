@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -33,7 +32,8 @@ const (
 	fdHostLog
 	fdLog
 	fdInit
-	fdFirstFile // files opened by an Entry
+	fdCgroup
+	fdFirstFile = fdCgroup // files opened by an Entry
 )
 
 // Descriptors that a prepared process opens in place of the launcher's.
@@ -42,11 +42,19 @@ const (
 	fdTimeNamespace
 )
 
-// Spawn creates the processes of a sandbox. The second one has innerPID inside the
-// sandbox, and joins cgroups by writing "0" to each of cgroupPaths. It may still be preparing when Spawn
-// returns. After an error, close the launcher.
-func (l *Launcher) Spawn(innerPID int, cgroupPaths []string) (*Process, error) {
-	reply, descriptors, err := l.call(buildSpawnProgram(innerPID, cgroupPaths), 3)
+// Cgroup says how a process joins its cgroup. At most one field is set.
+type Cgroup struct {
+	// Directory is a v2 cgroup, in which the process is created. Moving it there would take a machine-wide
+	// lock that waits for an RCU grace period.
+	Directory string
+	// TasksPath is the file of a v1 cgroup to which the process writes.
+	TasksPath string
+}
+
+// Spawn creates the processes of a sandbox. The second one has innerPID inside the sandbox, and joins cgroup.
+// It may still be preparing when Spawn returns. After an error, close the launcher.
+func (l *Launcher) Spawn(innerPID int, cgroup Cgroup) (*Process, error) {
+	reply, descriptors, err := l.call(buildSpawnProgram(innerPID, cgroup), 3)
 	if reply == nil {
 		return nil, fmt.Errorf("spawn sandbox: %w", err)
 	}
@@ -63,14 +71,9 @@ func (l *Launcher) Spawn(innerPID int, cgroupPaths []string) (*Process, error) {
 }
 
 func (p *Process) adopt(descriptors []int) error {
-	var controlErr, runtimeAPIErr error
-	p.control, controlErr = newConn(descriptors[0])
-	p.RuntimeAPI, runtimeAPIErr = newConn(descriptors[1])
-	flagsErr := unix.SetNonblock(descriptors[2], true)
-	p.Log = os.NewFile(uintptr(descriptors[2]), "log")
-	if err := errors.Join(controlErr, runtimeAPIErr, flagsErr); err != nil {
-		return err
-	}
+	p.controlFile = os.NewFile(uintptr(descriptors[0]), "control")
+	p.runtimeAPIFile = os.NewFile(uintptr(descriptors[1]), "Runtime API")
+	p.logFile = os.NewFile(uintptr(descriptors[2]), "log")
 	if p.PID == 0 {
 		return errors.New("fork failed: check kernel.pid_max, kernel.threads-max and free memory")
 	}
@@ -83,13 +86,19 @@ func (p *Process) adopt(descriptors []int) error {
 	return nil
 }
 
-func buildSpawnProgram(innerPID int, cgroupPaths []string) *stub.Program {
+func buildSpawnProgram(innerPID int, cgroup Cgroup) *stub.Program {
 	p := stub.NewProgram(stub.ProgramAddress)
 	unused, pids := p.Words(0), p.Words(0)
 	// Sockets made by the host would belong to the host's network namespace.
 	p.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM, 0, unused)
 	p.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM, 0, unused)
 	p.Call(unix.SYS_PIPE, unused)
+	forkOptions := stub.CloneOptions{Flags: unix.CLONE_PARENT, ID: innerPID}
+	if cgroup.Directory != "" { // opened first, because a failure after the first clone would leave that process behind
+		p.Open(cgroup.Directory, unix.O_PATH)
+		p.MoveDescriptor(fdInit, fdCgroup)
+		forkOptions.Flags, forkOptions.Cgroup = forkOptions.Flags|unix.CLONE_INTO_CGROUP, fdCgroup
+	}
 
 	const initFlags = unix.CLONE_PARENT | unix.CLONE_VM | unix.CLONE_PIDFD | unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWIPC
 	cloneInit := p.CallPrivileged(unix.SYS_CLONE, initFlags, 0, unused)
@@ -98,26 +107,29 @@ func buildSpawnProgram(innerPID int, cgroupPaths []string) *stub.Program {
 
 	// The second process stays privileged until it has mounted its root.
 	p.CallPrivileged(unix.SYS_SETNS, fdInit, unix.CLONE_NEWPID)
-	fork := p.Clone(stub.CloneOptions{Flags: unix.CLONE_PARENT, ID: innerPID})
+	fork := p.Clone(forkOptions)
 	fork.StoreResult(pids + 4)
 	fork.IgnoreFailure()
 	p.CallPrivileged(unix.SYS_SETNS, fdPIDNamespace, unix.CLONE_NEWPID)
 	appendReply(p, pids, fdHostControl, fdHostRuntimeAPI, fdHostLog)
 
 	fork.BranchIfZero(p.Nop().Address())
-	appendPreparation(p, cgroupPaths)
+	appendPreparation(p, cgroup)
 	return p
 }
 
 // appendPreparation does all the isolation that does not depend on the function.
-func appendPreparation(p *stub.Program, cgroupPaths []string) {
+func appendPreparation(p *stub.Program, cgroup Cgroup) {
 	p.MoveDescriptor(fdSandboxControl, fdControl)
 	for _, descriptor := range []uint64{fdHostControl, fdHostRuntimeAPI, fdHostLog} {
 		p.Call(unix.SYS_CLOSE, descriptor)
 	}
 	p.Call(unix.SYS_CLOSE_RANGE, 0, 2)
-	for _, path := range cgroupPaths {
-		appendCgroupAttachment(p, path)
+	p.Call(unix.SYS_CLOSE_RANGE, fdCgroup, fdCgroup)
+	if cgroup.TasksPath != "" {
+		appendRealTimePolicy(p) // the write takes the machine's one cgroup lock
+		appendWriteFile(p, cgroup.TasksPath, "0")
+		appendNormalPolicy(p)
 	}
 	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")
 	p.Call(unix.SYS_SETPGID, 0, 0) // setsid would create a scheduling group
@@ -134,16 +146,6 @@ func appendPreparation(p *stub.Program, cgroupPaths []string) {
 
 	appendProgressMessage(p, fdControl)
 	p.Jump(resident.receive)
-}
-
-// appendCgroupAttachment takes the machine's one cgroup lock. Only cgroup v1, whose file is "tasks",
-// always accepts a real-time process: v2 may also move it to a CPU group that does not.
-func appendCgroupAttachment(p *stub.Program, path string) {
-	if filepath.Base(path) == "tasks" {
-		appendRealTimePolicy(p)
-		defer appendNormalPolicy(p)
-	}
-	appendWriteFile(p, path, "0")
 }
 
 func appendWriteFile(p *stub.Program, path, text string) {

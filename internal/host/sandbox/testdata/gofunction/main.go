@@ -6,9 +6,12 @@ import (
 	"fmt"
 	legacyrand "math/rand"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +30,9 @@ func main() {
 	}
 	drawOnManyThreads()
 	seeded.Uint64()
+	if os.Getenv("INIT") != "" {
+		_ = post()
+	}
 	lambda.Start(handle)
 }
 
@@ -38,10 +44,21 @@ func handle(operation string) (any, error) {
 		return fmt.Sprint(seeded.Uint64()), nil
 	case "reuse-memory":
 		return countNonzeroInFreshMemory(), nil
+	case "post":
+		return nil, post()
 	case "has-avx2":
 		return cpu.X86.HasAVX2, nil
 	}
 	return operation, nil
+}
+
+// post leaves an idle connection to the URL in INIT. net/http does not repeat a POST that fails on one.
+func post() error {
+	response, err := http.Post(os.Getenv("INIT"), "text/plain", strings.NewReader("body"))
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
 
 func drawOnManyThreads() []string {
