@@ -32,21 +32,29 @@ func isBufioReader(function string) bool { return strings.HasPrefix(function, "b
 
 // locate returns nothing unless address still holds the pool, which the collector may have freed.
 func (p pool) locate(memory io.ReaderAt, address uint64) []Span {
-	span := Span{address, uint64(len(p.content))}
-	if !bytes.Equal(readBytes(memory, address, len(p.content)), p.content) || p.isBufio && !hasBufioReader(memory, span) {
+	if !bytes.Equal(readBytes(memory, address, len(p.content)), p.content) || p.isBufio && !p.hasBufioReader(memory, address) {
 		return nil
 	}
-	return []Span{span}
+	return []Span{{address, uint64(len(p.content))}}
 }
 
-// hasBufioReader looks for the full reader near buffer. A reader passes a large request through, and the
-// caller's array must not change.
-func hasBufioReader(memory io.ReaderAt, buffer Span) bool {
-	const writePositionOffset = 48
-	header, _ := binary.Append(nil, binary.LittleEndian, []uint64{buffer.Address, buffer.Length, buffer.Length}) // the type is valid
-	heap := readBytes(memory, buffer.Address&^(searchRangeBytes-1), 2*searchRangeBytes)
+// hasBufioReader looks near address for a full reader whose buffer is the pool. A reader passes a large request
+// through, and the caller's array must not change. Stacks have copies of that array's slice header, so every
+// field has to fit.
+func (p pool) hasBufioReader(memory io.ReaderAt, address uint64) bool {
+	length := int64(len(p.content))
+	header, _ := binary.Append(nil, binary.LittleEndian, []int64{int64(address), length, length}) // the type is valid
+	_, heap := readSurroundings(memory, address)
 	for isFound := true; isFound; {
-		if _, heap, isFound = bytes.Cut(heap, header); readWord(bytes.NewReader(heap), uint64(writePositionOffset-len(header))) == buffer.Length {
+		var reader struct {
+			Source                      [2]uint64
+			ReadPosition, WritePosition int64
+			Err                         [2]uint64
+			LastByte                    int64
+		}
+		_, heap, isFound = bytes.Cut(heap, header)
+		if _, err := binary.Decode(heap, binary.LittleEndian, &reader); err == nil && reader.WritePosition == length && reader.Err == [2]uint64{} &&
+			0 < reader.ReadPosition && reader.ReadPosition <= length && reader.LastByte == int64(p.content[reader.ReadPosition-1]) {
 			return true
 		}
 	}

@@ -104,9 +104,19 @@ func (s source) locate(memory io.ReaderAt, address uint64) []Span {
 func (s source) locateULIDBuffer(memory io.ReaderAt, sourceAddress uint64) []Span {
 	expected := make([]byte, ulidBufferBytes)
 	_, _ = rand.New(rand.NewSource(s.seed)).Read(expected) // never fails
-	start := sourceAddress &^ (searchRangeBytes - 1)
-	if offset := bytes.Index(readBytes(memory, start, 2*searchRangeBytes), expected); offset >= 0 {
+	start, heap := readSurroundings(memory, sourceAddress)
+	if offset := bytes.Index(heap, expected); offset >= 0 {
 		return []Span{{start + uint64(offset), ulidBufferBytes}}
 	}
 	return nil
+}
+
+// readSurroundings returns at least searchRangeBytes on each side of address. It reads aligned blocks, because
+// the heap may begin or end at any of them.
+func readSurroundings(memory io.ReaderAt, address uint64) (start uint64, content []byte) {
+	start = address&^(searchRangeBytes-1) - searchRangeBytes
+	for index := range uint64(3) {
+		content = append(content, readBytes(memory, start+index*searchRangeBytes, searchRangeBytes)...)
+	}
+	return start, content
 }
