@@ -39,7 +39,7 @@ type Status struct {
 	// AbsentNodes have left the cluster. Each is listed until it returns or is forgotten.
 	AbsentNodes []Node `json:"absent_nodes,omitempty"`
 
-	// ClusterVersion is the highest version of commands and data that every store has supported.
+	// ClusterVersion is the version of the stores' data.
 	ClusterVersion uint32 `json:"cluster_version"`
 
 	ShardCount int `json:"shard_count"`

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/gateway/health"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
@@ -81,7 +82,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 		node := s.addNode(store.Name)
 		node.Roles, node.Address = append(node.Roles, api.RoleStore), cmp.Or(node.Address, store.Address)
 	}
-	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), s.Router.ClusterVersion()
+	s.status.ShardCount, s.status.ClusterVersion = s.Router.ShardCount(), clusterversion.Latest
 
 	s.queries.Go(func() { s.queryOrigin(ctx) })
 	for _, store := range stores {
@@ -167,13 +168,13 @@ func countLiveStores(view *wire.StoreClusterStatus) (count int) {
 }
 
 // addReplication adds the view of the store that hears the most others. Without any, every store is a problem
-// already. Stores of cluster version 1 describe no problems, so newer ones are preferred.
+// already.
 func (s *statusCollector) addReplication() {
 	if len(s.replicationViews) == 0 {
 		return
 	}
 	view := slices.MaxFunc(s.replicationViews, func(a, b *wire.StoreClusterStatus) int {
-		return cmp.Or(cmp.Compare(countLiveStores(a), countLiveStores(b)), cmp.Compare(a.ClusterVersion, b.ClusterVersion))
+		return cmp.Compare(countLiveStores(a), countLiveStores(b))
 	})
 	s.observation.AreGroupsReplicated, s.observation.StoreProblems = view.FullyReplicated, view.Problems
 	s.observation.HasCatalogLeader = slices.ContainsFunc(view.Groups, func(group *wire.GroupStatus) bool {
@@ -182,7 +183,7 @@ func (s *statusCollector) addReplication() {
 	for _, store := range view.Stores {
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
-			node.SupportedVersion = store.SupportedVersion
+			node.SupportedVersion = clusterversion.Latest
 		}
 	}
 	// A single store has nothing to wait for.

@@ -23,7 +23,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -91,11 +90,6 @@ func (r *Router) Changed() <-chan struct{} { return r.table.Load().replaced }
 
 // ShardCount returns the number of ledger shards, or zero before the router is ready.
 func (r *Router) ShardCount() int { return int(r.table.Load().shardCount) }
-
-// ClusterVersion returns the highest cluster version that a connected store announces.
-func (r *Router) ClusterVersion() uint32 {
-	return max(r.table.Load().clusterVersion, clusterversion.Initial)
-}
 
 // Stores returns the current stores sorted by name, reachable or not. The caller must not modify them.
 func (r *Router) Stores() []*wire.Store { return r.table.Load().stores }

@@ -19,9 +19,7 @@ type route struct {
 type table struct {
 	stores     []*wire.Store
 	shardCount uint32
-	// clusterVersion and oldestNodeVersion are the highest announced ones.
-	clusterVersion, oldestNodeVersion uint32
-	routes                            map[uint32]*route
+	routes     map[uint32]*route
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}
 }
@@ -34,8 +32,6 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 	next := &table{stores: t.stores, shardCount: t.shardCount, routes: map[uint32]*route{}, replaced: make(chan struct{})}
 	var directoryVersion uint64
 	for address, announcement := range announcements {
-		next.clusterVersion = max(next.clusterVersion, announcement.ClusterVersion)
-		next.oldestNodeVersion = max(next.oldestNodeVersion, announcement.OldestNodeVersion)
 		if announcement.DirectoryVersion > directoryVersion {
 			directoryVersion = announcement.DirectoryVersion
 			next.stores, next.shardCount = announcement.Stores, announcement.ShardCount

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -37,9 +35,6 @@ func (r *Router) Run(ctx context.Context) error {
 	stopFunctions := map[string]context.CancelFunc{}
 	for {
 		changed := r.Changed()
-		if required := r.table.Load().oldestNodeVersion; required > clusterversion.Latest {
-			return fmt.Errorf("the stores need nodes of cluster version %d or later, and this binary supports up to %d; upgrade it", required, clusterversion.Latest)
-		}
 		addresses := r.listWatchAddresses()
 		for address, stop := range stopFunctions {
 			if _, isWatched := addresses[address]; !isWatched {

@@ -135,11 +135,8 @@ type LeaderAnnouncement struct {
 	// By address, how often another store has connected to the announcing one. A higher count means
 	// that it has returned.
 	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	ClusterVersion   uint32            `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// A node that does not support this version must stop.
-	OldestNodeVersion uint32 `protobuf:"varint,7,opt,name=oldest_node_version,json=oldestNodeVersion,proto3" json:"oldest_node_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -205,20 +202,6 @@ func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
 		return x.ConnectionCounts
 	}
 	return nil
-}
-
-func (x *LeaderAnnouncement) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
-}
-
-func (x *LeaderAnnouncement) GetOldestNodeVersion() uint32 {
-	if x != nil {
-		return x.OldestNodeVersion
-	}
-	return 0
 }
 
 // NotLeader is the detail of the error with which a store rejects a call for a group that it does not lead.
@@ -842,20 +825,17 @@ func (x *ChecksumSample) GetTotal() uint64 {
 	return 0
 }
 
+// PeerFrame is the message of both directions of the stream between two stores. Frames are merged on the way.
 type PeerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set in the first frame of a stream only.
-	Hello     *PeerHello     `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Heartbeat *PeerHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	// Set when the sender's directory is newer than the last one on this stream.
-	Directory *StoreDirectory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Messages  []*GroupMessage `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	// Part of one large encoded GroupMessage.
-	Fragment       []byte `protobuf:"bytes,5,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	IsLastFragment bool   `protobuf:"varint,6,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
-	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first message of each direction.
+	Hello *PeerHello `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	// The sender's directory at the start of the stream, and each later one.
+	Directories   []*StoreDirectory `protobuf:"bytes,2,rep,name=directories,proto3" json:"directories,omitempty"`
+	Messages      []*GroupMessage   `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	Heartbeats    []*PeerHeartbeat  `protobuf:"bytes,4,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerFrame) Reset() {
@@ -895,16 +875,9 @@ func (x *PeerFrame) GetHello() *PeerHello {
 	return nil
 }
 
-func (x *PeerFrame) GetHeartbeat() *PeerHeartbeat {
+func (x *PeerFrame) GetDirectories() []*StoreDirectory {
 	if x != nil {
-		return x.Heartbeat
-	}
-	return nil
-}
-
-func (x *PeerFrame) GetDirectory() *StoreDirectory {
-	if x != nil {
-		return x.Directory
+		return x.Directories
 	}
 	return nil
 }
@@ -916,25 +889,11 @@ func (x *PeerFrame) GetMessages() []*GroupMessage {
 	return nil
 }
 
-func (x *PeerFrame) GetFragment() []byte {
+func (x *PeerFrame) GetHeartbeats() []*PeerHeartbeat {
 	if x != nil {
-		return x.Fragment
+		return x.Heartbeats
 	}
 	return nil
-}
-
-func (x *PeerFrame) GetIsLastFragment() bool {
-	if x != nil {
-		return x.IsLastFragment
-	}
-	return false
-}
-
-func (x *PeerFrame) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
 }
 
 type PeerHello struct {
@@ -942,8 +901,6 @@ type PeerHello struct {
 	Sender       *Store                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	ReceiverName string                 `protobuf:"bytes,2,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`
 	Identity     *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
-	// The highest cluster version that the sender supports. Zero means 1.
-	SupportedVersion uint32 `protobuf:"varint,4,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// Random for each start of the sender.
 	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -999,13 +956,6 @@ func (x *PeerHello) GetIdentity() *ClusterIdentity {
 		return x.Identity
 	}
 	return nil
-}
-
-func (x *PeerHello) GetSupportedVersion() uint32 {
-	if x != nil {
-		return x.SupportedVersion
-	}
-	return 0
 }
 
 func (x *PeerHello) GetRunId() uint64 {
@@ -1093,8 +1043,10 @@ type PeerHeartbeat struct {
 	ReceiverRunIds []uint64 `protobuf:"fixed64,6,rep,packed,name=receiver_run_ids,json=receiverRunIds,proto3" json:"receiver_run_ids,omitempty"`
 	// The sender has acknowledged no change of the directory, or of its voters, that it has not applied.
 	IsDirectorySettled bool `protobuf:"varint,7,opt,name=is_directory_settled,json=isDirectorySettled,proto3" json:"is_directory_settled,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The groups that the sender leads and the receiver is a replica of. They stand in for Raft's heartbeats.
+	Leaderships   []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -1176,6 +1128,74 @@ func (x *PeerHeartbeat) GetIsDirectorySettled() bool {
 	return false
 }
 
+func (x *PeerHeartbeat) GetLeaderships() []*GroupHeartbeat {
+	if x != nil {
+		return x.Leaderships
+	}
+	return nil
+}
+
+type GroupHeartbeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Every replica has the log up to this index.
+	ReplicatedIndex uint64 `protobuf:"varint,3,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupHeartbeat) Reset() {
+	*x = GroupHeartbeat{}
+	mi := &file_replication_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupHeartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupHeartbeat) ProtoMessage() {}
+
+func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
+func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupHeartbeat) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupHeartbeat) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupHeartbeat) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
+}
+
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Groups of which the store holds a replica.
@@ -1188,7 +1208,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1220,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1233,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1250,7 +1270,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1282,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1295,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1339,17 +1359,19 @@ type GroupMessage struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// An encoded raftpb.Message.
 	Raft []byte `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
-	// With a heartbeat: every replica has the log up to this index.
-	ReplicatedIndex uint64        `protobuf:"varint,3,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	Poll            *RecoveryPoll `protobuf:"bytes,4,opt,name=poll,proto3" json:"poll,omitempty"`
-	PollAnswer      *RecoveryPoll `protobuf:"bytes,5,opt,name=poll_answer,json=pollAnswer,proto3" json:"poll_answer,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Part of a large encoded raftpb.Message. The last part is sent as raft.
+	Fragment   []byte        `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Poll       *RecoveryPoll `protobuf:"bytes,4,opt,name=poll,proto3" json:"poll,omitempty"`
+	PollAnswer *RecoveryPoll `protobuf:"bytes,5,opt,name=poll_answer,json=pollAnswer,proto3" json:"poll_answer,omitempty"`
+	// The bytes of raft follow those of the fragments since the last such message.
+	EndsFragments bool `protobuf:"varint,6,opt,name=ends_fragments,json=endsFragments,proto3" json:"ends_fragments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1383,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1396,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1391,11 +1413,11 @@ func (x *GroupMessage) GetRaft() []byte {
 	return nil
 }
 
-func (x *GroupMessage) GetReplicatedIndex() uint64 {
+func (x *GroupMessage) GetFragment() []byte {
 	if x != nil {
-		return x.ReplicatedIndex
+		return x.Fragment
 	}
-	return 0
+	return nil
 }
 
 func (x *GroupMessage) GetPoll() *RecoveryPoll {
@@ -1410,6 +1432,13 @@ func (x *GroupMessage) GetPollAnswer() *RecoveryPoll {
 		return x.PollAnswer
 	}
 	return nil
+}
+
+func (x *GroupMessage) GetEndsFragments() bool {
+	if x != nil {
+		return x.EndsFragments
+	}
+	return false
 }
 
 // RecoveryPoll is the state of the replica that sends it.
@@ -1431,7 +1460,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1472,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1485,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1521,7 +1550,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1562,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1575,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1584,7 +1613,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1625,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1638,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1658,7 +1687,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1699,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1712,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1718,7 +1747,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1759,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1772,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1769,7 +1798,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1810,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1823,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1809,8 +1838,7 @@ type StoreClusterStatus struct {
 	Stores []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	Groups []*GroupStatus         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Every group has three current replicas, so any one store can be lost.
-	FullyReplicated bool   `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
-	ClusterVersion  uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	FullyReplicated bool `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
 	// What needs an operator, with the remedy.
 	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1819,7 +1847,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1859,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1872,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1868,13 +1896,6 @@ func (x *StoreClusterStatus) GetFullyReplicated() bool {
 	return false
 }
 
-func (x *StoreClusterStatus) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
-}
-
 func (x *StoreClusterStatus) GetProblems() []string {
 	if x != nil {
 		return x.Problems
@@ -1890,15 +1911,13 @@ type StoreStatus struct {
 	ReplicaCount    uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	RecoveringCount uint32                 `protobuf:"varint,5,opt,name=recovering_count,json=recoveringCount,proto3" json:"recovering_count,omitempty"`
 	LeaderCount     uint32                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	// Zero for a store that has not connected.
-	SupportedVersion uint32 `protobuf:"varint,7,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1929,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1942,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -1968,13 +1987,6 @@ func (x *StoreStatus) GetLeaderCount() uint32 {
 	return 0
 }
 
-func (x *StoreStatus) GetSupportedVersion() uint32 {
-	if x != nil {
-		return x.SupportedVersion
-	}
-	return 0
-}
-
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1988,7 +2000,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2012,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2025,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2050,16 +2062,14 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\":\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
-	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\x83\x04\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xaa\x03\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12=\n" +
 	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x12_\n" +
-	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13oldest_node_version\x18\a \x01(\rR\x11oldestNodeVersion\x1a8\n" +
+	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -2125,20 +2135,18 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"<\n" +
 	"\x0eChecksumSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x06R\x05total\"\xc8\x02\n" +
+	"\x05total\x18\x02 \x01(\x06R\x05total\"\xdf\x01\n" +
 	"\tPeerFrame\x12)\n" +
-	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x125\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x17.burst.v1.PeerHeartbeatR\theartbeat\x126\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x122\n" +
-	"\bmessages\x18\x04 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x12\x1a\n" +
-	"\bfragment\x18\x05 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x06 \x01(\bR\x0eisLastFragment\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xd4\x01\n" +
+	"\x05hello\x18\x01 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12:\n" +
+	"\vdirectories\x18\x02 \x03(\v2\x18.burst.v1.StoreDirectoryR\vdirectories\x122\n" +
+	"\bmessages\x18\x03 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x127\n" +
+	"\n" +
+	"heartbeats\x18\x04 \x03(\v2\x17.burst.v1.PeerHeartbeatR\n" +
+	"heartbeats\"\xa7\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
-	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12+\n" +
-	"\x11supported_version\x18\x04 \x01(\rR\x10supportedVersion\x12\x15\n" +
+	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\x01\n" +
 	"\x0eShutdownRecord\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
@@ -2146,7 +2154,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf5\x02\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
@@ -2155,7 +2163,12 @@ const file_replication_proto_rawDesc = "" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
-	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\"t\n" +
+	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
+	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\"e\n" +
+	"\x0eGroupHeartbeat\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"t\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\"\xb5\x02\n" +
@@ -2167,14 +2180,15 @@ const file_replication_proto_rawDesc = "" +
 	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
 	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
 	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\x12&\n" +
-	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\"\xc8\x01\n" +
+	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\x12*\n" +
+	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x1a\n" +
+	"\bfragment\x18\x03 \x01(\fR\bfragment\x12*\n" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
-	"pollAnswer\"\xfb\x01\n" +
+	"pollAnswer\x12%\n" +
+	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xfb\x01\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2204,21 +2218,19 @@ const file_replication_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fallows_stale\x18\x02 \x01(\bR\vallowsStale\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe2\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb9\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.burst.v1.StoreStatusR\x06stores\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.burst.v1.GroupStatusR\x06groups\x12)\n" +
-	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x9a\x02\n" +
+	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\"\xed\x01\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
 	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12)\n" +
 	"\x10recovering_count\x18\x05 \x01(\rR\x0frecoveringCount\x12!\n" +
-	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12+\n" +
-	"\x11supported_version\x18\a \x01(\rR\x10supportedVersion\"z\n" +
+	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\"z\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2233,10 +2245,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x13STORE_STATE_REMOVED\x10\x042\x87\x01\n" +
 	"\fStoreRouting\x12M\n" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
-	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2\xb9\x01\n" +
+	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2\x84\x01\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory\x123\n" +
-	"\tReplicate\x12\x13.burst.v1.PeerFrame\x1a\x0f.burst.v1.Empty(\x01\x12<\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory\x12<\n" +
 	"\x0fInstallSnapshot\x12\x16.burst.v1.SnapshotPart\x1a\x0f.burst.v1.Empty(\x012\xcd\x01\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
@@ -2257,7 +2268,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2276,81 +2287,81 @@ var file_replication_proto_goTypes = []any{
 	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
 	(*ShutdownRecord)(nil),      // 15: burst.v1.ShutdownRecord
 	(*PeerHeartbeat)(nil),       // 16: burst.v1.PeerHeartbeat
-	(*StoreReport)(nil),         // 17: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 18: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 19: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 20: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 21: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 22: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 23: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 24: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 25: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 26: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 27: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 28: burst.v1.GroupStatus
-	nil,                         // 29: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 30: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 31: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 32: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 33: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 34: burst.v1.ShutdownRecord.WitnessesEntry
-	(*Store)(nil),               // 35: burst.v1.Store
-	(*Empty)(nil),               // 36: burst.v1.Empty
+	(*GroupHeartbeat)(nil),      // 17: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),         // 18: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 19: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 20: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 21: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 22: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 23: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 24: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 25: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 26: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 27: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 28: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 29: burst.v1.GroupStatus
+	nil,                         // 30: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
+	(*Store)(nil),               // 36: burst.v1.Store
+	(*Empty)(nil),               // 37: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	35, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	29, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	30, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	36, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	6,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	7,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	31, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	32, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	32, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	33, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
 	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	9,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
 	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	33, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	34, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
 	14, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	16, // 12: burst.v1.PeerFrame.heartbeat:type_name -> burst.v1.PeerHeartbeat
-	4,  // 13: burst.v1.PeerFrame.directory:type_name -> burst.v1.StoreDirectory
-	19, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	35, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	4,  // 12: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	20, // 13: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	16, // 14: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	36, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
 	6,  // 16: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
-	34, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	17, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	18, // 19: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	12, // 20: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	20, // 21: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	20, // 22: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	9,  // 23: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	22, // 24: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	10, // 25: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 26: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	27, // 27: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	28, // 28: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	7,  // 29: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	8,  // 30: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	5,  // 31: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 32: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	36, // 33: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	36, // 34: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	13, // 35: burst.v1.StorePeer.Replicate:input_type -> burst.v1.PeerFrame
-	21, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
-	36, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	25, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	24, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	35, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	18, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	19, // 20: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	12, // 21: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 22: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 23: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	9,  // 24: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	23, // 25: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	10, // 26: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 27: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
+	28, // 28: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 29: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	7,  // 30: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	8,  // 31: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	5,  // 32: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 33: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	37, // 34: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	37, // 35: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	22, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	37, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
 	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	36, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	37, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
 	4,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	36, // 43: burst.v1.StorePeer.Replicate:output_type -> burst.v1.Empty
-	36, // 44: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	26, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	36, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	21, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	37, // 43: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
+	27, // 44: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	37, // 45: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 46: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	40, // [40:47] is the sub-list for method output_type
+	33, // [33:40] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2365,7 +2376,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -174,7 +174,6 @@ var StoreRouting_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	StorePeer_GetDirectory_FullMethodName    = "/burst.v1.StorePeer/GetDirectory"
-	StorePeer_Replicate_FullMethodName       = "/burst.v1.StorePeer/Replicate"
 	StorePeer_InstallSnapshot_FullMethodName = "/burst.v1.StorePeer/InstallSnapshot"
 )
 
@@ -182,12 +181,10 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// StorePeer is the protocol between stores.
+// StorePeer is the protocol between stores, beside their stream of PeerFrame.
 type StorePeerClient interface {
 	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreDirectory, error)
-	// Replicate carries the messages of all groups in one direction.
-	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerFrame, Empty], error)
 	// InstallSnapshot returns once the receiver has every record.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotPart, Empty], error)
 }
@@ -210,22 +207,9 @@ func (c *storePeerClient) GetDirectory(ctx context.Context, in *Empty, opts ...g
 	return out, nil
 }
 
-func (c *storePeerClient) Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerFrame, Empty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &StorePeer_ServiceDesc.Streams[0], StorePeer_Replicate_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[PeerFrame, Empty]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type StorePeer_ReplicateClient = grpc.ClientStreamingClient[PeerFrame, Empty]
-
 func (c *storePeerClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotPart, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &StorePeer_ServiceDesc.Streams[1], StorePeer_InstallSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &StorePeer_ServiceDesc.Streams[0], StorePeer_InstallSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -240,12 +224,10 @@ type StorePeer_InstallSnapshotClient = grpc.ClientStreamingClient[SnapshotPart, 
 // All implementations must embed UnimplementedStorePeerServer
 // for forward compatibility.
 //
-// StorePeer is the protocol between stores.
+// StorePeer is the protocol between stores, beside their stream of PeerFrame.
 type StorePeerServer interface {
 	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(context.Context, *Empty) (*StoreDirectory, error)
-	// Replicate carries the messages of all groups in one direction.
-	Replicate(grpc.ClientStreamingServer[PeerFrame, Empty]) error
 	// InstallSnapshot returns once the receiver has every record.
 	InstallSnapshot(grpc.ClientStreamingServer[SnapshotPart, Empty]) error
 	mustEmbedUnimplementedStorePeerServer()
@@ -260,9 +242,6 @@ type UnimplementedStorePeerServer struct{}
 
 func (UnimplementedStorePeerServer) GetDirectory(context.Context, *Empty) (*StoreDirectory, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDirectory not implemented")
-}
-func (UnimplementedStorePeerServer) Replicate(grpc.ClientStreamingServer[PeerFrame, Empty]) error {
-	return status.Error(codes.Unimplemented, "method Replicate not implemented")
 }
 func (UnimplementedStorePeerServer) InstallSnapshot(grpc.ClientStreamingServer[SnapshotPart, Empty]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
@@ -306,13 +285,6 @@ func _StorePeer_GetDirectory_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _StorePeer_Replicate_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(StorePeerServer).Replicate(&grpc.GenericServerStream[PeerFrame, Empty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type StorePeer_ReplicateServer = grpc.ClientStreamingServer[PeerFrame, Empty]
-
 func _StorePeer_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(StorePeerServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotPart, Empty]{ServerStream: stream})
 }
@@ -333,11 +305,6 @@ var StorePeer_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Replicate",
-			Handler:       _StorePeer_Replicate_Handler,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _StorePeer_InstallSnapshot_Handler,

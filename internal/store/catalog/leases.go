@@ -210,7 +210,7 @@ func (l *leader) endEpochs(members []*wire.Member, cause string) error {
 	if len(members) == 0 {
 		return nil
 	}
-	command := &wire.CatalogCommand_EndEpochs{RecordsMembers: l.isVersion2()}
+	command := &wire.CatalogCommand_EndEpochs{RecordsMembers: true}
 	for _, member := range members {
 		command.Epochs = append(command.Epochs, member.Epoch)
 	}

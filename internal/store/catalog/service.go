@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -141,9 +140,6 @@ func (s *Service) getConfirmedLeader(ctx context.Context) (*leader, error) {
 	}
 	return l, l.group.ConfirmLeader(ctx)
 }
-
-// isVersion2 reports whether the commands and fields of cluster version 2 may be proposed.
-func (l *leader) isVersion2() bool { return l.group.ClusterVersion() >= clusterversion.V2 }
 
 // propose commits a command and returns what Apply made of it.
 func (l *leader) propose(ctx context.Context, command *wire.CatalogCommand) (outcome, error) {

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -75,15 +74,13 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 
 func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	announcement := &wire.LeaderAnnouncement{
-		DirectoryVersion:  e.directory.Version,
-		ShardCount:        e.directory.Identity.ShardCount,
-		ClusterVersion:    e.db.clusterVersion.Load(),
-		OldestNodeVersion: clusterversion.OldestNode,
-		Terms:             map[uint32]uint64{},
-		ConnectionCounts:  map[string]uint32{},
+		DirectoryVersion: e.directory.Version,
+		ShardCount:       e.directory.Identity.ShardCount,
+		Terms:            map[uint32]uint64{},
+		ConnectionCounts: map[string]uint32{},
 	}
 	for _, p := range e.peers {
-		announcement.ConnectionCounts[p.link.address] = p.connectionCount
+		announcement.ConnectionCounts[p.address] = p.connectionCount
 	}
 	for _, entry := range e.directory.Entries {
 		if isMember(entry) {

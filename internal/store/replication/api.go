@@ -22,7 +22,7 @@ type StateMachine interface {
 	// snapshot is installed, and with an empty state when the replica has moved to another store.
 	Load(state kv.Reader) error
 	// Apply executes a committed command deterministically. Its result goes to the local proposer.
-	// Its writes reach Group.Read shortly after it returns, and before the proposer is answered.
+	// Group.Read sees each of its writes at once.
 	// Nothing modifies command afterwards. A result of type kv.UnknownCommand stops the store.
 	Apply(state kv.ReadWriter, command []byte) any
 	// Lead is called once this store leads the group and has applied all entries of earlier terms.
@@ -67,8 +67,6 @@ type Config struct {
 	// was rolled back can then lose acknowledged writes. Turn it on for one start, when this store has
 	// crashed while another is lost for good. See journal/store-recovery.md.
 	TrustDisk bool
-	// SupportedVersion is clusterversion.Latest by default. Tests lower it to act as an older binary.
-	SupportedVersion uint32
 	// FileSystem is the operating system's by default.
 	FileSystem vfs.FS
 	// DropFrame injects message loss in tests: a frame from senderName is dropped if it returns true.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,12 +17,16 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// maxDirtyBytes is the size of unsaved values at which a group saves its state ahead of time.
+const maxDirtyBytes = 1 << 20
+
 // applyJob is a run of committed entries. One without entries only wakes the applier.
 type applyJob struct {
 	entries []*raftpb.Entry
-	// batches holds, by log index, the batches that this store proposed.
-	batches   map[uint64]*commandBatch
+	// batches holds the batches of those entries that this store proposed.
+	batches   []*commandBatch
 	responses []*raftpb.Message
+	isSaveDue bool
 }
 
 // applier runs the state machine of one group. Raft's MaxCommittedSizePerReady bounds its queue.
@@ -32,47 +37,61 @@ type applier struct {
 	queue   *mailbox[applyJob]
 	// complete reports applied jobs to the event loop.
 	complete func([]applyJob)
+	// startIndexing runs indexBuckets in the background.
+	startIndexing func(*recordCache)
 
-	// state is replaced, never modified. Writers hold mutex.
-	state atomic.Pointer[wire.AppliedState]
-	// samples follows state in the same way.
+	// mutex is held to apply, to save and to install, and so to change the fields below.
+	mutex sync.Mutex
+	// state and samples are replaced, never modified. The checksum in state is valid only until records is loaded.
+	state   atomic.Pointer[wire.AppliedState]
 	samples atomic.Pointer[checksumSamples]
-	mutex   sync.Mutex
-	// needsLoad is set when the machine's memory does not match state. Guarded by mutex.
-	needsLoad bool
-	// hashes is loaded with the machine. Guarded by mutex.
-	hashes recordHashes
+	// records is nil while the machine's memory does not match state, and after a command has failed.
+	records atomic.Pointer[recordCache]
+	// savedIndex is the index of the state in the database, from which a start applies the log again.
+	savedIndex atomic.Uint64
 }
 
 func newApplier(db *database, groupID uint32, machine StateMachine) *applier {
-	a := &applier{db: db, groupID: groupID, machine: machine, queue: newMailbox[applyJob](), needsLoad: true}
+	a := &applier{db: db, groupID: groupID, machine: machine, queue: newMailbox[applyJob]()}
 	state := &wire.AppliedState{}
 	readMessage(db, makeGroupKey(kindApplied, groupID), state)
-	a.state.Store(state)
-	a.samples.Store(newChecksumSamples(state))
 	// Other generations are snapshots whose transfer was interrupted.
 	db.write(pebble.NoSync, func(batch *pebble.Batch) {
 		all, current := makeGroupKey(kindRecord, groupID), makeRecordPrefix(groupID, state.Generation)
 		deleteRange(batch, all, current)
 		deleteRange(batch, makePrefixEnd(current), makePrefixEnd(all))
 	})
-	a.queue.put(applyJob{})
+	a.reset(state)
 	return a
 }
 
+// reset switches to a state that is in the database, and has the machine load it.
+func (a *applier) reset(state *wire.AppliedState) {
+	a.records.Store(nil)
+	a.state.Store(state)
+	a.samples.Store(newChecksumSamples(state))
+	a.savedIndex.Store(state.Index)
+	a.queue.put(applyJob{})
+}
+
 func (a *applier) run(ctx context.Context) error {
-	for {
-		jobs := a.queue.take(ctx)
-		if jobs == nil {
-			return nil
-		}
-		err := a.applyJobs(jobs)
-		finishBatches(jobs, err)
-		if err != nil {
+	for jobs := a.queue.take(ctx); jobs != nil; jobs = a.queue.take(ctx) {
+		if err := a.runJobs(jobs); err != nil {
 			return err
 		}
-		a.complete(jobs)
 	}
+	return nil
+}
+
+func (a *applier) runJobs(jobs []applyJob) error {
+	isSaveDue, err := a.applyJobs(jobs)
+	if finishBatches(jobs, err); err != nil {
+		return err
+	}
+	if a.complete(jobs); isSaveDue {
+		a.save()
+	}
+	return nil
 }
 
 func finishBatches(jobs []applyJob, err error) {
@@ -87,24 +106,21 @@ func finishBatches(jobs []applyJob, err error) {
 	}
 }
 
-func (a *applier) applyJobs(jobs []applyJob) error {
+func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	previous := a.state.Load()
-	prefix := makeRecordPrefix(a.groupID, previous.Generation)
-	if a.needsLoad {
-		reader := &recordReader{source: a.db, prefix: prefix}
-		if err := a.machine.Load(reader); err != nil {
-			return fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
+	previous, records, samples := a.state.Load(), a.records.Load(), *a.samples.Load()
+	if records == nil {
+		records = loadRecordCache(a.db, a.groupID, previous)
+		if err := a.machine.Load(records); err != nil {
+			return false, fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
 		}
-		a.hashes, a.needsLoad = loadRecordHashes(reader), false
+		a.records.Store(records)
+		a.startIndexing(records)
 	}
-	state := &wire.AppliedState{Index: previous.Index, Replicas: previous.Replicas, Generation: previous.Generation, SourceStoreId: previous.SourceStoreId}
-	batch := a.db.NewIndexedBatch()
-	defer batch.Close()
-	records, samples := newRecordWriter(batch, prefix), *a.samples.Load()
-	records.checksum, records.hashes = decodeChecksum(previous.Checksum), a.hashes
+	state := &wire.AppliedState{Index: previous.Index, Term: previous.Term, Replicas: previous.Replicas, Generation: previous.Generation, SourceStoreId: previous.SourceStoreId}
 	for _, job := range jobs {
+		isSaveDue = isSaveDue || job.isSaveDue
 		for _, entry := range job.entries {
 			if entry.GetIndex() != state.Index+1 {
 				continue // The state was replaced after the entry was queued.
@@ -112,27 +128,41 @@ func (a *applier) applyJobs(jobs []applyJob) error {
 			state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
 			if entry.GetType() == raftpb.EntryConfChange {
 				_, state.Replicas = decodeConfChange(entry)
-			} else if err := a.applyCommands(records, entry, job.batches[state.Index]); err != nil {
-				records.close()
-				return fmt.Errorf("group %d has a command at index %d that this binary cannot apply; upgrade it: %w", a.groupID, state.Index, err)
+				isSaveDue = true
+			}
+			if err := a.applyCommands(records, entry, job.batches); err != nil {
+				a.records.Store(nil)
+				return false, fmt.Errorf("group %d has a command at index %d that this binary cannot apply; upgrade it: %w", a.groupID, state.Index, err)
 			}
 			samples.record(state.Index, records.checksum.getTotal())
 		}
 	}
-	records.close()
-	if state.Index != previous.Index {
-		state.Checksum = records.checksum.encode()
-		writeMessage(batch, makeGroupKey(kindApplied, a.groupID), state)
-		mustSucceed(batch.Commit(pebble.NoSync))
-		a.state.Store(state)
-		a.samples.Store(&samples)
-	}
-	return nil
+	a.state.Store(state)
+	a.samples.Store(&samples)
+	return isSaveDue || records.dirtyByteCount > maxDirtyBytes, nil
 }
 
-// applyCommands applies the commands of one entry. proposed is nil if another store proposed it.
-func (a *applier) applyCommands(records kv.ReadWriter, entry *raftpb.Entry, proposed *commandBatch) error {
-	if proposed != nil {
+// save brings the state in the database up to the applied index. Any goroutine may call it.
+func (a *applier) save() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	records, state := a.records.Load(), proto.CloneOf(a.state.Load())
+	if records == nil || state.Index == a.savedIndex.Load() {
+		return
+	}
+	batch := a.db.NewBatch()
+	defer batch.Close()
+	state.Checksum = records.checksum.encode()
+	writeMessage(batch, makeGroupKey(kindApplied, a.groupID), state)
+	records.save(batch)
+	a.savedIndex.Store(state.Index)
+}
+
+// applyCommands applies the commands of one entry, and keeps their results if it is one of batches.
+func (a *applier) applyCommands(records kv.ReadWriter, entry *raftpb.Entry, batches []*commandBatch) error {
+	var proposed *commandBatch
+	if i := slices.IndexFunc(batches, func(batch *commandBatch) bool { return batch.index == entry.GetIndex() }); i >= 0 {
+		proposed = batches[i]
 		proposed.results = make([]any, 0, proposed.commandCount)
 	}
 	for command := range splitCommands(entry) {
@@ -164,15 +194,13 @@ func splitCommands(entry *raftpb.Entry) iter.Seq[[]byte] {
 func (a *applier) install(state *wire.AppliedState, hardState *raftpb.HardState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	// Concurrent reads compare generations afterwards, so the switch precedes the deletion.
-	previous := a.state.Swap(state)
-	a.samples.Store(newChecksumSamples(state))
+	// Concurrent reads check records afterwards, so the switch precedes the deletion.
+	previous := a.state.Load()
+	a.reset(state)
 	a.db.write(pebble.NoSync, func(batch *pebble.Batch) {
 		deletePrefix(batch, makeRecordPrefix(a.groupID, previous.Generation))
 		writeBaseState(batch, a.groupID, state, hardState)
 	})
-	a.needsLoad = true
-	a.queue.put(applyJob{})
 }
 
 // decodeConfChange returns an entry's change and the replica set that results from it.

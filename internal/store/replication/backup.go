@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -101,17 +100,14 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 		return fmt.Errorf("restore store %q: read backup: %w", name, err)
 	}
 	for groupID, state := range states {
-		batch := db.NewIndexedBatch()
-		records := newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation))
-		records.checksum = decodeChecksum(state.Checksum)
+		records, batch := loadRecordCache(db, groupID, state), db.NewBatch()
 		err := amend(groupID, records)
 		state.Checksum = records.checksum.encode()
-		records.close()
-		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		records.save(batch)
+		if err = errors.Join(err, batch.Close()); err != nil {
 			return fmt.Errorf("restore store %q: amend group %d: %w", name, groupID, err)
 		}
 	}
-	db.write(pebble.NoSync, func(batch *pebble.Batch) { writeClusterVersion(batch, clusterversion.Latest) })
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
 	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), getStoreID(name), states)
 	return nil

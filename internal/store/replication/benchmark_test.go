@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -12,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
@@ -51,39 +54,50 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 	}
 }
 
-// proposeAtRate submits b.N commands of 300 bytes, open loop, and returns their latencies. Each command
-// looks up a new key and writes two.
+// applyInvocationStep makes the reads and writes of a ledger with two buckets of results.
+func applyInvocationStep(state kv.ReadWriter, command []byte) {
+	id, value := fmt.Appendf(nil, "function/%x", command[6:requestHeaderSize]), command[requestHeaderSize:]
+	makeKey := func(prefix string) []byte { return append([]byte(prefix), id...) }
+	const closedBucket, openBucket = "r\x00\x00\x00\x00\x00\x00\x00\x00", "r\x00\x00\x00\x00\x00\x00\x00\x01"
+	if command[4] == operationAccept {
+		state.Get(makeKey(openBucket))
+		state.Get(makeKey(closedBucket))
+		state.Set(makeKey("e"), value[:100])
+		state.Set(makeKey("u"), value)
+		return
+	}
+	state.Set(makeKey(openBucket), value)
+	state.Set(fmt.Appendf(nil, "%s\x00\x00%x", openBucket, command[6:requestHeaderSize]), value[:40])
+	state.Set([]byte("m"), id)
+	state.Delete(makeKey("e"))
+	state.Delete(makeKey("u"))
+}
+
+// proposeAtRate submits b.N commands of 300 bytes, open loop, and returns their latencies. Half of them accept
+// an invocation, and the others complete one that was accepted 50 ms before.
 func proposeAtRate(b *testing.B, groups []*replication.Group, rate int) []time.Duration {
 	latencies := make([]time.Duration, b.N)
-	value := make([]byte, 300)
-	type submission struct {
-		index    int
-		time     time.Time
-		proposal *replication.Proposal
-	}
-	// A group answers in order, so one goroutine can wait for all of its commands.
-	var waiters sync.WaitGroup
-	queues := make([]chan submission, len(groups))
-	for i := range queues {
-		queues[i] = make(chan submission, b.N/len(groups)+1)
-		waiters.Go(func() {
-			for next := range queues[i] {
-				if _, err := next.proposal.Wait(b.Context()); !assert.NoError(b, err) {
-					return
-				}
-				latencies[next.index] = time.Since(next.time)
-			}
-		})
-	}
+	command := make([]byte, requestHeaderSize+300)
+	var unfinished sync.WaitGroup
 	startTime := time.Now()
 	for i := range b.N {
 		time.Sleep(time.Until(startTime.Add(time.Duration(i) * time.Second / time.Duration(rate))))
-		queues[i%len(groups)] <- submission{i, time.Now(), groups[i%len(groups)].Submit(makeRequest(0, operationWrite, byte(i), value))}
+		_, _ = rand.Read(command[requestHeaderSize:][:100])
+		invocation := uint64(i / 2)
+		if command[4] = operationAccept; i%2 == 1 {
+			command[4], invocation = operationComplete, invocation-uint64(rate/40)
+		}
+		id := xxhash.Sum64(binary.BigEndian.AppendUint64(nil, invocation))
+		binary.BigEndian.PutUint64(command[6:], id)
+		submitTime := time.Now()
+		unfinished.Add(1)
+		require.NoError(b, groups[id%uint64(len(groups))].SubmitBatch([][]byte{command}, func(_ []any, err error) {
+			latencies[i] = time.Since(submitTime)
+			assert.NoError(b, err)
+			unfinished.Done()
+		}))
 	}
-	for _, queue := range queues {
-		close(queue)
-	}
-	waiters.Wait()
+	unfinished.Wait()
 	return latencies
 }
 
@@ -93,7 +107,7 @@ func BenchmarkCommit(b *testing.B) {
 	for _, load := range []struct {
 		rate             int
 		hasLargeCommands bool
-	}{{rate: 500}, {rate: 4000}, {rate: 4000, hasLargeCommands: true}, {rate: 60000}, {rate: 200000}} {
+	}{{rate: 500}, {rate: 4000}, {rate: 4000, hasLargeCommands: true}, {rate: 20000}, {rate: 50000}, {rate: 200000}} {
 		b.Run(fmt.Sprintf("rate=%d/large=%t", load.rate, load.hasLargeCommands), func(b *testing.B) {
 			c := startBenchmarkCluster(b)
 			var groups []*replication.Group
@@ -113,6 +127,17 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64((getProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
 		})
 	}
+}
+
+// BenchmarkIdle measures the CPU time of three idle stores for each second. Give -benchtime 10x.
+func BenchmarkIdle(b *testing.B) {
+	startBenchmarkCluster(b)
+	time.Sleep(4 * time.Second) // The spare log files are being written.
+	cpuTime := getProcessCPUTime(b)
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(float64((getProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-us/op")
 }
 
 // writeLargeCommands keeps one 6 MB command in flight in the catalog group.

@@ -35,21 +35,8 @@ func hashRecord(key, value []byte) uint64 {
 	return digest.Sum64()
 }
 
-// recordHashes holds, by key, the hash of every record outside kv.BucketTable. State machines index those
-// records in memory anyway.
+// recordHashes holds the hashes of records by key.
 type recordHashes map[string]uint64
-
-func loadRecordHashes(records kv.Reader) recordHashes {
-	hashes := recordHashes{}
-	add := func(key, value []byte) bool { hashes[string(key)] = hashRecord(key, value); return true }
-	records.Scan(nil, []byte{kv.BucketTable}, add)
-	records.Scan([]byte{kv.BucketTable + 1}, nil, add)
-	return hashes
-}
-
-func (h recordHashes) covers(key []byte) bool {
-	return h != nil && (len(key) == 0 || key[0] != kv.BucketTable)
-}
 
 func findBucket(key []byte) (id uint64, isBucketed bool) {
 	if len(key) < kv.BucketPrefixBytes || key[0] != kv.BucketTable {
@@ -59,8 +46,6 @@ func findBucket(key []byte) (id uint64, isBucketed bool) {
 }
 
 func (c *checksum) add(key, value []byte) { c.adjust(key, hashRecord(key, value)) }
-
-func (c *checksum) remove(key, value []byte) { c.adjust(key, -hashRecord(key, value)) }
 
 func (c *checksum) adjust(key []byte, difference uint64) {
 	id, isBucketed := findBucket(key)

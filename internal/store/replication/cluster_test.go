@@ -188,3 +188,15 @@ func TestLeadersReturnToARestartedStore(t *testing.T) {
 	})
 	c.requireAll(1, savedValue)
 }
+
+func TestUnknownCommandStopsTheStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	group, _ := c.waitForGroup(1)
+	proposal := group.Submit(makeRequest(1, operationUnknown, 1, savedValue))
+	require.ErrorContains(t, c.WaitForExit(0), "this binary cannot apply")
+	_, err := proposal.Wait(t.Context())
+	require.Error(t, err)
+	c.Restart(0)
+	require.ErrorContains(t, c.WaitForExit(0), "this binary cannot apply", "a restart must not skip the command")
+}

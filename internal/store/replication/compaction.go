@@ -8,7 +8,7 @@ const (
 	// catchUpLogFactor raises MaxLogBytes while a live replica is behind. Otherwise a long snapshot
 	// transfer would be followed by another one.
 	catchUpLogFactor = 16
-	// compactionIntervalTicks is the period of compaction.
+	// compactionIntervalTicks is the period at which a group saves its state and compacts its log.
 	compactionIntervalTicks = 25
 )
 
@@ -35,13 +35,21 @@ func (r *replica) trimLog() {
 	r.evict(obsoleteIndex, 0)
 	r.evict(r.appliedIndex, maxCachedLogBytes)
 
-	if r.engine.tickCount%compactionIntervalTicks != 0 || r.byteCount < min(minCompactedBytes, maxLogBytes) {
+	// The groups take turns, so that their saves do not delay one sync together.
+	if (r.engine.tickCount+int(r.groupID))%compactionIntervalTicks != 0 {
+		return
+	}
+	savedIndex := r.applier.savedIndex.Load()
+	if savedIndex < r.appliedIndex {
+		r.applier.queue.put(applyJob{isSaveDue: true})
+	}
+	if r.byteCount < min(minCompactedBytes, maxLogBytes) {
 		return
 	}
 	if r.byteCount > maxLogBytes {
 		obsoleteIndex = max(obsoleteIndex, min(r.findCompactionIndex(maxLogBytes/2), r.appliedIndex))
 	}
-	if obsoleteIndex > r.baseIndex {
+	if obsoleteIndex = min(obsoleteIndex, savedIndex); obsoleteIndex > r.baseIndex {
 		r.compact(obsoleteIndex)
 		r.queueWrite(&logWrite{replica: r, compactedIndex: obsoleteIndex})
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -146,10 +148,10 @@ func (r *replica) resolveConflicts() {
 }
 
 func (r *replica) startComparison(rival *peer) {
-	e, c, term, link := r.engine, &r.comparison, r.getTerm(), rival.link
+	e, c, term, address := r.engine, &r.comparison, r.getTerm(), rival.address
 	c.isRunning = true
 	e.spawn(func() {
-		isContained, err := r.applier.isContainedIn(link)
+		isContained, err := r.applier.isContainedIn(e.ctx, e.config.Endpoint.Conn(address, transport.ClassBulk))
 		e.postEvent(func() {
 			r.processReady()
 			c.isRunning, c.nextTicks[rival.id] = false, e.tickCount+repollIntervalTicks
@@ -170,19 +172,20 @@ func (r *replica) startComparison(rival *peer) {
 	})
 }
 
-// isContainedIn reports whether the replica on link's store has every record of this one.
+// isContainedIn reports whether the replica on the store of conn has every record of this one.
 //
 // The two states are at different indexes, this one at the lower. A record that the other lacks may have been
 // changed in between, so it counts only if it is still here once this replica has reached the other's index.
-func (a *applier) isContainedIn(link *peerLink) (bool, error) {
+func (a *applier) isContainedIn(ctx context.Context, conn grpc.ClientConnInterface) (bool, error) {
+	a.save()
 	view, state := a.db.NewSnapshot(), &wire.AppliedState{}
 	defer view.Close()
 	readMessage(view, makeGroupKey(kindApplied, a.groupID), state)
-	ctx, cancel := context.WithCancel(link.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
 	defer timeout.Stop()
-	stream, err := wire.NewStoreAdminClient(link.getConn(transport.ClassBulk)).ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true})
+	stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true})
 	if err != nil {
 		return false, err
 	}
@@ -207,6 +210,7 @@ func (a *applier) isContainedIn(link *peerLink) (bool, error) {
 			return false, ctx.Err()
 		}
 	}
+	a.save()
 	current := &recordReader{source: a.db, prefix: prefix}
 	for key, hash := range missing {
 		if value, exists := current.Get([]byte(key)); exists && hashRecord([]byte(key), value) == hash {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,8 +39,6 @@ type database struct {
 	path       string
 	// chain is used by one goroutine at a time: the one that starts the store, then the log writer.
 	chain writeChain
-	// clusterVersion is the value of formatKey, or is queued to become it.
-	clusterVersion atomic.Uint32
 	// closeMutex is held shared by users that Run does not wait for, and exclusively after close.
 	closeMutex sync.RWMutex
 }
@@ -63,9 +60,8 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	if file, err := config.FileSystem.OpenReadWrite(config.FileSystem.PathJoin(path, syncedFileName), vfs.WriteCategoryUnspecified); err == nil {
 		db.chain.file = file
 	}
-	db.clusterVersion.Store(max(contents.clusterVersion, clusterversion.Initial))
 	db.write(pebble.Sync, func(batch *pebble.Batch) {
-		writeClusterVersion(batch, db.clusterVersion.Load())
+		mustSucceed(batch.Set(formatKey, []byte{clusterversion.Latest}, nil))
 		for groupID, state := range contents.migratedStates {
 			writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
 		}
@@ -168,27 +164,34 @@ func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
 	iterator, err := reader.NewIter(&lookupOptions)
 	mustSucceed(err)
 	defer func() { mustSucceed(iterator.Close()) }()
-	value, exists := seekValue(iterator, key)
-	return bytes.Clone(value), exists
-}
-
-// seekValue returns the value of key, which is valid until the iterator moves.
-func seekValue(iterator *pebble.Iterator, key []byte) ([]byte, bool) {
 	if !iterator.SeekPrefixGE(key) {
 		mustSucceed(iterator.Error())
 		return nil, false
 	}
 	value, err := iterator.ValueAndErr()
 	mustSucceed(err)
-	return value, true
+	return bytes.Clone(value), true
 }
 
 func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) {
+	visitRange(openRange(reader, start, end), visit)
+}
+
+// openRange returns an iterator over the keys that are now in a range, or nil if start is not below end.
+func openRange(reader pebble.Reader, start, end []byte) *pebble.Iterator {
 	if bytes.Compare(start, end) >= 0 {
-		return
+		return nil
 	}
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	mustSucceed(err)
+	return iterator
+}
+
+// visitRange calls visit until that returns false, and closes iterator.
+func visitRange(iterator *pebble.Iterator, visit func(key, value []byte) bool) {
+	if iterator == nil {
+		return
+	}
 	defer func() { mustSucceed(iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
@@ -201,10 +204,6 @@ func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []
 
 func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) {
 	mustSucceed(batch.Set(key, mustMarshal(message), nil))
-}
-
-func writeClusterVersion(batch *pebble.Batch, version uint32) {
-	mustSucceed(batch.Set(formatKey, []byte{byte(version)}, nil))
 }
 
 func deleteRange(batch *pebble.Batch, start, end []byte) {

@@ -19,7 +19,7 @@ import (
 )
 
 func openTestDatabase(t testing.TB, fileSystem vfs.FS, directory string) *database {
-	db, err := openDatabase(t.Context(), Config{FileSystem: fileSystem, DataDirectory: directory, Logger: slog.Default(), SupportedVersion: clusterversion.Latest})
+	db, err := openDatabase(t.Context(), Config{FileSystem: fileSystem, DataDirectory: directory, Logger: slog.Default()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.close()) })
 	return db
@@ -35,19 +35,17 @@ func BenchmarkMissingKey(b *testing.B) {
 		db.write(pebble.NoSync, func(batch *pebble.Batch) {
 			for j := range uint64(batchLength) {
 				_, _ = random.Read(value[:100])
-				newRecordWriter(batch, prefix).insert(binary.BigEndian.AppendUint64(nil, (i*batchLength+j)*keyStep), value)
+				insertRecord(batch, prefix, binary.BigEndian.AppendUint64(makeBucketPrefix(0), (i*batchLength+j)*keyStep), value)
 			}
 		})
 	}
 	require.NoError(b, db.Compact(b.Context(), prefix, makePrefixEnd(prefix), true))
-	batch := db.NewIndexedBatch()
-	defer batch.Close()
-	writer := newRecordWriter(batch, prefix)
-	defer writer.close()
-	for name, reader := range map[string]kv.Reader{"new iterator": &writer.recordReader, "reused iterator": writer} {
+	cache := loadRecordCache(db, 1, &wire.AppliedState{})
+	cache.indexBuckets(b.Context())
+	for name, reader := range map[string]kv.Reader{"Pebble": &cache.stored, "key filter": cache} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if _, exists := reader.Get(binary.BigEndian.AppendUint64(nil, rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
+				if _, exists := reader.Get(binary.BigEndian.AppendUint64(makeBucketPrefix(0), rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
 					b.Fatal("found a key that was never written")
 				}
 			}
@@ -63,7 +61,7 @@ func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
 	require.NoError(t, spareLogs.prepare(t.Context(), "/data/"+databaseName))
 	value := make([]byte, 100<<10)
 	for count := range byte(20) { // enough for several memtables, which start small
-		db.write(pebble.Sync, func(batch *pebble.Batch) { newRecordWriter(batch, []byte{kindRecord}).insert([]byte{count}, value) })
+		db.write(pebble.Sync, func(batch *pebble.Batch) { insertRecord(batch, []byte{kindRecord}, []byte{count}, value) })
 	}
 	require.Less(t, len(spareLogs.spares), spareLogCount)
 
@@ -85,7 +83,7 @@ func TestStoreWithDamagedDatabaseBootstrapsNoCluster(t *testing.T) {
 
 func TestNewerPebbleFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 	disk := vfs.NewMem()
-	config := Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest}
+	config := Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.Default()}
 	db, err := openDatabase(t.Context(), config)
 	require.NoError(t, err)
 	require.NoError(t, db.close())
@@ -100,7 +98,7 @@ func TestNewerPebbleFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, openTestDatabase(t, disk, "/data").Set(formatKey, []byte{clusterversion.Latest + 1}, pebble.Sync))
-	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default(), SupportedVersion: clusterversion.Latest}
+	config := Config{FileSystem: disk.CrashClone(vfs.CrashCloneCfg{}), DataDirectory: "/data", Logger: slog.Default()}
 	_, err := openOrReplaceDatabase(t.Context(), config)
 	require.ErrorIs(t, err, errUnknownFormat)
 }
@@ -108,7 +106,7 @@ func TestUnknownFormatIsNeitherOpenedNorReplaced(t *testing.T) {
 // BenchmarkStart verifies and opens a database of 2 million records of 200 bytes, half of them random.
 func BenchmarkStart(b *testing.B) {
 	const shardCount, batchCount, batchLength = 12, 504, 4000
-	config := Config{FileSystem: vfs.Default, DataDirectory: b.TempDir(), Logger: slog.New(slog.DiscardHandler), SupportedVersion: clusterversion.Latest}
+	config := Config{FileSystem: vfs.Default, DataDirectory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	db, err := openDatabase(b.Context(), config)
 	require.NoError(b, err)
 	initializeDatabase(db, makeFirstDirectory([]*wire.Store{{Name: "store"}}, shardCount, 0), getStoreID("store"), nil)
@@ -117,7 +115,7 @@ func BenchmarkStart(b *testing.B) {
 		db.write(pebble.NoSync, func(batch *pebble.Batch) {
 			for range batchLength {
 				_, _ = random.Read(record[:100])
-				newRecordWriter(batch, makeRecordPrefix(1+i%shardCount, 0)).insert(append([]byte{'k'}, record[:30]...), record[30:])
+				insertRecord(batch, makeRecordPrefix(1+i%shardCount, 0), append([]byte{'k'}, record[:30]...), record[30:])
 			}
 		})
 	}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -112,6 +111,9 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 	}
 	e.directory = directory
 	e.published.Store(directory)
+	for _, p := range e.peers {
+		p.link.sendDirectory(directory)
+	}
 	for _, entry := range directory.Entries {
 		old := findEntry(previous, getStoreID(entry.Name))
 		if proto.Equal(old, entry) {
@@ -142,7 +144,7 @@ func (e *engine) reconcileDirectory() {
 			break
 		}
 		if p.isLive() && p.report != nil {
-			changed = e.reviewStore(p.name, p.link.address, p.heartbeat.GetIsJoining(), p.report)
+			changed = e.reviewStore(p.name, p.address, p.heartbeat.GetIsJoining(), p.report)
 		} else {
 			changed = e.reviewSilentStore(p)
 		}
@@ -157,7 +159,7 @@ func (e *engine) reconcileDirectory() {
 // needsMoreReplicas reports whether a group is placed as in a first directory or in one of cluster version 1.
 func (e *engine) needsMoreReplicas(groupID uint32) bool {
 	expectedCount := min(getReplicaCount(groupID, true), len(listActiveIDs(e.directory)))
-	return e.db.clusterVersion.Load() >= clusterversion.V2 && len(e.directory.Placements[groupID].GetStoreIds()) < expectedCount
+	return len(e.directory.Placements[groupID].GetStoreIds()) < expectedCount
 }
 
 // reviewStore returns the entry that a live store should have, or nil if it has it.

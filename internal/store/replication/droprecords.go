@@ -33,7 +33,7 @@ func DropRecords(dataDirectory string, substring []byte) (droppedCount int, err 
 		sum, prefix := decodeChecksum(state.Checksum), makeRecordPrefix(groupID, state.Generation)
 		scanRange(db, prefix, makePrefixEnd(prefix), func(storedKey, value []byte) bool {
 			if key := storedKey[len(prefix):]; key[0] == kv.BucketTable && bytes.Contains(key, substring) {
-				sum.remove(key, value)
+				sum.adjust(key, -hashRecord(key, value))
 				mustSucceed(batch.Delete(storedKey, nil))
 				droppedCount++
 			}

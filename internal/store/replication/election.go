@@ -58,7 +58,7 @@ func (r *replica) tickElection() {
 func (r *replica) forgetLeader(delayTicks int) {
 	r.election.waitTicks = delayTicks + rankDelayTicks*r.getRank(r.softState.Lead)
 	mustSucceed(r.raw.ForgetLeader())
-	r.isDirty.Store(true)
+	r.isDirty = true
 	if r.election.waitTicks == 0 {
 		r.campaign()
 	}
@@ -82,7 +82,7 @@ func (r *replica) campaign() {
 	r.election.waitTicks = min(1+r.election.leaderlessTicks/10, 10)
 	if r.recovery.isCaughtUp(r.getLast()) && slices.Contains(r.replicas.GetVoters(), r.engine.storeID) && !r.isOutvoted(r.engine.storeID) {
 		mustSucceed(r.raw.Campaign())
-		r.isDirty.Store(true)
+		r.isDirty = true
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,11 +44,16 @@ type engine struct {
 	replicas            map[uint32]*replica
 	orderedReplicas     []*replica
 	events              chan func()
-	wakeSignal          chan struct{}
+	// completions holds the reports of the writer and the appliers, which signal it only if the loop waits for one.
+	completions *mailbox[func()]
+	peerService *peerService
+	// indexingMutex limits the building of key filters to one core.
+	indexingMutex sync.Mutex
 
 	directory *wire.StoreDirectory
 	peers     map[uint64]*peer
 	report    *wire.StoreReport
+	rounds    roundPacer
 	// isJoining is set from a start with an empty disk until the directory lists the store as active.
 	isJoining          bool
 	hasDamagedDatabase bool
@@ -69,11 +76,12 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		announcer:           n.announcer,
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
-		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, SupportedVersion: n.config.SupportedVersion, RunId: rand.Uint64() | 1},
+		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, RunId: rand.Uint64() | 1},
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              make(chan func(), eventQueueLength),
-		wakeSignal:          make(chan struct{}, 1),
+		completions:         newMailbox[func()](),
+		peerService:         n.peers,
 		directory:           directory,
 		peers:               map[uint64]*peer{},
 		report:              &wire.StoreReport{},
@@ -88,7 +96,13 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.isJoining = wasEmpty && !isActive(findEntry(directory, e.storeID))
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
-	e.writer.complete = func(writes []*logWrite) { e.postEvent(func() { e.finishWrites(writes) }) }
+	e.writer.complete = func(writes []*logWrite) {
+		e.completions.putWithoutSignal(func() { e.finishWrites(writes) })
+		if slices.ContainsFunc(writes, func(write *logWrite) bool { return write.isAwaited }) {
+			notify(e.completions.signal)
+		}
+	}
+	e.rounds.timer = time.NewTimer(0)
 	for _, groupID := range listGroupIDs(directory.Identity.ShardCount) {
 		var machine StateMachine = &directoryMachine{engine: e}
 		if groupID != router.DirectoryGroup {
@@ -116,6 +130,9 @@ func (e *engine) run() error {
 	if err := e.tasks.Wait(); err != nil || e.isDiskStalled() {
 		return err
 	}
+	for _, r := range e.orderedReplicas {
+		r.applier.save()
+	}
 	e.recordShutdown()
 	return nil
 }
@@ -124,19 +141,13 @@ func (e *engine) runLoop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for isTickDue := true; ; {
-		// Events come first, so that a message which has arrived is never counted as silence.
-		for range len(e.events) {
-			(<-e.events)()
-		}
-		if isTickDue {
-			e.tick()
-		}
-		e.flush()
+		e.iterate(isTickDue)
 		isTickDue = false
 		select {
 		case event := <-e.events:
 			event()
-		case <-e.wakeSignal:
+		case <-e.completions.signal:
+		case <-e.rounds.timer.C:
 		case <-ticker.C:
 			isTickDue = true
 		case <-e.ctx.Done():
@@ -145,12 +156,26 @@ func (e *engine) runLoop() {
 	}
 }
 
-// flush hands the work of one iteration to the other goroutines.
-func (e *engine) flush() {
-	for _, r := range e.orderedReplicas {
-		if r.isDirty.Swap(false) {
-			r.process()
+// iterate handles all that has arrived, and hands the resulting work to the other goroutines.
+func (e *engine) iterate(isTickDue bool) {
+	// Events come first, so that a message which has arrived is never counted as silence.
+	for range len(e.events) {
+		(<-e.events)()
+	}
+	// A report that arrives before a replica sets isApplyAwaited sends no signal, so the queue is checked last.
+	for isFirst := true; isFirst || e.completions.countItems() > 0; isFirst = false {
+		for _, completion := range e.completions.drain() {
+			completion()
 		}
+		if isFirst && isTickDue {
+			e.tick()
+		}
+		e.processReplicas()
+		e.startRoundIfDue()
+		e.processReplicas()
+	}
+	for _, p := range e.peers {
+		p.link.flush()
 	}
 	if len(e.newWrites) > 0 {
 		e.writer.queue.put(e.newWrites...)
@@ -162,6 +187,15 @@ func (e *engine) flush() {
 	}
 }
 
+func (e *engine) processReplicas() {
+	for _, r := range e.orderedReplicas {
+		if r.isDirty {
+			r.isDirty = false
+			r.process()
+		}
+	}
+}
+
 func (e *engine) tick() {
 	e.tickCount++
 	if e.pendingWriteCount > 0 {
@@ -170,7 +204,6 @@ func (e *engine) tick() {
 	for _, r := range e.orderedReplicas {
 		r.processReady()
 	}
-	e.raiseClusterVersion()
 	var report *wire.StoreReport
 	if e.tickCount%reportIntervalTicks == 0 {
 		report = e.reconcileGroups()

@@ -8,14 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 func makeOfflineConfig(disk vfs.FS) Config {
-	return Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler), SupportedVersion: clusterversion.Latest}
+	return Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler)}
 }
 
 // DumpDatabase opens a disk as a start does, and returns every key and value, and whether it was replaced.
@@ -43,22 +42,23 @@ func EditRecords(disk vfs.FS, groupID uint32, isChecksumRemoved bool, edit func(
 // EditRecords changes the records of a running store without their checksum.
 func (g *Group) EditRecords(edit func(kv.ReadWriter)) error {
 	applier := g.replica.applier
+	applier.save()
 	applier.mutex.Lock()
 	defer applier.mutex.Unlock()
 	return editRecords(applier.db, applier.groupID, false, edit)
 }
 
 func editRecords(db *database, groupID uint32, isChecksumRemoved bool, edit func(kv.ReadWriter)) error {
-	state, batch := &wire.AppliedState{}, db.NewIndexedBatch()
+	state, batch := &wire.AppliedState{}, db.NewBatch()
 	defer batch.Close()
 	if readMessage(db, makeGroupKey(kindApplied, groupID), state); isChecksumRemoved {
 		state.Checksum = nil
 		writeMessage(batch, makeGroupKey(kindApplied, groupID), state)
 	}
-	records := newRecordWriter(batch, makeRecordPrefix(groupID, state.Generation))
+	records := loadRecordCache(db, groupID, state)
 	edit(records)
-	records.close()
-	return batch.Commit(pebble.Sync)
+	records.save(batch)
+	return db.LogData(nil, pebble.Sync)
 }
 
 // IsPreferredDirectoryLeader reports whether the store leads the directory group and is first in its placement,
@@ -70,6 +70,13 @@ func (n *Node) IsPreferredDirectoryLeader() bool {
 // HasUnappliedDirectoryEntry reports whether the synced log of the directory group extends past its applied index.
 func (n *Node) HasUnappliedDirectoryEntry() bool {
 	return n.checkDirectoryReplica(func(r *replica) bool { return r.getLast().index > r.appliedIndex })
+}
+
+// ProposeNextDirectory submits a new version of the directory, and reports whether the store leads its group.
+func (n *Node) ProposeNextDirectory() bool {
+	return n.checkDirectoryReplica(func(r *replica) bool {
+		return r.leadership != nil && r.leadership.group.Submit(mustMarshal(makeNextDirectory(r.engine.directory))) != nil
+	})
 }
 
 func (n *Node) checkDirectoryReplica(predicate func(*replica) bool) bool {

@@ -30,10 +30,10 @@ const (
 // Callbacks run on the store's own goroutines, so they must not block. They may call the methods of the Group
 // that take no context.
 type Group struct {
-	replica    *replica
-	term       uint64
-	generation uint64
-	cancel     context.CancelFunc
+	replica *replica
+	term    uint64
+	records *recordCache
+	cancel  context.CancelFunc
 
 	mutex   sync.Mutex
 	isEnded bool
@@ -63,8 +63,11 @@ type commandBatch struct {
 	data         []byte
 	commandCount int
 	submissions  []submission
-	startTime    time.Time
-	results      []any
+	// startTime is that of the first command, and proposalTime is when the batch entered the log.
+	startTime, proposalTime time.Time
+	// index is set once the batch is committed.
+	index   uint64
+	results []any
 }
 
 // submission is one call of SubmitBatch.
@@ -117,7 +120,7 @@ func (g *Group) SubmitBatch(commands [][]byte, done func(results []any, err erro
 	if g.queuedCount == 0 || len(g.batches[len(g.batches)-1].data)+byteCount > maxBatchBytes {
 		g.batches = append(g.batches, &commandBatch{group: g, startTime: time.Now()})
 		g.queuedCount++
-		g.replica.wake()
+		g.replica.engine.requestRound()
 	}
 	batch := g.batches[len(g.batches)-1]
 	batch.data = slices.Grow(batch.data, byteCount)
@@ -140,7 +143,7 @@ func (g *Group) RequestConfirmation(done func(error)) error {
 		return g.makeNotLeaderError()
 	}
 	if g.nextConfirmation = append(g.nextConfirmation, done); len(g.nextConfirmation) == 1 {
-		g.replica.wake()
+		g.replica.engine.requestRound()
 	}
 	return nil
 }
@@ -208,14 +211,14 @@ func (g *Group) ConfirmLeader(ctx context.Context) error {
 	return err
 }
 
-// Read runs read on the applied state, concurrently with Apply: each Get and each Scan sees the state
-// between two entries. It does not check leadership. It fails when the store has stopped or the state
-// was replaced; the caller must then discard what it read.
+// Read runs read on the applied state, concurrently with Apply, whose writes it sees one by one. It does not
+// check leadership. It fails when the store has stopped or the state was replaced; the caller must then discard
+// what it read.
 func (g *Group) Read(read func(kv.Reader)) error {
 	applier := g.replica.applier
 	return applier.db.runWhileOpen(func() error {
-		read(&recordReader{source: applier.db, prefix: makeRecordPrefix(applier.groupID, g.generation)})
-		if applier.state.Load().Generation != g.generation {
+		read(g.records)
+		if applier.records.Load() != g.records {
 			return fmt.Errorf("state was replaced during a read: %w", g.makeNotLeaderError())
 		}
 		return nil

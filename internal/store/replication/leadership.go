@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,7 +37,7 @@ type confirmedRead struct {
 // beginLeadership starts serving. The first entry of the term is applied.
 func (r *replica) beginLeadership() {
 	ctx, cancel := context.WithCancel(r.engine.ctx)
-	group := &Group{replica: r, term: r.getTerm(), generation: r.applier.state.Load().Generation, cancel: cancel}
+	group := &Group{replica: r, term: r.getTerm(), records: r.applier.records.Load(), cancel: cancel}
 	r.leadership = &leadership{group: group}
 	previousDone, done := r.leadDone, make(chan struct{})
 	r.leadDone = done
@@ -69,42 +70,54 @@ func (r *replica) endLeadership() {
 	r.engine.needsAnnouncement = true
 }
 
-// forwardRequests passes queued commands and confirmations to Raft. All steps since the last Ready
-// must have been processed, so that the leadership is current.
+// forwardRequests passes queued commands and confirmations to Raft.
 func (r *replica) forwardRequests() {
+	if r.processReady(); r.leadership == nil {
+		return
+	}
 	l := r.leadership
 	if l.confirming == nil {
 		if l.confirming = l.group.takeConfirmation(); l.confirming != nil {
 			r.raw.ReadIndex(nil)
 		}
 	}
-	if l.transferTarget != raft.None {
-		// Waiting for the proposed entries gives each of them a known outcome.
-		if len(l.proposed) == 0 || r.engine.isDiskSlow() {
-			r.raw.TransferLeader(l.transferTarget)
-		}
-		return
-	}
-	for len(l.proposed) < maxPipelinedEntries {
+	for l.transferTarget == raft.None && len(l.proposed) < maxPipelinedEntries {
 		batch := l.group.takeBatch()
 		if batch == nil {
-			return
+			break
 		}
 		if err := r.raw.Propose(batch.data); err != nil {
 			batch.finish(l.group.makeNotLeaderError())
 			continue
 		}
-		l.proposed = append(l.proposed, batch)
+		l.proposed, batch.proposalTime = append(l.proposed, batch), time.Now()
+	}
+	r.isDirty = true
+}
+
+// forwardTransfer lets Raft hand over the leadership. Waiting for the proposed entries gives each a known outcome.
+func (r *replica) forwardTransfer() {
+	if l := r.leadership; l.transferTarget != raft.None && (len(l.proposed) == 0 || r.engine.isDiskSlow()) {
+		r.raw.TransferLeader(l.transferTarget)
 	}
 }
 
-// takeProposed returns the batches of committed entries by index. The entries of this term that
+// hasForwardableRequests reports whether forwardRequests has work.
+func (l *leadership) hasForwardableRequests() bool {
+	l.group.mutex.Lock()
+	defer l.group.mutex.Unlock()
+	return l.confirming == nil && l.group.nextConfirmation != nil ||
+		l.transferTarget == raft.None && len(l.proposed) < maxPipelinedEntries && l.group.queuedCount > 0
+}
+
+// takeProposed returns the batches of committed entries. The entries of this term that
 // carry commands are exactly the proposed batches, in order.
-func (l *leadership) takeProposed(entries []*raftpb.Entry) map[uint64]*commandBatch {
-	batches := map[uint64]*commandBatch{}
+func (l *leadership) takeProposed(entries []*raftpb.Entry) (batches []*commandBatch) {
 	for _, entry := range entries {
 		if entry.GetTerm() == l.group.term && entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-			batches[entry.GetIndex()] = l.proposed[0]
+			batches = append(batches, l.proposed[0])
+			l.proposed[0].index = entry.GetIndex()
+			l.group.replica.engine.rounds.observeCommit(time.Since(l.proposed[0].proposalTime))
 			l.proposed = slices.Delete(l.proposed, 0, 1)
 		}
 	}

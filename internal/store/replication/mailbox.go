@@ -44,15 +44,21 @@ func (m *mailbox[T]) drain() []T {
 
 // take waits for items. It returns nil when ctx ends.
 func (m *mailbox[T]) take(ctx context.Context) []T {
-	for {
-		select {
-		case <-m.signal:
-		case <-ctx.Done():
-			return nil
-		}
+	for waitForSignal(ctx, m.signal) {
 		if items := m.drain(); items != nil {
 			return items
 		}
+	}
+	return nil
+}
+
+// waitForSignal returns false if ctx ends first.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

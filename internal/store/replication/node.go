@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/burst-runtime/burst/internal/clusterversion"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -26,6 +26,7 @@ type Node struct {
 	config    Config
 	metrics   *metrics
 	announcer *announcer
+	peers     *peerService
 	// directory is nil until discovery has confirmed the saved one, and has version zero while the disk is empty.
 	directory atomic.Pointer[wire.StoreDirectory]
 	// callers holds, by name, the *wire.Store of each store that has called this one before it ran.
@@ -42,7 +43,9 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, metrics: newMetrics(config.Metrics), announcer: newAnnouncer()}
 	wire.RegisterStoreRoutingServer(config.Endpoint, n.announcer)
-	wire.RegisterStorePeerServer(config.Endpoint, &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}})
+	n.peers = &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}}
+	wire.RegisterStorePeerServer(config.Endpoint, n.peers)
+	config.Endpoint.RegisterStream(peerStreamService, transport.StreamOptions{}, func(stream *transport.Stream) { n.peers.serveStream(stream, false) })
 	wire.RegisterStoreAdminServer(config.Endpoint, &adminService{node: n})
 	return n, nil
 }
@@ -54,7 +57,6 @@ func completeConfig(config Config) (Config, error) {
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 2*time.Minute)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, 64<<20)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
-	config.SupportedVersion = cmp.Or(config.SupportedVersion, clusterversion.Latest)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
 	switch {

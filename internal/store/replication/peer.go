@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -14,28 +16,27 @@ import (
 const (
 	// forgetPeerTicks is the silence after which a store that is not expected back is disconnected.
 	forgetPeerTicks = 500
-	// maxPeerTimeout bounds the timeout for a peer that is often slow.
+	// maxPeerTimeout bounds the timeout for a peer that is often slow. A longer silence also starts a new connection,
+	// which TCP's backoff does not delay.
 	maxPeerTimeout = 1500 * time.Millisecond
-	// redialTicks is the period of connection attempts to a silent store. It is well below the time
-	// for which a sole store waits for a call.
-	redialTicks = 5
 )
 
 // peer is the event loop's view of another store. Every store sends a heartbeat on every tick.
 type peer struct {
-	engine *engine
-	id     uint64
-	name   string
-	link   *peerLink
-	// inbound is the stream whose frames count. Frames of an earlier process must not follow a poll.
-	inbound         *inboundStream
+	engine  *engine
+	id      uint64
+	name    string
+	address string
+	// link is the one connection whose frames count, or nil. Frames of an earlier process must not follow a poll.
+	link *peerLink
+	// cancelDial is set while the peer is being dialed.
+	cancelDial      context.CancelFunc
 	connectionCount uint32
-	// supportedVersion comes from the last hello, and is zero before the first.
-	supportedVersion uint32
+	snapshotSlots   *semaphore.Weighted
 	// runIDs holds the runs of the peer that have connected, in order.
 	runIDs []uint64
 
-	// heartbeat and report are the last ones of the inbound stream, or nil.
+	// heartbeat and report are the last ones of link, or nil.
 	heartbeat    *wire.PeerHeartbeat
 	report       *wire.StoreReport
 	detector     peerhealth.Detector
@@ -60,23 +61,35 @@ func (e *engine) connectMembers() {
 	}
 }
 
-// connectPeer returns the peer of a name, linked to address.
+// connectPeer returns the peer of a name, which is dialed at address while it has no link.
 func (e *engine) connectPeer(name, address string) *peer {
 	id := getStoreID(name)
 	p := e.peers[id]
 	if p == nil {
-		p = &peer{engine: e, id: id, name: name}
+		p = &peer{engine: e, id: id, name: name, snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots)}
 		p.resetDetector()
 		e.peers[id] = p
-	} else if p.link.address == address {
-		return p
-	} else {
-		p.link.cancel()
 	}
-	link := newPeerLink(e, name, address)
-	p.link = link
-	e.spawn(link.run)
+	if p.address != address {
+		p.address = address
+		p.stopDialing()
+	}
 	return p
+}
+
+func (p *peer) startDialing() {
+	if e, address := p.engine, p.address; p.cancelDial == nil {
+		var ctx context.Context
+		ctx, p.cancelDial = context.WithCancel(e.ctx)
+		e.spawn(func() { e.peerService.dial(ctx, e, p, address) })
+	}
+}
+
+func (p *peer) stopDialing() {
+	if p.cancelDial != nil {
+		p.cancelDial()
+		p.cancelDial = nil
+	}
 }
 
 func (p *peer) resetDetector() {
@@ -126,15 +139,15 @@ func (p *peer) tick(report *wire.StoreReport) {
 	if p.healthyTicks++; !p.isHealthy() || int(p.heartbeat.StalledTicks) >= e.failureTimeoutTicks {
 		p.healthyTicks = 0
 	}
-	if p.getSilentTicks() > forgetPeerTicks && p.inbound == nil && !isExpected(findEntry(e.directory, p.id)) {
-		p.link.cancel()
+	if p.getSilentTicks() > forgetPeerTicks && p.link == nil && !isExpected(findEntry(e.directory, p.id)) {
+		p.stopDialing()
 		delete(e.peers, p.id)
 		return
 	}
-	if p.getSilentTicks()%redialTicks == 0 {
-		p.link.reconnectNow()
+	if p.link == nil || p.detector.GetSilence(e.getTickTime()) > maxPeerTimeout {
+		p.startDialing()
 	}
-	frame := &wire.PeerFrame{Heartbeat: &wire.PeerHeartbeat{
+	heartbeat := &wire.PeerHeartbeat{
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
 		StalledTicks:       uint32(e.stalledTicks),
@@ -142,45 +155,59 @@ func (p *peer) tick(report *wire.StoreReport) {
 		ReceiverRunIds:     p.listLastRunIDs(),
 		IsDirectorySettled: e.isDirectorySettled(),
 		Report:             report,
-	}}
-	p.link.sendHeartbeat(frame)
-}
-
-// attach makes stream the peer's inbound stream.
-func (p *peer) attach(stream *inboundStream) {
-	if p.inbound != nil {
-		p.inbound.isSuperseded.Store(true)
 	}
-	p.inbound, p.heartbeat, p.report, p.healthyTicks = stream, nil, nil, 0
-	p.resetDetector()
-	p.link.reconnectNow()
-	p.connectionCount++
-	p.engine.needsAnnouncement = true
-}
-
-// detach handles the end of an inbound stream. If the peer's port refuses connections, its groups elect new
-// leaders without waiting for the timeout.
-func (p *peer) detach(stream *inboundStream) {
-	if p.inbound != stream {
-		return
-	}
-	p.inbound = nil
-	e, address := p.engine, p.link.address
-	e.spawn(func() {
-		// A dying process may close its connections before its listener, so one probe is not enough.
-		ctx, cancel := context.WithTimeout(e.ctx, e.config.FailureTimeout)
-		defer cancel()
-		for !e.config.Endpoint.IsConnectionRefused(ctx, address) {
-			if !clock.Sleep(ctx, tickInterval/4) {
-				return
-			}
+	for _, r := range e.orderedReplicas {
+		if r.isLeader() && (slices.Contains(r.replicas.Voters, p.id) || slices.Contains(r.replicas.Learners, p.id)) {
+			heartbeat.Leaderships = append(heartbeat.Leaderships, &wire.GroupHeartbeat{Group: r.groupID, Term: r.getTerm(), ReplicatedIndex: r.replicatedIndex})
 		}
-		e.postEvent(p.observeExit)
-	})
+	}
+	p.link.sendHeartbeat(heartbeat)
 }
 
+// attachLink makes link the connection to its store. Both stores dial, and both keep the preferred of two links
+// while it works.
+func (e *engine) attachLink(link *peerLink) {
+	p := e.connectPeer(link.hello.Sender.Name, link.hello.Sender.Address)
+	if old := p.link; old != nil {
+		if old.hello.RunId == link.hello.RunId && old.isPreferred && !link.isPreferred && !p.isSuspected() {
+			link.stream.Close()
+			return
+		}
+		old.stream.Close()
+	}
+	if !slices.Contains(p.runIDs, link.hello.RunId) {
+		p.runIDs = append(p.runIDs, link.hello.RunId)
+		p.heartbeat, p.report = nil, nil
+		p.resetDetector()
+	}
+	p.link, p.healthyTicks = link, 0
+	p.stopDialing()
+	p.connectionCount++
+	link.sendDirectory(e.directory)
+	e.needsAnnouncement = true
+}
+
+// findPeer returns the peer whose current link is link, or nil.
+func (e *engine) findPeer(link *peerLink) *peer {
+	for _, p := range e.peers {
+		if p.link == link {
+			return p
+		}
+	}
+	return nil
+}
+
+func (e *engine) detachLink(link *peerLink) {
+	if p := e.findPeer(link); p != nil {
+		p.link = nil
+		p.startDialing()
+	}
+}
+
+// observeExit handles a refused connection: the peer's groups elect new leaders without waiting for the timeout.
+// A firewall's REJECT rule has the same effect, so no safety property depends on it.
 func (p *peer) observeExit() {
-	if p.inbound != nil {
+	if p.link != nil {
 		return
 	}
 	p.heartbeat, p.report = nil, nil
@@ -191,29 +218,35 @@ func (p *peer) observeExit() {
 	}
 }
 
-func (p *peer) receive(frame *receivedFrame) {
-	p.detector.ObserveMessage(p.engine.getTickTime())
-	p.detector.ExpectMessage(p.engine.getTickTime())
-	if frame.Directory != nil {
-		p.engine.adoptDirectory(frame.Directory)
+func (e *engine) receiveFrame(link *peerLink, frame *receivedFrame) {
+	p := e.findPeer(link)
+	if p == nil {
+		return
 	}
-	if frame.Heartbeat != nil {
-		p.heartbeat = frame.Heartbeat
-		if frame.Heartbeat.Report != nil {
-			p.report = frame.Heartbeat.Report
+	p.detector.ObserveMessage(e.getTickTime())
+	p.detector.ExpectMessage(e.getTickTime())
+	p.stopDialing()
+	for _, directory := range frame.Directories {
+		e.adoptDirectory(directory)
+	}
+	for _, heartbeat := range frame.Heartbeats {
+		p.heartbeat, p.report = heartbeat, cmp.Or(heartbeat.Report, p.report)
+	}
+	if len(frame.Heartbeats) > 0 {
+		for _, leadership := range p.heartbeat.Leaderships {
+			if r := e.replicas[leadership.Group]; r != nil {
+				r.receiveHeartbeat(p, leadership)
+			}
 		}
 	}
 	for i, message := range frame.Messages {
-		switch r := p.engine.replicas[message.Group]; {
+		switch r := e.replicas[message.Group]; {
 		case r == nil:
 		case message.Poll != nil:
 			r.answerPoll(p, message.Poll)
 		case message.PollAnswer != nil:
 			r.receiveAnswer(p, message.PollAnswer)
-		default:
-			if message.ReplicatedIndex != 0 {
-				r.replicatedIndex = message.ReplicatedIndex
-			}
+		case frame.raftMessages[i] != nil:
 			r.receive(p, frame.raftMessages[i])
 		}
 	}

@@ -13,10 +13,6 @@ import (
 func (e *engine) listProblems() (problems []string) {
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
-		if p := e.peers[id]; p != nil && p.inbound != nil && p.isOutdated() {
-			problems = append(problems, fmt.Sprintf("%s is ignored because its binary supports cluster version %d, and the cluster has version %d. Upgrade it",
-				entry.Name, p.supportedVersion, e.db.clusterVersion.Load()))
-		}
 		report := e.getReport(id)
 		problems = append(problems, e.describeWaits(entry.Name, report)...)
 		if report.GetHasDamagedDatabase() {

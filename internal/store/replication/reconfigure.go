@@ -100,7 +100,7 @@ func (r *replica) startTransfer(targetID uint64, reason string) {
 		l.transferTarget, l.transferDeadline = targetID, e.tickCount+e.failureTimeoutTicks
 		e.lastTransferTick = e.tickCount
 		r.logger.Info("transferring leadership", "to", e.peers[targetID].name, "reason", reason)
-		r.isDirty.Store(true)
+		r.isDirty = true
 	}
 }
 
@@ -129,7 +129,7 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
 	}
 	err := r.raw.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: mustMarshal(next)})
 	r.logger.Info("proposed a replica change", "type", changeType, "store", findEntry(r.engine.directory, id).GetName(), "error", err)
-	r.isDirty.Store(true)
+	r.isDirty = true
 }
 
 // subtract returns the elements of ids that are not in excluded.

@@ -200,7 +200,7 @@ func (r *replica) evaluateAnswers() {
 	r.startRaft()
 	// All peers have just answered, so the preferred leader gets a whole timeout to win.
 	r.election = election{waitTicks: r.engine.failureTimeoutTicks * slices.Index(r.getPlacement(), r.engine.storeID)}
-	r.isDirty.Store(true)
+	r.isDirty = true
 }
 
 // filterForRecovery reports whether to step a peer's message, and removes claims from it that rest

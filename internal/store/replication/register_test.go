@@ -27,6 +27,8 @@ const (
 	operationRead     = 'r'
 	operationWrite    = 'w'
 	operationUnknown  = '?'
+	operationAccept   = 'a'
+	operationComplete = 'c'
 )
 
 // registerStore serves registers, the state machine of these tests. Writes are idempotent by request
@@ -47,6 +49,10 @@ func (*registerMachine) Load(kv.Reader) error { return nil }
 func (m *registerMachine) Apply(state kv.ReadWriter, command []byte) any {
 	if command[4] == operationUnknown {
 		return kv.UnknownCommand{Cause: fmt.Errorf("operation %q", command[4])}
+	}
+	if command[4] == operationAccept || command[4] == operationComplete {
+		applyInvocationStep(state, command)
+		return nil
 	}
 	requestKey := command[6:requestHeaderSize]
 	if _, isRepeat := state.Get(requestKey); !isRepeat {

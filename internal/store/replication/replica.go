@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -19,26 +20,34 @@ const (
 	maxApplyingBytes = 4 << 20
 	// maxPendingWriteCount bounds the writes that a group queues behind a stalled disk.
 	maxPendingWriteCount = 1024
+	// quiescentTicks is the period at which a quiescent leader is ticked, which repeats a lost commit index.
+	quiescentTicks = 50
 )
 
 // replica is one group on this store. Every store has one for every group; it is empty while the
-// group is placed elsewhere. Apart from wake and the immutable fields, it belongs to the event loop.
+// group is placed elsewhere. Apart from the atomic and the immutable fields, it belongs to the event loop.
 type replica struct {
 	*stableLog
 	engine  *engine
 	applier *applier
 	logger  *slog.Logger
 	// isDirty is set when the replica may have work for the event loop.
-	isDirty atomic.Bool
+	isDirty bool
+	// isApplyAwaited is set while a confirmation or a new leader waits for the applier.
+	isApplyAwaited atomic.Bool
 
 	// raw is nil until the recovery poll is complete.
 	raw       *raft.RawNode
 	hardState *raftpb.HardState
-	softState raft.SoftState
-	replicas  *wire.ReplicaSet
+	// savedHardState is the last one that this run has queued for writing, or nil.
+	savedHardState *raftpb.HardState
+	softState      raft.SoftState
+	replicas       *wire.ReplicaSet
 	// last includes the entries that are not synced yet.
 	last         position
 	appliedIndex uint64
+	// previousLastIndex is the index of last at the previous tick.
+	previousLastIndex uint64
 	// replicatedIndex is the index up to which every replica has the log, as far as known.
 	replicatedIndex   uint64
 	pendingWriteCount int
@@ -74,7 +83,18 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, r.getLast()
 	r.recovery = newRecovery(state.Replicas)
 	r.recovery.witnessID = e.lastShutdown.Witnesses[groupID]
-	r.applier.complete = func(jobs []applyJob) { e.postEvent(func() { r.finishApply(jobs) }) }
+	r.applier.startIndexing = func(records *recordCache) {
+		e.spawn(func() {
+			e.indexingMutex.Lock()
+			defer e.indexingMutex.Unlock()
+			records.indexBuckets(e.ctx)
+		})
+	}
+	r.applier.complete = func(jobs []applyJob) {
+		if e.completions.putWithoutSignal(func() { r.finishApply(jobs) }); r.isApplyAwaited.Load() {
+			notify(e.completions.signal)
+		}
+	}
 	return r
 }
 
@@ -128,12 +148,6 @@ func (r *replica) getTerm() uint64 { return r.hardState.GetTerm() }
 
 func (r *replica) isLeader() bool { return r.softState.RaftState == raft.StateLeader }
 
-// wake makes the event loop process the replica. Any goroutine may call it.
-func (r *replica) wake() {
-	r.isDirty.Store(true)
-	notify(r.engine.wakeSignal)
-}
-
 // step passes a message to Raft, which rejects only responses from stores outside the group.
 func (r *replica) step(message *raftpb.Message) {
 	if r.raw == nil {
@@ -142,7 +156,7 @@ func (r *replica) step(message *raftpb.Message) {
 	if err := r.raw.Step(message); err != nil {
 		r.logger.Debug("Raft ignored a message", "type", message.GetType(), "error", err)
 	}
-	r.isDirty.Store(true)
+	r.isDirty = true
 }
 
 // receive handles a Raft message from a peer.
@@ -152,20 +166,29 @@ func (r *replica) receive(sender *peer, message *raftpb.Message) {
 	}
 }
 
+// receiveHeartbeat handles a group's part of a store's heartbeat. Raft sees it only if it names a new leader.
+func (r *replica) receiveHeartbeat(sender *peer, heartbeat *wire.GroupHeartbeat) {
+	if r.softState.Lead != sender.id || r.getTerm() != heartbeat.Term {
+		r.receive(sender, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &sender.id, To: &r.engine.storeID, Term: &heartbeat.Term})
+		return
+	}
+	r.election.silentTicks, r.replicatedIndex = 0, heartbeat.ReplicatedIndex
+}
+
 // process hands out all the work that Raft has.
 func (r *replica) process() {
 	r.processReady()
-	for r.leadership != nil {
-		if r.forwardRequests(); !r.processReady() {
-			return
-		}
+	if r.leadership != nil {
+		r.forwardTransfer()
+		r.processReady()
 	}
+	l := r.leadership
+	r.isApplyAwaited.Store(r.isLeader() && (l == nil || l.confirming != nil || len(l.confirmed) > 0))
 }
 
-// processReady reports whether Raft had work.
-func (r *replica) processReady() bool {
+func (r *replica) processReady() {
 	if r.raw == nil || !r.raw.HasReady() {
-		return false
+		return
 	}
 	ready := r.raw.Ready()
 	previousTerm, previousState := r.getTerm(), r.softState
@@ -186,7 +209,6 @@ func (r *replica) processReady() bool {
 	if r.leadership != nil {
 		r.leadership.releaseReads(ready.ReadStates, r.appliedIndex)
 	}
-	return true
 }
 
 func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
@@ -211,22 +233,20 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 			return
 		}
 		delete(r.emptyAppends, message.GetTo())
-		r.send(message, 0)
-	case raftpb.MsgHeartbeat:
-		r.send(message, r.replicatedIndex)
+		r.send(message)
 	default:
-		r.send(message, 0)
+		r.send(message)
 	}
 }
 
-func (r *replica) send(message *raftpb.Message, replicatedIndex uint64) {
-	if receiver := r.engine.peers[message.GetTo()]; receiver != nil && !receiver.isOutdated() {
-		receiver.link.sendRaft(r.groupID, message, replicatedIndex)
+func (r *replica) send(message *raftpb.Message) {
+	if receiver := r.engine.peers[message.GetTo()]; receiver != nil {
+		receiver.link.sendRaft(r.groupID, message)
 	}
 }
 
-// queueAppend passes a MsgStorageAppend to the log writer. A change of the commit index alone is not
-// written: it is saved with the next entries, and the applied index covers it after a restart.
+// queueAppend passes a MsgStorageAppend to the log writer. The commit index is saved only with a new term or vote,
+// and with a change of the configuration, which Raft allows only once the previous one is known to be committed.
 func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 	write := &logWrite{replica: r, entries: message.Entries}
 	if !raft.IsEmptySnap(message.Snapshot) {
@@ -237,9 +257,13 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 		last := position{message.Entries[count-1].GetTerm(), message.Entries[count-1].GetIndex()}
 		write.truncatesSuffix, r.last = last.index < r.last.index, last
 	}
-	if mustSync || write.installed != nil {
+	hasNewVote := r.getTerm() != r.savedHardState.GetTerm() || r.hardState.GetVote() != r.savedHardState.GetVote()
+	hasChange := slices.ContainsFunc(write.entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+	if mustSync && hasNewVote || hasChange || write.installed != nil {
 		write.hardState = proto.CloneOf(r.hardState)
 	}
+	// Only a leader or a candidate waits for its own write.
+	write.isAwaited = write.hardState != nil || r.softState.RaftState != raft.StateFollower
 	for _, response := range message.Responses {
 		if response.GetTo() == r.engine.storeID {
 			write.localResponses = append(write.localResponses, response)
@@ -247,7 +271,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 			write.remoteResponses = append(write.remoteResponses, addressedMessage{receiver.link, response})
 		}
 	}
-	if write.hardState != nil || len(message.Responses) > 0 {
+	if write.hardState != nil || len(message.Entries)+len(message.Responses) > 0 {
 		r.queueWrite(write)
 	}
 }
@@ -259,6 +283,7 @@ func (r *replica) adoptState(state *wire.AppliedState) {
 }
 
 func (r *replica) queueWrite(write *logWrite) {
+	r.savedHardState = cmp.Or(write.hardState, r.savedHardState)
 	r.pendingWriteCount++
 	r.engine.queueWrite(write)
 }
@@ -308,7 +333,7 @@ func (r *replica) finishApply(jobs []applyJob) {
 func (r *replica) tick() {
 	r.processReady()
 	for _, message := range r.emptyAppends {
-		r.send(message, 0)
+		r.send(message)
 	}
 	clear(r.emptyAppends)
 	if r.pendingApplyCount > 0 {
@@ -318,14 +343,27 @@ func (r *replica) tick() {
 	if r.raw == nil {
 		return
 	}
-	if r.isLeader() {
+	if !r.isLeader() {
+		r.tickElection()
+	} else if !r.isQuiescent() || r.engine.tickCount%quiescentTicks == 0 {
 		r.raw.Tick()
 		r.tickTransfer()
-	} else {
-		r.tickElection()
+		r.isDirty = true
 	}
+	r.previousLastIndex = r.last.index
 	r.trimLog()
-	r.isDirty.Store(true)
+}
+
+// isQuiescent reports whether the leader needs neither Raft's heartbeats, which repeat lost messages, nor its
+// quorum check: every replica is healthy and has what was sent a tick ago. The store's heartbeat is enough then.
+func (r *replica) isQuiescent() bool {
+	l := r.leadership
+	isQuiescent := l != nil && l.confirming == nil && l.transferTarget == raft.None
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isCurrent := progress.State == tracker.StateReplicate && progress.Match >= r.previousLastIndex
+		isQuiescent = isQuiescent && (id == r.engine.storeID || isCurrent && r.comparison.agreements[id] && r.engine.isHealthy(id))
+	})
+	return isQuiescent
 }
 
 // getProgress returns the leader's view of each replica, its own included.

@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -247,9 +246,7 @@ func TestOrderlyShutdownIsNotTrustedDuringADirectoryChange(t *testing.T) {
 	c.Stop(restarted)
 	c.network.heal()
 	c.network.setLoss(witness, leader, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), unavailableTime)
-	defer cancel()
-	require.Error(t, replication.RemoveStore(ctx, c.routes, getStoreName(leader)))
+	require.True(t, c.Store(leader).Node.ProposeNextDirectory())
 	require.Eventually(t, c.Store(witness).Node.HasUnappliedDirectoryEntry, testTimeout, 10*time.Millisecond, "expected the change in the witness's log")
 	c.Kill(leader)
 	c.network.heal()

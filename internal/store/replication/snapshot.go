@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/clusterversion"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -26,20 +27,23 @@ const (
 	// snapshotPartTimeout ends a transfer that makes no progress.
 	snapshotPartTimeout = 10 * time.Second
 	snapshotRetryDelay  = 100 * time.Millisecond
+	// maxConcurrentSnapshots bounds the snapshot transfers to one peer.
+	maxConcurrentSnapshots = 2
 )
 
 // exportState passes a consistent copy of a group's state to send, as header and further parts. It sends
 // the last part only if the records match their checksum.
 func (e *engine) exportState(header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
+	e.replicas[header.Group].applier.save()
 	view := e.db.NewSnapshot()
 	defer view.Close()
 	state := &wire.AppliedState{}
 	if readMessage(view, makeGroupKey(kindApplied, header.Group), state); state.Index == 0 {
 		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
 	}
-	// The receiver computes its own checksum. One of cluster version 1 would save this one without updating it.
+	// The receiver computes its own checksum.
 	header.State = &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
-	header.ClusterVersion = e.db.clusterVersion.Load()
+	header.ClusterVersion = clusterversion.Latest
 	if err := send(&wire.SnapshotPart{Header: header}); err != nil {
 		return err
 	}
@@ -74,17 +78,17 @@ func importRecords(db *database, header *wire.SnapshotHeader, receive func() (*w
 func importPart(db *database, header *wire.SnapshotHeader, records []byte) error {
 	batch := db.NewBatch()
 	defer batch.Close()
-	writer := newRecordWriter(batch, makeRecordPrefix(header.Group, header.State.Generation))
-	writer.checksum = decodeChecksum(header.State.Checksum)
+	prefix, sum := makeRecordPrefix(header.Group, header.State.Generation), decodeChecksum(header.State.Checksum)
 	for len(records) > 0 {
 		key, value, remaining, err := consumeRecord(records)
 		if err != nil {
 			return err
 		}
-		writer.insert(key, value)
+		insertRecord(batch, prefix, key, value)
+		sum.add(key, value)
 		records = remaining
 	}
-	header.State.Checksum = writer.checksum.encode()
+	header.State.Checksum = sum.encode()
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -101,15 +105,15 @@ func consumeRecord(records []byte) (key, value, remaining []byte, err error) {
 // startSnapshotTransfer sends the state to a follower in the background, and tells Raft the outcome.
 func (r *replica) startSnapshotTransfer(followerID uint64) {
 	e, term, follower := r.engine, r.getTerm(), r.engine.peers[followerID]
-	if follower == nil || follower.isOutdated() {
+	if follower == nil {
 		r.raw.ReportSnapshot(followerID, raft.SnapshotFailure)
 		return
 	}
-	link := follower.link
+	address := follower.address
 	e.spawn(func() {
 		outcome := raft.SnapshotFinish
-		if err := link.sendSnapshot(r.groupID, term); err != nil {
-			r.logger.Warn("snapshot transfer failed", "store", link.hello.ReceiverName, "error", err)
+		if err := follower.sendSnapshot(address, r.groupID, term); err != nil {
+			r.logger.Warn("snapshot transfer failed", "store", follower.name, "error", err)
 			outcome = raft.SnapshotFailure
 			clock.Sleep(e.ctx, snapshotRetryDelay)
 		}
@@ -121,27 +125,29 @@ func (r *replica) startSnapshotTransfer(followerID uint64) {
 	})
 }
 
-func (l *peerLink) sendSnapshot(groupID uint32, term uint64) error {
-	if err := l.snapshotSlots.Acquire(l.ctx, 1); err != nil {
+// sendSnapshot may be called from any goroutine.
+func (p *peer) sendSnapshot(address string, groupID uint32, term uint64) error {
+	e := p.engine
+	if err := p.snapshotSlots.Acquire(e.ctx, 1); err != nil {
 		return err
 	}
-	defer l.snapshotSlots.Release(1)
-	ctx, cancel := context.WithCancel(l.ctx)
+	defer p.snapshotSlots.Release(1)
+	ctx, cancel := context.WithCancel(e.ctx)
 	defer cancel()
 	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
 	defer timeout.Stop()
-	conn := l.getConn(transport.ClassBulk)
+	conn := e.config.Endpoint.Conn(address, transport.ClassBulk)
 	conn.ResetConnectBackoff()
 	stream, err := wire.NewStorePeerClient(conn).InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	err = l.engine.exportState(&wire.SnapshotHeader{Group: groupID, Hello: l.hello, LeaderTerm: term}, func(part *wire.SnapshotPart) error {
+	err = e.exportState(&wire.SnapshotHeader{Group: groupID, Hello: e.makeHello(p.name), LeaderTerm: term}, func(part *wire.SnapshotPart) error {
 		timeout.Reset(snapshotPartTimeout)
-		if err := l.engine.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
+		if err := e.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
 			return err
 		}
-		l.engine.metrics.snapshotBytes.Add(float64(len(part.Records)))
+		e.metrics.snapshotBytes.Add(float64(len(part.Records)))
 		return stream.Send(part)
 	})
 	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the receiver's error.
@@ -185,9 +191,6 @@ func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServe
 }
 
 func (r *replica) offerSnapshot(header *wire.SnapshotHeader) error {
-	if !r.engine.adoptClusterVersion(header.ClusterVersion) {
-		return errStopped
-	}
 	r.processReady()
 	r.receivedSnapshot = header.State
 	r.step(&raftpb.Message{

@@ -37,16 +37,16 @@ func (e *engine) getReport(storeID uint64) *wire.StoreReport {
 }
 
 func (e *engine) makeStatus() *wire.StoreClusterStatus {
-	cluster := &wire.StoreClusterStatus{FullyReplicated: true, ClusterVersion: e.db.clusterVersion.Load(), Problems: e.listProblems()}
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true, Problems: e.listProblems()}
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
 		store := summarizeReport(report)
 		store.Entry, store.IsLive = entry, report != nil
 		if id == e.storeID {
-			store.IsDiskStalled, store.SupportedVersion = e.isDiskStalled(), e.config.SupportedVersion
+			store.IsDiskStalled = e.isDiskStalled()
 		} else if p := e.peers[id]; p != nil {
-			store.IsDiskStalled, store.SupportedVersion = store.IsLive && p.isDiskStalled(), p.supportedVersion
+			store.IsDiskStalled = store.IsLive && p.isDiskStalled()
 		}
 		cluster.Stores = append(cluster.Stores, store)
 	}

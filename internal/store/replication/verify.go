@@ -64,8 +64,8 @@ func verifyDatabase(ctx context.Context, config Config, path string) (contents v
 	defer db.Close()
 
 	if tag, exists := readValue(db, formatKey); exists {
-		if contents.clusterVersion = uint32(tag[0]); contents.clusterVersion > config.SupportedVersion {
-			return contents, fmt.Errorf("%w: the data has version %v, and this binary supports up to %d; upgrade it", errUnknownFormat, tag, config.SupportedVersion)
+		if contents.clusterVersion = uint32(tag[0]); contents.clusterVersion > clusterversion.Latest {
+			return contents, fmt.Errorf("%w: the data has version %v, and this binary supports up to %d; upgrade it", errUnknownFormat, tag, clusterversion.Latest)
 		}
 	}
 	if contents.chainNumber, err = verifyWriteChain(db, config.FileSystem, path); err != nil {

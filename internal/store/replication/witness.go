@@ -20,13 +20,6 @@ import (
 // One witness is essential: with two, a run could start through one, be rolled back, and start again
 // through the other. See journal/store-recovery.md.
 
-// observeRun notes the ID of a run that has connected. Runs of cluster version 1 all have ID zero.
-func (p *peer) observeRun(runID uint64) {
-	if runID == 0 || !slices.Contains(p.runIDs, runID) {
-		p.runIDs = append(p.runIDs, runID)
-	}
-}
-
 func (p *peer) listLastRunIDs() []uint64 { return p.runIDs[max(len(p.runIDs)-2, 0):] }
 
 // recordShutdown writes the record, after the log writer has stopped. The witness of each group is the peer

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,7 @@ type logWrite struct {
 	replica *replica
 	// installed replaces the state and the log before entries are appended.
 	installed *wire.AppliedState
-	// hardState is nil when nothing has to be synced.
+	// hardState is nil when it need not be saved.
 	hardState *raftpb.HardState
 	entries   []*raftpb.Entry
 	// truncatesSuffix is set when stored entries follow the last of entries.
@@ -31,6 +32,8 @@ type logWrite struct {
 	// key and value are a record of the whole store. Such a write has no replica, and is synced.
 	key, value []byte
 
+	// isAwaited is set if the event loop must learn of the completion before its next tick.
+	isAwaited       bool
 	remoteResponses []addressedMessage
 	localResponses  []*raftpb.Message
 }
@@ -53,19 +56,26 @@ type logWriter struct {
 }
 
 func (w *logWriter) run(ctx context.Context) {
-	for {
-		writes := w.queue.take(ctx)
-		if writes == nil {
-			return
-		}
-		w.persist(writes)
-		for _, write := range writes {
-			for _, response := range write.remoteResponses {
-				response.link.sendRaft(write.replica.groupID, response.message, 0)
+	for writes := w.queue.take(ctx); writes != nil; writes = w.queue.take(ctx) {
+		w.write(writes)
+	}
+}
+
+// write persists writes and then sends their responses, in one frame to each peer.
+func (w *logWriter) write(writes []*logWrite) {
+	w.persist(writes)
+	var links []*peerLink
+	for _, write := range writes {
+		for _, response := range write.remoteResponses {
+			if response.link.sendRaft(write.replica.groupID, response.message); !slices.Contains(links, response.link) {
+				links = append(links, response.link)
 			}
 		}
-		w.complete(writes)
 	}
+	for _, link := range links {
+		link.flush()
+	}
+	w.complete(writes)
 }
 
 func (w *logWriter) persist(writes []*logWrite) {
@@ -80,7 +90,7 @@ func (w *logWriter) persist(writes []*logWrite) {
 			batch.Reset()
 			write.replica.applier.install(write.installed, write.hardState)
 		}
-		if write.hardState != nil || write.replica == nil {
+		if write.hardState != nil || len(write.entries) > 0 || write.replica == nil {
 			options = pebble.Sync
 		}
 		write.addTo(batch)

@@ -4,29 +4,27 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func TestRecordWriterBehavesLikeAMap(t *testing.T) {
+func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 	db := openTestDatabase(t, vfs.NewMem(), "/data")
 	generation := uint64(math.MaxUint64) // Its prefix ends in 0xff bytes.
 	rapid.Check(t, func(t *rapid.T) {
-		prefix := makeRecordPrefix(1, generation)
+		state := &wire.AppliedState{Generation: generation}
 		generation--
-		records, expected := newRecordWriter(db.NewIndexedBatch(), prefix), map[string]string{}
-		defer func() { records.close() }()
-		makeBucketPrefix := func(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id)) }
+		records, expected := loadRecordCache(db, 1, state), map[string]string{}
 		bucketIDs, shortKeys := rapid.Uint64Range(254, 257), rapid.StringOfN(rapid.RuneFrom([]rune("abrs")), 0, 2, -1)
-		keys := rapid.OneOf(shortKeys, rapid.Just(makeBucketPrefix(256)[:8]), rapid.Custom(func(t *rapid.T) string {
-			return makeBucketPrefix(bucketIDs.Draw(t, "bucket")) + shortKeys.Draw(t, "suffix")
+		keys := rapid.OneOf(shortKeys, rapid.Just(string(makeBucketPrefix(256))[:8]), rapid.Custom(func(t *rapid.T) string {
+			return string(makeBucketPrefix(bucketIDs.Draw(t, "bucket"))) + shortKeys.Draw(t, "suffix")
 		}))
 		deleteRange := func(start, end string) {
 			records.DeleteRange([]byte(start), []byte(end))
@@ -48,7 +46,7 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 			},
 			"delete bucket": func(t *rapid.T) {
 				id := bucketIDs.Draw(t, "bucket")
-				deleteRange(makeBucketPrefix(id), makeBucketPrefix(id+1))
+				deleteRange(string(makeBucketPrefix(id)), string(makeBucketPrefix(id+1)))
 			},
 			"": func(t *rapid.T) {
 				var sum checksum
@@ -65,23 +63,44 @@ func TestRecordWriterBehavesLikeAMap(t *testing.T) {
 					require.Equal(t, expectedValue, string(value), "key %q", key)
 				}
 			},
-			"commit": func(t *rapid.T) {
-				records.close()
-				require.NoError(t, records.batch.Commit(pebble.NoSync))
+			"save": func(t *rapid.T) {
+				records.save(db.NewBatch())
 				if rapid.Bool().Draw(t, "flush") {
 					require.NoError(t, db.Flush())
 				}
-				sum := records.checksum
-				records = newRecordWriter(db.NewIndexedBatch(), prefix)
-				if records.checksum = sum; rapid.Bool().Draw(t, "load hashes") {
-					records.hashes = loadRecordHashes(records)
+				if state.Checksum = records.checksum.encode(); rapid.Bool().Draw(t, "load") {
+					records = loadRecordCache(db, 1, state)
 				}
 			},
+			"index": func(t *rapid.T) { records.indexBuckets(t.Context()) },
 			"scan": func(t *rapid.T) {
-				actual := map[string]string{}
-				records.Scan(nil, nil, func(key, value []byte) bool { actual[string(key)] = string(value); return true })
-				require.Equal(t, expected, actual)
+				start, limit := keys.Draw(t, "start"), rapid.IntRange(1, 30).Draw(t, "limit")
+				expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return key < start })
+				var actualKeys []string
+				records.Scan([]byte(start), nil, func(key, value []byte) bool {
+					require.Equal(t, expected[string(key)], string(value))
+					actualKeys = append(actualKeys, string(key))
+					return len(actualKeys) < limit
+				})
+				require.True(t, slices.Equal(expectedKeys[:min(limit, len(expectedKeys))], actualKeys), "expected a prefix of %q, actual %q", expectedKeys, actualKeys)
 			},
 		})
 	})
+}
+
+func TestKeyFilterGrowsAndMissesNoKey(t *testing.T) {
+	const keyCount = 200_000
+	var filter keyFilter
+	makeKey := func(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+	for number := range uint64(keyCount) {
+		filter.add(makeKey(number))
+	}
+	falsePositiveCount := 0
+	for number := range uint64(keyCount) {
+		require.True(t, filter.mayContain(makeKey(number)))
+		if filter.mayContain(makeKey(keyCount + number)) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, keyCount/40)
 }

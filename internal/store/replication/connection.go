@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/retry"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	peerStreamService = "store-peer"
+	// maxRedialDelay is well below the time for which a sole store waits for a call.
+	minRedialDelay, maxRedialDelay = 2 * time.Millisecond, 100 * time.Millisecond
+	// handshakeTimeout bounds a dial, and then the wait for the peer's hello.
+	handshakeTimeout = 2 * time.Second
+)
+
+// peerService accepts the streams of other stores, and implements wire.StorePeerServer.
+type peerService struct {
+	wire.UnimplementedStorePeerServer
+	mismatchLog rate.Sometimes
+	node        *Node
+}
+
+func (s *peerService) GetDirectory(context.Context, *wire.Empty) (*wire.StoreDirectory, error) {
+	if directory := s.node.directory.Load(); directory != nil {
+		return directory, nil
+	}
+	return nil, errStopped
+}
+
+// admit returns the engine if hello comes from a store of this cluster and is meant for this store.
+func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
+	e := s.node.engine.Load()
+	name := s.node.config.Endpoint.Name()
+	isAddressed := hello.GetReceiverName() == name && hello.GetSender() != nil && hello.Sender.Name != name
+	if e == nil {
+		if isAddressed {
+			s.node.callers.Store(hello.Sender.Name, hello.Sender)
+		}
+		return nil, errStopped
+	}
+	if isAddressed && proto.Equal(hello.Identity, e.hello.Identity) {
+		return e, nil
+	}
+	if isAddressed && len(s.node.directory.Load().Entries) == 1 {
+		caller := &wire.StoreEntry{Name: hello.Sender.Name, Address: hello.Sender.Address, State: wire.StoreState_STORE_STATE_ACTIVE}
+		e.postEvent(func() { e.fail(newForkError(name, []*wire.StoreEntry{caller})) })
+	}
+	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
+		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetIdentity(), name, e.hello.Identity)
+	s.mismatchLog.Do(func() { e.config.Logger.Error("rejected a store", "error", err) })
+	return nil, err
+}
+
+func (e *engine) makeHello(receiverName string) *wire.PeerHello {
+	return &wire.PeerHello{Sender: e.hello.Sender, ReceiverName: receiverName, Identity: e.hello.Identity, RunId: e.hello.RunId}
+}
+
+// serveStream runs one side of a stream. The side that has dialed has sent its hello, and the other answers it.
+func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
+	timeout := time.AfterFunc(handshakeTimeout, stream.Close)
+	defer timeout.Stop()
+	var e *engine
+	var link *peerLink
+	var droppedDirectories []*wire.StoreDirectory
+	handle := func(encoded *wire.PeerFrame) (err error) {
+		if link == nil {
+			if e, err = s.admit(encoded.Hello); err != nil {
+				return err
+			}
+			timeout.Stop()
+			name := encoded.Hello.Sender.Name
+			if !hasDialed {
+				stream.Send(&wire.PeerFrame{Hello: e.makeHello(name)})
+			}
+			link = newPeerLink(stream, e.metrics, encoded.Hello, hasDialed == (e.storeID < getStoreID(name)))
+			stopWatching := context.AfterFunc(e.ctx, stream.Close)
+			go func() {
+				defer stopWatching()
+				link.sendLargeAppends(e.config.Endpoint, stream)
+			}()
+			e.postEvent(func() { e.attachLink(link) })
+		}
+		frame, err := link.decode(encoded)
+		if err != nil {
+			e.config.Logger.Error("closing the stream of a store", "store", link.hello.Sender.Name, "error", err)
+			return err
+		}
+		// A real stream loses no directory without ending.
+		frame.Directories, droppedDirectories = append(droppedDirectories, frame.Directories...), nil
+		if e.config.DropFrame != nil && e.config.DropFrame(link.hello.Sender.Name) {
+			droppedDirectories = frame.Directories
+		} else {
+			e.postEvent(func() { e.receiveFrame(link, frame) })
+		}
+		return nil
+	}
+	var handleErr error
+	_ = transport.ReceiveBatches(stream, func(frame *wire.PeerFrame) {
+		if handleErr == nil {
+			handleErr = handle(frame)
+		}
+		if handleErr != nil {
+			stream.Close()
+		}
+	})
+	if link != nil {
+		e.postEvent(func() { e.detachLink(link) })
+	}
+}
+
+// dial opens streams to a store until ctx ends, which does not end the stream that is open by then.
+func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address string) {
+	endpoint, delays := e.config.Endpoint, retry.NewBackoff(minRedialDelay, maxRedialDelay)
+	for {
+		dialCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		conn, err := endpoint.DialFrames(dialCtx, address, peerStreamService)
+		cancel()
+		if err == nil {
+			endpoint.RunStream(e.ctx, conn, transport.StreamOptions{}, func(stream *transport.Stream) {
+				stream.Send(&wire.PeerFrame{Hello: e.makeHello(p.name)})
+				s.serveStream(stream, true)
+			})
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			e.postEvent(p.observeExit)
+		}
+		if !delays.Sleep(ctx) {
+			return
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// recordCache implements kv.ReadWriter as a write-back cache over the records of one state. The Raft log makes the
+// writes durable, so they reach Pebble only with save: a record that is replaced or deleted before then costs
+// Pebble nothing. The cache also knows which keys are absent, so a new invocation ID reads nothing.
+//
+// One goroutine at a time writes and saves. Others may read concurrently, and see each write as it is made.
+type recordCache struct {
+	stored recordReader
+	// checksum follows the writes. It and dirtyByteCount belong to the goroutine that writes.
+	checksum       checksum
+	dirtyByteCount int
+
+	// mutex guards the fields below. It is never held during a read from the disk.
+	mutex sync.Mutex
+	// dirty and deletedBuckets hold the changes since the last save.
+	dirty          map[string]dirtyRecord
+	deletedBuckets []uint64
+	// hashes holds, by key, the hash of every record outside the buckets. State machines index those in memory anyway.
+	hashes recordHashes
+	// filters holds the keys of each bucket, except for the stored keys of unindexedBuckets.
+	filters          map[uint64]*keyFilter
+	unindexedBuckets map[uint64]bool
+}
+
+type dirtyRecord struct {
+	// value is never modified.
+	value     []byte
+	isDeleted bool
+	// isStored is set if Pebble has an older value.
+	isStored bool
+}
+
+func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedState) *recordCache {
+	c := &recordCache{
+		stored:           recordReader{source: source, prefix: makeRecordPrefix(groupID, state.Generation)},
+		checksum:         decodeChecksum(state.Checksum),
+		dirty:            map[string]dirtyRecord{},
+		hashes:           recordHashes{},
+		filters:          map[uint64]*keyFilter{},
+		unindexedBuckets: map[uint64]bool{},
+	}
+	// The scan restarts behind each bucket that it meets.
+	for start, hasMore := []byte(nil), true; hasMore; {
+		hasMore = false
+		c.stored.Scan(start, nil, func(key, value []byte) bool {
+			if id, isBucketed := findBucket(key); isBucketed {
+				c.unindexedBuckets[id], start, hasMore = true, makePrefixEnd(makeBucketPrefix(id)), true
+			} else {
+				c.hashes[string(key)] = hashRecord(key, value)
+			}
+			return !hasMore
+		})
+	}
+	return c
+}
+
+func makeBucketPrefix(id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id)
+}
+
+// indexBuckets adds the stored keys to the filters. Until it has, their lookups go to Pebble.
+func (c *recordCache) indexBuckets(ctx context.Context) {
+	c.mutex.Lock()
+	ids := slices.Sorted(maps.Keys(c.unindexedBuckets))
+	c.mutex.Unlock()
+	for _, id := range slices.Backward(ids) {
+		prefix := makeBucketPrefix(id)
+		c.stored.Scan(prefix, makePrefixEnd(prefix), func(key, _ []byte) bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.unindexedBuckets[id] {
+				c.addToFilter(id, key)
+			}
+			return c.unindexedBuckets[id] && ctx.Err() == nil
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		c.mutex.Lock()
+		delete(c.unindexedBuckets, id)
+		c.mutex.Unlock()
+	}
+}
+
+func (c *recordCache) addToFilter(bucketID uint64, key []byte) {
+	if c.filters[bucketID] == nil {
+		c.filters[bucketID] = &keyFilter{}
+	}
+	c.filters[bucketID].add(key)
+}
+
+// isInDeletedBucket reports whether a stored key is hidden by the deletion of one of bucketIDs.
+func isInDeletedBucket(key []byte, bucketIDs []uint64) bool {
+	id, isBucketed := findBucket(key)
+	return isBucketed && slices.Contains(bucketIDs, id)
+}
+
+// findInMemory returns the record of key, or reports that only Pebble can tell.
+func (c *recordCache) findInMemory(key []byte) (record dirtyRecord, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if record, isDirty := c.dirty[string(key)]; isDirty {
+		return record, true
+	}
+	_, mayExist := c.hashes[string(key)]
+	if id, isBucketed := findBucket(key); isBucketed {
+		mayExist = (c.unindexedBuckets[id] || c.filters[id].mayContain(key)) && !slices.Contains(c.deletedBuckets, id)
+	}
+	return dirtyRecord{isDeleted: true}, !mayExist
+}
+
+func (c *recordCache) Get(key []byte) ([]byte, bool) {
+	if record, isKnown := c.findInMemory(key); isKnown {
+		return bytes.Clone(record.value), !record.isDeleted
+	}
+	return c.stored.Get(key)
+}
+
+// Scan merges the dirty records with the stored ones, as both are at one moment.
+func (c *recordCache) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	type change struct {
+		key []byte
+		dirtyRecord
+	}
+	var changes []change
+	c.mutex.Lock()
+	for key, record := range c.dirty {
+		if key >= string(start) && (end == nil || key < string(end)) {
+			changes = append(changes, change{[]byte(key), record})
+		}
+	}
+	lower, upper := c.stored.makeBounds(start, end)
+	iterator, deletedBuckets := openRange(c.stored.source, lower, upper), c.deletedBuckets
+	c.mutex.Unlock()
+	slices.SortFunc(changes, func(a, b change) int { return bytes.Compare(a.key, b.key) })
+	isStopped := false
+	visitChange := func() {
+		isStopped = !changes[0].isDeleted && !visit(changes[0].key, changes[0].value)
+		changes = changes[1:]
+	}
+	visitRange(iterator, func(key, value []byte) bool {
+		key = key[len(c.stored.prefix):]
+		isHidden := isInDeletedBucket(key, deletedBuckets)
+		for !isStopped && len(changes) > 0 && bytes.Compare(changes[0].key, key) <= 0 {
+			isHidden = isHidden || bytes.Equal(changes[0].key, key)
+			visitChange()
+		}
+		isStopped = isStopped || !isHidden && !visit(key, value)
+		return !isStopped
+	})
+	for !isStopped && len(changes) > 0 {
+		visitChange()
+	}
+}
+
+func (c *recordCache) Set(key, value []byte) { c.replace(key, dirtyRecord{value: bytes.Clone(value)}) }
+
+func (c *recordCache) Delete(key []byte) { c.replace(key, dirtyRecord{isDeleted: true}) }
+
+func (c *recordCache) replace(key []byte, next dirtyRecord) {
+	bucketID, isBucketed := findBucket(key)
+	// Only this goroutine changes hashes and dirty, so it reads them without the mutex.
+	oldHash, exists := c.hashes[string(key)]
+	if isBucketed {
+		var value []byte
+		if value, exists = c.Get(key); exists {
+			oldHash = hashRecord(key, value)
+		}
+	}
+	var newHash uint64
+	if !next.isDeleted {
+		newHash = hashRecord(key, next.value)
+	}
+	c.checksum.adjust(key, newHash-oldHash)
+	previous, isDirty := c.dirty[string(key)]
+	next.isStored = previous.isStored || !isDirty && exists
+	c.dirtyByteCount += len(next.value) - len(previous.value)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	name := string(key)
+	if next.isDeleted && !next.isStored {
+		delete(c.dirty, name)
+	} else {
+		c.dirty[name] = next
+	}
+	switch {
+	case next.isDeleted:
+		delete(c.hashes, name)
+	case !isBucketed:
+		c.hashes[name] = newHash
+	case !exists:
+		c.addToFilter(bucketID, key)
+	}
+}
+
+func (c *recordCache) DeleteRange(start, end []byte) {
+	startID, isStartBucketed := findBucket(start)
+	endID, isEndBucketed := findBucket(end)
+	if isStartBucketed && isEndBucketed && len(start) == kv.BucketPrefixBytes && startID < endID {
+		c.deleteBucket(startID)
+		start = makePrefixEnd(start)
+	}
+	c.Scan(start, end, func(key, _ []byte) bool { c.Delete(key); return true })
+}
+
+func (c *recordCache) deleteBucket(id uint64) {
+	delete(c.checksum.buckets, id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	prefix := string(makeBucketPrefix(id))
+	maps.DeleteFunc(c.dirty, func(key string, _ dirtyRecord) bool { return strings.HasPrefix(key, prefix) })
+	c.deletedBuckets = append(c.deletedBuckets, id)
+	delete(c.filters, id)
+	delete(c.unindexedBuckets, id)
+}
+
+// save commits batch, without a sync, together with the changes since the last save.
+func (c *recordCache) save(batch *pebble.Batch) {
+	for _, id := range c.deletedBuckets {
+		deletePrefix(batch, slices.Concat(c.stored.prefix, makeBucketPrefix(id)))
+	}
+	// Pebble inserts sorted keys faster.
+	for _, key := range slices.Sorted(maps.Keys(c.dirty)) {
+		if record := c.dirty[key]; record.isDeleted {
+			mustSucceed(batch.Delete(append(slices.Clip(c.stored.prefix), key...), nil))
+		} else {
+			insertRecord(batch, c.stored.prefix, []byte(key), record.value)
+		}
+	}
+	mustSucceed(batch.Commit(pebble.NoSync))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dirty, c.deletedBuckets, c.dirtyByteCount = make(map[string]dirtyRecord, len(c.dirty)), nil, 0
+}

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// roundsPerCommit is the number of rounds that may start in the time of one commit.
+	roundsPerCommit = 2
+	// maxCommitSample keeps large entries and stalls from spacing the rounds far apart.
+	maxCommitSample = 8 * time.Millisecond
+	// commitSmoothing is the inverse of the weight of a new sample.
+	commitSmoothing = 16
+)
+
+// roundPacer spaces a store's rounds. A round proposes what all of its groups have queued, and costs a frame to
+// each follower, a frame back and a sync on every replica, however many commands it has.
+//
+// The interval is a share of the measured commit time. A caller that waits for each command is therefore never
+// delayed, and under load the batches grow instead of the number of system calls and wake-ups.
+type roundPacer struct {
+	// isScheduled is set while timer is certain to wake the event loop, which a request then need not do.
+	isScheduled atomic.Bool
+	timer       *time.Timer
+	commitTime  time.Duration
+	lastStart   time.Time
+}
+
+func (p *roundPacer) observeCommit(duration time.Duration) {
+	p.commitTime += (min(duration, maxCommitSample) - p.commitTime) / commitSmoothing
+}
+
+// requestRound tells the event loop that a group has queued a request. Any goroutine may call it.
+func (e *engine) requestRound() {
+	if !e.rounds.isScheduled.Load() {
+		notify(e.completions.signal)
+	}
+}
+
+// startRoundIfDue forwards the queued requests of all groups, or schedules that.
+func (e *engine) startRoundIfDue() {
+	p := &e.rounds
+	delay := p.commitTime/roundsPerCommit - time.Since(p.lastStart)
+	if delay <= 0 && p.isScheduled.Swap(false) {
+		p.timer.Stop()
+	}
+	for _, r := range e.orderedReplicas {
+		switch {
+		case p.isScheduled.Load():
+			return
+		case r.leadership == nil || !r.leadership.hasForwardableRequests():
+		case delay > 0:
+			p.isScheduled.Store(true)
+			p.timer.Reset(delay)
+		default:
+			p.lastStart = time.Now()
+			r.forwardRequests()
+		}
+	}
+}
