@@ -68,12 +68,14 @@ func (l *Ledger) saveResult(state kv.ReadWriter, key Key, result *wire.LedgerRes
 	addBodyReference(result, open.Id)
 }
 
+// addToBucket copies only what it changes, because it runs twice for each result.
 func (l *Ledger) addToBucket(state kv.ReadWriter, bucketID uint64, byteCount int) {
-	metadata := proto.CloneOf(l.metadata)
-	bucket := metadata.Buckets[bucketID-metadata.Buckets[0].Id]
-	bucket.HasResults = true
-	bucket.ByteCount += int64(byteCount)
-	l.saveMetadata(state, metadata)
+	buckets := slices.Clone(l.metadata.Buckets)
+	index := bucketID - buckets[0].Id
+	buckets[index] = &wire.LedgerMetadata_Bucket{
+		Id: bucketID, AgeNs: buckets[index].AgeNs, HasResults: true, ByteCount: buckets[index].ByteCount + int64(byteCount),
+	}
+	l.saveMetadata(state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets})
 }
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,
