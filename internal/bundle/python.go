@@ -64,7 +64,8 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 	return errors.Join(append(errs,
 		b.root.addAlias(languageDirectory+"/bin/python", pythonExecutable),
 		b.root.addAlias(toolDirectory+"/python3", pythonExecutable),
-		b.addBootstrapFiles("bootstrap.py", "burst_client.py", "burst_context.py", "burst_dry_run.py", "burst_json.py", "burst_logging.py", "snapshot_restore_py.py"),
+		b.addBootstrapFiles("bootstrap.py", "burst_client.py", "burst_context.py", "burst_dry_run.py", "burst_json.py", "burst_logging.py", "burst_ric.py",
+			"snapshot_restore_py.py"),
 		b.addBootstrapFiles("burst_draws.py", "burst_fork.py", "burst_reseed.py"),
 	)...)
 }

@@ -16,6 +16,7 @@ from collections.abc import Callable
 from time import time_ns
 from typing import Any, NoReturn
 
+import burst_ric as bootstrap  # the name under which Sentry looks for it
 import snapshot_restore_py
 from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, format_post, get_header
 from burst_context import LambdaContext
@@ -199,6 +200,7 @@ def main() -> NoReturn:
         exit_with_error(client, b"/init/error", report_error(error))
 
     wait_for_restore(client)
+    handler = bootstrap.apply_patches(handler)
     client.send(INVOCATION_NEXT)
     while True:
         run_invocation(client, handler)
