@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
 )
 
@@ -55,12 +56,18 @@ func newInvokeCommand() *cobra.Command {
 
 // readEventFile reads an event as an editor saved it: a byte order mark selects the encoding.
 func readEventFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read event: %w", err)
 	}
-	event, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	return event, err
+	defer file.Close()
+	event, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), api.MaxEventBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read event: %w", err)
+	} else if len(event) > api.MaxEventBytes {
+		return nil, fmt.Errorf("event in %s exceeds the limit of %d bytes", path, api.MaxEventBytes)
+	}
+	return event, nil
 }
 
 func newResultCommand() *cobra.Command {

@@ -90,6 +90,9 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 		}
 		spec.Env[key] = value
 	}
+	if len(f.warmupPaths) > api.MaxWarmupEvents {
+		return spec, fmt.Errorf("%d warm-up events exceed the limit of %d", len(f.warmupPaths), api.MaxWarmupEvents)
+	}
 	for _, path := range parseList(f.warmupPaths) {
 		event, err := readEventFile(path)
 		if err != nil {
