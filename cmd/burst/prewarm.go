@@ -59,7 +59,7 @@ func printPrewarmResult(request api.PrewarmRequest, result api.PrewarmResult) er
 		}
 	})
 	if err == nil && !result.Scheduled && result.Sandboxes < request.Concurrency {
-		return fmt.Errorf("only %d of %d sandboxes are ready; check the free slots with burst status", result.Sandboxes, request.Concurrency)
+		return fmt.Errorf("only %d of %d sandboxes are ready; burst status shows the free slots, and burst invoke a failing after-restore hook", result.Sandboxes, request.Concurrency)
 	}
 	return err
 }

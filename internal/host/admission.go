@@ -56,7 +56,11 @@ func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
 
 func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {
 	for _, slot := range h.slots.Prewarm(version, sandboxCount, hold) {
-		if _, restoreErr := slot.WaitRestored(ctx); restoreErr != nil {
+		restored, restoreErr := slot.WaitRestored(ctx)
+		if restoreErr == nil {
+			restoreErr = restored.WaitReady(ctx)
+		}
+		if restoreErr != nil {
 			err = restoreErr
 		} else {
 			readyCount++

@@ -70,6 +70,11 @@ func (s *Session) WaitInitialized(ctx context.Context) (Poll, error) {
 // WaitEventPoll waits until the process asks for an event. Unlike WaitIdle, it starts no timeout.
 func (s *Session) WaitEventPoll(ctx context.Context) error { return s.waitUntil(ctx, s.isIdleLocked) }
 
+// WaitReady waits until the process has finished its after-restore hooks. It starts no timeout.
+func (s *Session) WaitReady(ctx context.Context) error {
+	return s.convertToInitError(s.waitUntil(ctx, func() bool { return s.state >= stateIdle }))
+}
+
 // IsGoClientPolling reports whether aws-lambda-go sent the unanswered poll.
 func (s *Session) IsGoClientPolling() bool {
 	s.mu.Lock()

@@ -167,6 +167,9 @@ func (s *Sandbox) WaitIdle(ctx context.Context, timeout time.Duration, stallTime
 	return s.manager.reclassifyTimeout(s.session.WaitIdle(ctx, timeout, stallTime), suspensionCount)
 }
 
+// WaitReady is like WaitIdle for a sandbox that an invocation may take meanwhile.
+func (s *Sandbox) WaitReady(ctx context.Context) error { return s.session.WaitReady(ctx) }
+
 // Invoke runs one invocation. Calls must not overlap. An error is a failure of
 // the platform, and the invocation should run elsewhere. After an error, or a
 // result that is not Reusable, the sandbox has been killed.
