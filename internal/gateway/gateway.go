@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/functionurl"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
@@ -57,11 +59,13 @@ type Gateway struct {
 	chunks   chunk.Source
 }
 
-// Mount adds the API's routes to mux, and returns the handler for those and for function URLs. Scoped tokens
-// are accepted while the returned task runs.
+// Mount adds the API's routes to mux, and returns the handler for those and for function URLs. It serves
+// invocations and scoped tokens while the returned task runs.
 func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
-	g := &Gateway{Config: config, deploys: newDeployQueue(), invoker: invoker.New(config.Router, config.Clock, config.Tokens, config.Metrics)}
+	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout)
+	g := &Gateway{Config: config, deploys: newDeployQueue()}
+	g.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: ledger, Clock: config.Clock, Tokens: config.Tokens, Metrics: config.Metrics})
 	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {
 		pattern    string
@@ -100,6 +104,9 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(co
 	dashboard.Mount(mux)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
 	return handler, func(ctx context.Context) error {
+		var streams sync.WaitGroup
+		defer streams.Wait()
+		streams.Go(func() { ledger.Run(ctx) })
 		config.Tokens.Scoped.Run(ctx, g.fetchTokens)
 		return nil
 	}

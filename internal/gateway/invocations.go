@@ -28,9 +28,10 @@ func (g *Gateway) submitRequest(w http.ResponseWriter, r *http.Request, request 
 	if request.Wait, err = parseInvocationRequest(r, request.ID); err != nil {
 		return err
 	}
-	if request.Event, err = g.invoker.ReadEvent(w, r, request.Function); err != nil {
+	if request.Event, err = g.invoker.ReadEvent(w, r, invoker.EventOptions{Account: request.Function}); err != nil {
 		return invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
+	defer request.Event.Release()
 	outcome, err := g.invoker.Submit(r.Context(), request)
 	if err != nil {
 		return invoker.DescribeUnconfirmed(w, request.ID, err)

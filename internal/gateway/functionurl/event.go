@@ -51,9 +51,9 @@ type requestContext struct {
 }
 
 func (x *exchange) readEvent(id string) (*invoker.Event, error) {
-	body, err := x.Invoker.ReadEvent(x.w, x.r, x.function)
-	if err != nil {
-		return nil, err
+	body, err := x.Invoker.ReadEvent(x.w, x.r, invoker.EventOptions{Account: x.function, Hasher: x.hashRequestHead()})
+	if err != nil || body.IsShed() {
+		return body, err
 	}
 	content := body.Bytes()
 	e := x.buildEvent(id)
@@ -63,7 +63,7 @@ func (x *exchange) readEvent(id string) (*invoker.Event, error) {
 	encoder.SetEscapeHTML(false)
 	if err = encoder.Encode(e); err == nil {
 		encoding := eventEncoding{envelope: envelope.Bytes(), body: content, isBase64: e.IsBase64Encoded}
-		err = body.Replace(encoding.countBytes(), encoding.appendTo, x.hashRequest(content))
+		err = body.Replace(encoding.countBytes(), encoding.appendTo)
 	}
 	if err != nil {
 		body.Release()

@@ -173,6 +173,7 @@ func (x *exchange) invoke(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	defer event.Release()
 	outcome, err := x.Invoker.Submit(ctx, invoker.Request{
 		Function: x.function, ID: id, IsIDGenerated: x.getKey() == "", Event: event, CallerKind: x.getCallerKind(), Wait: api.MaxWait,
 	})

@@ -3,6 +3,7 @@ package functionurl
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"maps"
 	"net"
 	"net/http"
@@ -63,28 +64,27 @@ func (x *exchange) chooseInvocationID() (string, error) {
 	return urlresponse.IDPrefix + key, nil
 }
 
-// hashRequest covers what must be equal in a retry. The caller's identity is part of it and not of the ID, so a
+// hashRequestHead covers what must be equal in a retry, but for the body. The caller's identity is part of it and not of the ID, so a
 // retry with other credentials is refused: it neither reads the first result nor runs a second time. Saved
 // results hold this hash, so its format must not change.
-func (x *exchange) hashRequest(body []byte) []byte {
-	hash, r := sha256.New(), x.r
-	fmt.Fprintf(hash, "function URL %q %q %q\n", r.Method, x.rawPath, r.URL.RawQuery)
+func (x *exchange) hashRequestHead() hash.Hash {
+	hasher, r := sha256.New(), x.r
+	fmt.Fprintf(hasher, "function URL %q %q %q\n", r.Method, x.rawPath, r.URL.RawQuery)
 	if site := x.getSiteName(); site != "" {
-		fmt.Fprintf(hash, "Host %q\n", site)
+		fmt.Fprintf(hasher, "Host %q\n", site)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
 		switch values := r.Header[name]; {
 		case name == "Cookie":
-			fmt.Fprintf(hash, "%s %q\n", name, slices.Sorted(slices.Values(splitCookies(values))))
+			fmt.Fprintf(hasher, "%s %q\n", name, slices.Sorted(slices.Values(splitCookies(values))))
 		case name == "Forwarded":
-			fmt.Fprintf(hash, "%s %q\n", name, forwardedAddressPattern.ReplaceAllString(strings.Join(values, ","), ""))
+			fmt.Fprintf(hasher, "%s %q\n", name, forwardedAddressPattern.ReplaceAllString(strings.Join(values, ","), ""))
 		case !isVariableHeader(name):
-			fmt.Fprintf(hash, "%s %q\n", name, values)
+			fmt.Fprintf(hasher, "%s %q\n", name, values)
 		}
 	}
-	fmt.Fprintln(hash)
-	hash.Write(body)
-	return hash.Sum(nil)
+	fmt.Fprintln(hasher)
+	return hasher
 }
 
 func isVariableHeader(name string) bool {

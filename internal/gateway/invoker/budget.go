@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// budgetBytes bounds the requests without a decision and the loaded results that one gateway holds.
+const budgetBytes = 256 << 20
+
 // A transfer is slow once it has waited slowTransferTime for its next progressStepBytes: below 640 kB/s.
 const (
 	progressStepBytes = 64 << 10
@@ -32,8 +35,8 @@ type lease struct {
 	account string
 	// abort ends the transfer without blocking. It is never called after endTransfer.
 	abort func()
-	// hasGrown is false for a lease that the budget does not know, which therefore needs no lock.
-	hasGrown         bool
+	// isHeld is false for a lease that the budget does not know, which therefore needs no lock.
+	isHeld           bool
 	isTransferEnded  bool
 	transferredBytes int
 	// stepTime is when the transfer last completed a step.
@@ -44,23 +47,18 @@ type lease struct {
 	isEvicted bool
 }
 
-func (b *memoryBudget) newLease(account string, abort func()) *lease {
-	return &lease{budget: b, account: account, abort: abort}
-}
-
-// grow raises the lease to byteCount, and reports whether that fits.
-func (l *lease) grow(byteCount int64) bool {
+// resize sets the lease to byteCount, and reports whether that fits.
+func (l *lease) resize(byteCount int64) bool {
 	b := l.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !l.hasGrown {
-		l.hasGrown = true
-		l.stepTime.Store(new(time.Now()))
-	}
 	if l.isEvicted {
 		return false
 	}
-	for b.bytesByAccount[l.account]+byteCount-l.byteCount > b.freeBytes {
+	if !l.isHeld && !l.isTransferEnded {
+		l.stepTime.Store(new(time.Now()))
+	}
+	for byteCount > l.byteCount && b.bytesByAccount[l.account]+byteCount-l.byteCount > b.freeBytes {
 		slowest := b.findSlowestLocked(l)
 		if slowest == nil {
 			return false
@@ -69,6 +67,7 @@ func (l *lease) grow(byteCount int64) bool {
 		slowest.resizeLocked(0)
 		slowest.abort()
 	}
+	l.isHeld = true
 	l.resizeLocked(byteCount)
 	return true
 }
@@ -111,7 +110,7 @@ func (l *lease) recordProgress(byteCount int) {
 // endTransfer protects the lease from eviction, even if it grows. It returns false if it was evicted.
 func (l *lease) endTransfer() bool {
 	l.isTransferEnded = true
-	if !l.hasGrown {
+	if !l.isHeld {
 		return true
 	}
 	l.budget.mu.Lock()
@@ -120,20 +119,19 @@ func (l *lease) endTransfer() bool {
 	return !l.isEvicted
 }
 
-// resumeTransfer undoes endTransfer.
+// resumeTransfer undoes endTransfer for a lease that holds bytes.
 func (l *lease) resumeTransfer() {
 	l.isTransferEnded = false
-	if l.hasGrown {
-		l.stepTime.Store(new(time.Now()))
-		l.budget.mu.Lock()
-		defer l.budget.mu.Unlock()
-		l.resizeLocked(l.byteCount)
-	}
+	l.stepTime.Store(new(time.Now()))
+	l.budget.mu.Lock()
+	defer l.budget.mu.Unlock()
+	l.resizeLocked(l.byteCount)
 }
 
 // release returns the lease's bytes. Further calls do nothing.
 func (l *lease) release() {
-	if l.hasGrown {
+	if l.isHeld {
+		l.isHeld = false
 		l.budget.mu.Lock()
 		defer l.budget.mu.Unlock()
 		l.resizeLocked(0)

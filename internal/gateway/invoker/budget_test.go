@@ -13,8 +13,8 @@ func TestOnlySlowTransfersOfLargerAccountsAreEvicted(t *testing.T) {
 		budget := newMemoryBudget(100)
 		var aborted []string
 		startTransfer := func(account, name string, byteCount int64) *lease {
-			l := budget.newLease(account, func() { aborted = append(aborted, name) })
-			require.True(t, l.grow(byteCount), name)
+			l := &lease{budget: budget, account: account, abort: func() { aborted = append(aborted, name) }}
+			require.True(t, l.resize(byteCount), name)
 			time.Sleep(time.Millisecond)
 			return l
 		}
@@ -22,18 +22,18 @@ func TestOnlySlowTransfersOfLargerAccountsAreEvicted(t *testing.T) {
 		require.True(t, startTransfer("f", "complete", 10).endTransfer())
 		fast, slowest := startTransfer("f", "fast", 10), startTransfer("f", "slowest", 10)
 		startTransfer("f", "slow", 10)
-		requester := budget.newLease("f", nil)
-		require.False(t, requester.grow(20), "no transfer is slow yet")
+		requester := &lease{budget: budget, account: "f"}
+		require.False(t, requester.resize(20), "no transfer is slow yet")
 
 		time.Sleep(slowTransferTime)
 		fast.recordProgress(progressStepBytes)
 		slowest.recordProgress(progressStepBytes - 1)
-		require.True(t, requester.grow(20))
+		require.True(t, requester.resize(20))
 		require.Equal(t, []string{"slowest"}, aborted)
-		require.False(t, slowest.grow(11))
+		require.False(t, slowest.resize(11))
 		require.False(t, slowest.endTransfer())
 		slowest.release()
-		require.False(t, requester.grow(60))
+		require.False(t, requester.resize(60))
 		require.Equal(t, []string{"slowest", "slow"}, aborted)
 		require.EqualValues(t, 100-4-10-10-20, budget.freeBytes)
 	})

@@ -14,64 +14,76 @@ import (
 )
 
 const (
-	// eventBudgetBytes bounds the events that one gateway holds before their decisions.
-	eventBudgetBytes = 128 << 20
-	// An event up to smallEventBytes costs no more than its request does, and is not counted.
+	// requestBytes is the charge for a request without a decision: its goroutine, its headers, and an event up
+	// to smallEventBytes. It also bounds the number of requests that wait for a store.
+	requestBytes    = 16 << 10
 	smallEventBytes = 16 << 10
 )
 
-var (
-	errBudgetExhausted = errors.New("the gateway holds too many undecided events")
-	errUploadEvicted   = errors.New("the event arrived slowly, and the gateway needed its memory for other events")
-)
+var errUploadEvicted = errors.New("the event arrived slowly, and the gateway needed its memory for other events")
 
 // Event is a request body, counted against the gateway's memory budget until Release.
+//
+// An event for which the gateway has no room is shed: only its hash is kept. That cannot start an invocation,
+// but it gets the result of a known ID, and a 429 for any other.
 type Event struct {
-	data []byte
-	// hasher has the event's SHA-256. It is nil for an event that was known to be small.
-	hasher hash.Hash
-	// requestHash is set by Replace.
-	requestHash   []byte
+	data   []byte
+	isShed bool
+	// hash tells whether two requests with one ID are the same.
+	hash          []byte
 	arrivalUnixNs int64
 	receivedAt    time.Time
-	lease         *lease
+	lease         lease
 	trace         traceContext
 }
 
-// ReadEvent reads the body of a request for function. The error is an *UnconfirmedError when the
-// budget is exhausted, and otherwise the client's fault.
-func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, function string) (*Event, error) {
+// EventOptions configures ReadEvent.
+type EventOptions struct {
+	// Account is charged for the event. It is the function, unless an unknown sender could choose it.
+	Account string
+	// Hasher has received what must be equal in a retry, apart from the body. The default is a new SHA-256.
+	Hasher hash.Hash
+}
+
+// ReadEvent reads the body of a request. The caller must release the event. The error is the client's fault, and
+// an *UnconfirmedError if a retry may succeed.
+func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, options EventOptions) (*Event, error) {
 	if r.ContentLength > api.MaxEventBytes {
 		return nil, &http.MaxBytesError{Limit: api.MaxEventBytes}
 	}
+	event := &Event{arrivalUnixNs: i.config.Clock.Now().UnixNano(), trace: readTraceContext(r.Header, i.config.Tokens.ContainsToken)}
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
-	event := &Event{arrivalUnixNs: i.clock.Now().UnixNano(), lease: i.budget.newLease(function, abortRead), trace: readTraceContext(r.Header, i.tokens.ContainsToken)}
-	var body io.Reader = http.MaxBytesReader(w, r.Body, api.MaxEventBytes)
-	if r.ContentLength < 0 || r.ContentLength > smallEventBytes {
-		event.hasher = sha256.New()
-		body = io.TeeReader(body, event.hasher)
+	event.lease = lease{budget: i.budget, account: options.Account, abort: abortRead}
+	hasher := options.Hasher
+	if hasher == nil {
+		hasher = sha256.New()
 	}
-	err := event.read(body, r.ContentLength)
+	err := event.read(io.TeeReader(http.MaxBytesReader(w, r.Body, api.MaxEventBytes), hasher), r.ContentLength)
 	if !event.lease.endTransfer() {
 		err = errUploadEvicted
 	}
 	if err != nil {
 		event.Release()
-		if errors.Is(err, errBudgetExhausted) || errors.Is(err, errUploadEvicted) {
-			i.metrics.recordDecision(decisionUnconfirmed, 0)
-			return nil, newUnconfirmedError(err)
-		}
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return nil, err
-		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, problem.New(http.StatusRequestTimeout, "the event did not arrive within the gateway's read timeout")
-		}
-		return nil, problem.New(http.StatusBadRequest, "read the event: %v", err)
+		return nil, i.classifyReadError(err)
 	}
-	event.receivedAt = time.Now()
+	event.hash, event.receivedAt = hasher.Sum(nil), time.Now()
+	event.reserve(cap(event.data))
 	return event, nil
+}
+
+func (i *Invoker) classifyReadError(err error) error {
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return err
+	case errors.Is(err, errUploadEvicted):
+		i.metrics.recordDecision(nil, 0)
+		return newUnconfirmedError(err)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return problem.New(http.StatusRequestTimeout, "the event did not arrive within the gateway's read timeout")
+	default:
+		return problem.New(http.StatusBadRequest, "read the event: %v", err)
+	}
 }
 
 // read takes a length of -1 for an unknown one. The buffer doubles as the body arrives, so a client
@@ -85,8 +97,9 @@ func (e *Event) read(body io.Reader, length int64) error {
 	for len(e.data) < maxCapacity {
 		if len(e.data) == cap(e.data) {
 			capacity := min(max(2*len(e.data), smallEventBytes), maxCapacity)
-			if capacity > smallEventBytes && !e.lease.grow(int64(capacity)) {
-				return errBudgetExhausted
+			if e.isShed || capacity > smallEventBytes && !e.reserve(capacity) {
+				_, err := io.Copy(io.Discard, body)
+				return err
 			}
 			e.data = append(make([]byte, 0, capacity), e.data...)
 		}
@@ -105,23 +118,35 @@ func (e *Event) read(body io.Reader, length int64) error {
 	return nil
 }
 
-// Bytes returns the event. It is nil after Release.
+// reserve sets the event's charge for byteCount bytes of buffers, or else sheds the event.
+func (e *Event) reserve(byteCount int) bool {
+	if e.isShed || !e.lease.resize(int64(max(byteCount, requestBytes))) {
+		e.isShed = true
+		e.Release()
+	}
+	return !e.isShed
+}
+
+// IsShed reports whether the gateway has kept only the event's hash.
+func (e *Event) IsShed() bool { return e.isShed }
+
+// Bytes returns the event. It is nil after Release, and for an event that is shed.
 func (e *Event) Bytes() []byte { return e.data }
 
-// Replace substitutes the byteCount bytes that encode appends for the event. It counts them before it allocates
-// them. Two tries count as the same invocation if their requestHash is equal. The decision's deadline starts
-// again, because encoding megabytes takes a large part of it. The error is as for ReadEvent.
-func (e *Event) Replace(byteCount int, encode func(buffer []byte) []byte, requestHash []byte) error {
+// Hash returns the sum of EventOptions.Hasher.
+func (e *Event) Hash() []byte { return e.hash }
+
+// Replace substitutes the byteCount bytes that encode appends for the event, and keeps its hash. It counts them
+// before it allocates them, and sheds the event if they do not fit. The time that this takes is not part of the
+// decision's, because encoding megabytes would use that up.
+func (e *Event) Replace(byteCount int, encode func(buffer []byte) []byte) error {
 	if byteCount > api.MaxEventBytes {
 		return problem.New(http.StatusRequestEntityTooLarge, "the request has %d bytes as an event, above the limit of %d", byteCount, api.MaxEventBytes)
 	}
-	if byteCount > smallEventBytes {
-		if !e.lease.grow(int64(cap(e.data) + byteCount)) {
-			return newUnconfirmedError(errBudgetExhausted)
-		}
-		defer e.lease.grow(int64(byteCount))
+	if e.reserve(cap(e.data) + byteCount) {
+		e.data, e.receivedAt = encode(make([]byte, 0, byteCount)), time.Now()
+		e.reserve(byteCount)
 	}
-	e.data, e.requestHash, e.receivedAt = encode(make([]byte, 0, byteCount)), requestHash, time.Now()
 	return nil
 }
 

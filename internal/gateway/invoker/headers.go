@@ -27,16 +27,16 @@ func DescribeUnconfirmed(w http.ResponseWriter, id string, err error) error {
 // CheckAccepted returns the problem for a state that describes no accepted invocation.
 func CheckAccepted(w http.ResponseWriter, function, id string, state *wire.InvocationState) error {
 	switch state.Status {
-	case wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, wire.InvocationStatus_INVOCATION_STATUS_COMPLETED:
+	case statusAccepted, statusCompleted:
 		return nil
-	case wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
+	case statusRefused:
 		problem.SetRetryAfter(w.Header(), time.Duration(state.RetryAfterMs)*time.Millisecond)
 		return problem.New(http.StatusTooManyRequests, "the invocation was refused and nothing was recorded: %s", state.RefusalReason)
-	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION:
+	case statusUnknownFunction:
 		return problem.New(http.StatusNotFound, "function %q is not deployed", function)
-	case wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
+	case statusUnknownInvocation:
 		return problem.New(http.StatusNotFound, "function %q has no invocation %q, or its result has expired", function, id)
-	case wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH:
+	case statusEventMismatch:
 		return problem.New(http.StatusUnprocessableEntity, "invocation ID %q was already used with a different event", id)
 	default:
 		return problem.New(http.StatusInternalServerError, "the shard answered with unknown status %d", state.Status)

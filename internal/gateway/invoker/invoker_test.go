@@ -2,187 +2,227 @@ package invoker
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
-	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-var (
-	accepted  = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED}
-	refused   = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED}
-	completed = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte("done")}}
-	errReset  = status.Error(codes.Unavailable, "connection reset")
-)
-
-// scriptedShard answers each read with the next reply, a state or an error, and then stays silent.
-type scriptedShard struct {
+// scriptedLedger treats each call as the next step of its script says, and then stays silent. A step is a
+// comma-separated list of replies, or "unsent". A step that starts with "+" is in a new term.
+type scriptedLedger struct {
 	ShardRouter
-	grpc.ClientStream
-	ctx     context.Context
-	replies []any
+	steps   []string
+	term    uint64
+	submits []*wire.SubmitRequest
 }
 
-func (*scriptedShard) ShardCount() int                { return 1 }
-func (*scriptedShard) ShardFor(string, string) uint32 { return 1 }
-func (*scriptedShard) SendMsg(any) error              { return nil }
-func (*scriptedShard) CloseSend() error               { return nil }
+func (*scriptedLedger) ShardCount() int                { return 1 }
+func (*scriptedLedger) ShardFor(string, string) uint32 { return 1 }
 
-func (s *scriptedShard) Call(ctx context.Context, _ uint32, call func(context.Context, grpc.ClientConnInterface) error) error {
-	for s.ctx = ctx; ; {
-		if err := call(ctx, s); status.Code(err) != codes.Unavailable {
-			return err
+func (l *scriptedLedger) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	var step string
+	if len(l.steps) > 0 {
+		step, l.steps = l.steps[0], l.steps[1:]
+	}
+	if step == "unsent" {
+		return nil
+	}
+	step, isNewTerm := strings.CutPrefix(step, "+")
+	if isNewTerm {
+		l.term++
+	}
+	if call.Term = l.term; call.Submit != nil {
+		l.submits = append(l.submits, proto.CloneOf(call.Submit))
+	}
+	for name := range strings.FieldsFuncSeq(step, func(character rune) bool { return character == ',' }) {
+		state := &wire.InvocationState{Status: wire.InvocationStatus(wire.InvocationStatus_value["INVOCATION_STATUS_"+name])}
+		if state.Status == statusCompleted {
+			state.Result = &wire.Result{}
 		}
+		replies <- state
 	}
+	return func() {}
 }
 
-func (s *scriptedShard) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return s, nil
+func newScriptedInvoker(script string) (*Invoker, *scriptedLedger) {
+	ledger := &scriptedLedger{steps: strings.Fields(script), term: 1}
+	return New(Config{Router: ledger, Ledger: ledger}), ledger
 }
 
-func (s *scriptedShard) Invoke(_ context.Context, _ string, _, reply any, _ ...grpc.CallOption) error {
-	return s.RecvMsg(reply)
+func readEvent(t require.TestingT, i *Invoker, function string, body io.Reader) *Event {
+	event, err := i.ReadEvent(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body), EventOptions{Account: function})
+	require.NoError(t, err)
+	return event
 }
 
-func (s *scriptedShard) RecvMsg(message any) error {
-	if len(s.replies) == 0 {
-		<-s.ctx.Done()
-		return s.ctx.Err()
+// submit returns the outcome's status without its prefix, or "unconfirmed".
+func submit(t *testing.T, i *Invoker, request Request, eventBytes int) string {
+	request.Function, request.ID, request.Event = "f", "id", readEvent(t, i, "f", bytes.NewReader(make([]byte, eventBytes)))
+	defer request.Event.Release()
+	outcome, err := i.Submit(t.Context(), request)
+	if err != nil {
+		require.ErrorAs(t, err, new(*UnconfirmedError))
+		return "unconfirmed"
 	}
-	reply := s.replies[0]
-	s.replies = s.replies[1:]
-	if err, ok := reply.(error); ok {
-		return err
-	}
-	proto.Merge(message.(proto.Message), reply.(proto.Message))
-	return nil
-}
-
-func newTestInvoker(shards ShardRouter) *Invoker { return New(shards, nil, auth.Tokens{}, nil) }
-
-func readEvent(i *Invoker, function string, body io.Reader) (*Event, error) {
-	return i.ReadEvent(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body), function)
+	return strings.TrimPrefix(outcome.Status.String(), "INVOCATION_STATUS_")
 }
 
 func TestSubmit(t *testing.T) {
 	const wait = time.Minute
+	keyed, generated := Request{Wait: wait}, Request{Wait: wait, IsIDGenerated: true}
+	form := Request{Wait: wait, IsIDGenerated: true, CallerKind: wire.CallerKind_CALLER_KIND_ANONYMOUS_URL}
+	noLeader := strings.Repeat("unsent ", 20)
 	for name, test := range map[string]struct {
-		replies         []any
-		expectedState   *wire.InvocationState // nil when unconfirmed
+		request          Request
+		script, expected string
+		// The request takes from minElapsed to half a decision timeout more.
+		minElapsed time.Duration
+	}{
+		"silent leader":                    {generated, "", "unconfirmed", DecisionTimeout},
+		"no leader":                        {keyed, noLeader, "unconfirmed", 0},
+		"no leader for a generated ID":     {generated, noLeader, "REFUSED", 0},
+		"shed by the store":                {keyed, "SHED", "unconfirmed", 0},
+		"generated ID shed by the store":   {generated, "SHED", "REFUSED", 0},
+		"shed after an open try":           {generated, "TERM_ENDED +SHED", "unconfirmed", 0},
+		"refusal after a redirect":         {keyed, "NOT_LEADER REFUSED", "REFUSED", 0},
+		"refusal in an open try's term":    {generated, "TERM_ENDED REFUSED", "unconfirmed", 0},
+		"refusal after an open try's term": {keyed, "TERM_ENDED +REFUSED", "REFUSED", 0},
+		"result":                           {keyed, "ACCEPTED,COMPLETED", "COMPLETED", 0},
+		"result from the next leader":      {keyed, "ACCEPTED,TERM_ENDED +ACCEPTED,TERM_ENDED +COMPLETED", "COMPLETED", 0},
+		"no result within the wait":        {keyed, "ACCEPTED", "ACCEPTED", wait},
+		"no leader after acceptance":       {keyed, "ACCEPTED,TERM_ENDED", "ACCEPTED", wait + readTimeout},
+		"form with a silent leader":        {form, "", "unconfirmed", outageTimeout},
+		"form that is refused":             {form, "REFUSED", "REFUSED", 0},
+		"form refused in an open term":     {form, "TERM_ENDED REFUSED COMPLETED", "COMPLETED", 0},
+		"form shed after an open try":      {form, "TERM_ENDED +SHED REFUSED", "REFUSED", 0},
+		"URL closed after an acceptance":   {form, "TERM_ENDED UNKNOWN_FUNCTION ACCEPTED COMPLETED", "COMPLETED", 0},
+		"URL closed before any acceptance": {form, "TERM_ENDED UNKNOWN_FUNCTION UNKNOWN_INVOCATION", "UNKNOWN_FUNCTION", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				i, _ := newScriptedInvoker(test.script)
+				start := time.Now()
+				require.Equal(t, test.expected, submit(t, i, test.request, 2))
+				require.WithinRange(t, time.Now(), start.Add(test.minElapsed), start.Add(test.minElapsed+DecisionTimeout/2))
+				require.EqualValues(t, budgetBytes, i.budget.freeBytes)
+			})
+		})
+	}
+}
+
+// A try that ended without a reply may be accepted until a leader of a later term has refused the ID.
+func TestRefusedRequestHasNoTryThatCanStillBeAccepted(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		steps := rapid.SliceOfN(rapid.StringMatching(`unsent|\+?(NOT_LEADER|TERM_ENDED|SHED|REFUSED)`), 1, 6).Draw(r, "steps")
+		request := Request{IsIDGenerated: rapid.Bool().Draw(r, "isGenerated"), CallerKind: wire.CallerKind(rapid.IntRange(0, 1).Draw(r, "callerKind"))}
+		var ledger *scriptedLedger
+		var outcome string
+		synctest.Test(t, func(t *testing.T) {
+			var i *Invoker
+			i, ledger = newScriptedInvoker(strings.Join(steps, " "))
+			outcome = submit(t, i, request, 2)
+		})
+		isOpenInTerm, isOpenEarlier, isLookedUp := false, false, false
+		for _, step := range steps[:len(steps)-len(ledger.steps)] {
+			if strings.HasPrefix(step, "+") {
+				isOpenInTerm, isOpenEarlier = false, isOpenEarlier || isOpenInTerm
+			}
+			isLookedUp = strings.HasSuffix(step, "REFUSED")
+			isOpenInTerm, isOpenEarlier = isOpenInTerm || strings.HasSuffix(step, "TERM_ENDED"), isOpenEarlier && !isLookedUp
+		}
+		if outcome == "REFUSED" {
+			require.True(r, !isOpenInTerm && !isOpenEarlier && (isLookedUp || request.IsIDGenerated))
+		}
+		for index, sent := range ledger.submits {
+			require.Equal(r, request.IsIDGenerated && index == 0, sent.IsIdNew)
+		}
+	})
+}
+
+func TestLargeEventFollowsItsOfferAndOnlyThenGetsReplicationTime(t *testing.T) {
+	const size = 4 * largeEventBytes
+	for script, test := range map[string]struct {
+		expected        string
+		expectedSizes   []int
 		expectedElapsed time.Duration
 	}{
-		"silent leader":                    {nil, nil, decisionTimeout},
-		"refusal after a redirect":         {[]any{router.NotLeaderError(1), refused}, refused, 0},
-		"refusal after an unknown outcome": {[]any{errReset, refused}, nil, 0},
-		"result":                           {[]any{accepted, completed}, completed, 0},
-		"result from the next leader":      {[]any{accepted, errReset, completed}, completed, 0},
-		"no result within the wait":        {[]any{accepted}, accepted, wait},
-		"no leader after acceptance":       {[]any{accepted, errReset}, accepted, wait + readTimeout},
+		"":                                {"unconfirmed", []int{0}, DecisionTimeout},
+		"EVENT_NEEDED":                    {"unconfirmed", []int{0, size}, DecisionTimeout + size*replicationTimePerByte},
+		"EVENT_NEEDED ACCEPTED":           {"ACCEPTED", []int{0, size}, 0},
+		"TERM_ENDED REFUSED":              {"REFUSED", []int{0, 0}, 0},
+		"EVENT_NEEDED TERM_ENDED REFUSED": {"unconfirmed", []int{0, size, 0}, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				i := newTestInvoker(&scriptedShard{replies: test.replies})
-				event, err := readEvent(i, "f", bytes.NewReader([]byte("{}")))
-				require.NoError(t, err)
-				defer time.Sleep(probeTimeout)
-				start := time.Now()
-				outcome, err := i.Submit(t.Context(), Request{Function: "f", ID: "id", Event: event, Wait: wait})
-				require.Equal(t, test.expectedElapsed, time.Since(start))
-				if test.expectedState == nil {
-					require.ErrorAs(t, err, new(*UnconfirmedError))
-					return
-				}
-				require.NoError(t, err)
-				require.Equal(t, test.expectedState.Status, outcome.Status)
-			})
+		synctest.Test(t, func(t *testing.T) {
+			i, ledger := newScriptedInvoker(script)
+			start := time.Now()
+			require.Equal(t, test.expected, submit(t, i, Request{}, size), script)
+			require.WithinDuration(t, start.Add(test.expectedElapsed), time.Now(), DecisionTimeout/4, script)
+			var sizes []int
+			for _, sent := range ledger.submits {
+				require.EqualValues(t, size-len(sent.Event), sent.OfferedEventBytes)
+				sizes = append(sizes, len(sent.Event))
+			}
+			require.Equal(t, test.expectedSizes, sizes, script)
 		})
 	}
 }
 
-func TestURLRequestEndsInAnErrorOnlyAfterALongOutage(t *testing.T) {
-	denied := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION}
-	unknown := &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
-	for name, test := range map[string]struct {
-		replies       []any
-		expectedState *wire.InvocationState // nil when unconfirmed
-	}{
-		"silent leader":                     {nil, nil},
-		"refusal":                           {[]any{refused}, refused},
-		"refusals after an unknown outcome": {[]any{errReset, refused, refused, completed}, completed},
-		"URL closed after an acceptance":    {[]any{errReset, denied, completed}, completed},
-		"URL closed before any acceptance":  {[]any{errReset, denied, unknown}, denied},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				i := newTestInvoker(&scriptedShard{replies: test.replies})
-				event, err := readEvent(i, "f", bytes.NewReader([]byte("{}")))
-				require.NoError(t, err)
-				defer time.Sleep(probeTimeout)
-				start := time.Now()
-				outcome, err := i.Submit(t.Context(), Request{
-					Function: "f", ID: "id", IsIDGenerated: true, Event: event, Wait: time.Minute, CallerKind: wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
-				})
-				require.Equal(t, test.expectedState.GetStatus(), outcome.GetStatus())
-				require.Equal(t, test.expectedState == nil, err != nil)
-				require.Equal(t, test.expectedState == nil, time.Since(start) >= outageTimeout)
-			})
-		})
-	}
-}
-
-func TestOneFunctionCannotTakeTheWholeBudget(t *testing.T) {
-	i := newTestInvoker(&scriptedShard{})
-	body := make([]byte, 1<<20)
-	var events []*Event
-	for {
-		event, err := readEvent(i, "large-events", bytes.NewReader(body))
-		if err != nil {
-			require.ErrorAs(t, err, new(*UnconfirmedError))
-			break
+func TestFunctionBeyondItsHalfOfTheBudgetGetsOnlyKnownResults(t *testing.T) {
+	for _, eventBytes := range []int{2, 1 << 20} {
+		i, ledger := newScriptedInvoker("COMPLETED REFUSED")
+		body := make([]byte, eventBytes)
+		var events []*Event
+		for len(events) == 0 || !events[len(events)-1].IsShed() {
+			events = append(events, readEvent(t, i, "f", bytes.NewReader(body)))
 		}
-		events = append(events, event)
-	}
-	require.Len(t, events, eventBudgetBytes/2/len(body))
+		require.Len(t, events, budgetBytes/2/max(eventBytes, requestBytes)+1)
 
-	event, err := readEvent(i, "other", bytes.NewReader(body))
-	require.NoError(t, err)
-	for _, event := range append(events, event) {
-		event.Release()
+		require.Equal(t, "COMPLETED", submit(t, i, Request{}, eventBytes))
+		require.Equal(t, "REFUSED", submit(t, i, Request{}, eventBytes))
+		require.Equal(t, "REFUSED", submit(t, i, Request{IsIDGenerated: true}, eventBytes))
+		require.Len(t, ledger.submits, 2, "a generated ID needs no lookup")
+		for _, sent := range ledger.submits {
+			require.True(t, sent.IsLookupOnly && sent.Event == nil)
+			require.Equal(t, sha256.Sum256(body), [sha256.Size]byte(sent.RequestHash))
+		}
+
+		other := readEvent(t, i, "other", bytes.NewReader(body))
+		require.False(t, other.IsShed())
+		for _, event := range append(events, other) {
+			event.Release()
+		}
+		require.EqualValues(t, budgetBytes, i.budget.freeBytes)
+		require.Empty(t, i.budget.bytesByAccount)
 	}
-	require.EqualValues(t, eventBudgetBytes, i.budget.freeBytes)
-	require.Empty(t, i.budget.bytesByAccount)
 }
 
 func TestEventOfUnknownLengthIsReadWholeOrRefused(t *testing.T) {
-	i := newTestInvoker(&scriptedShard{})
+	i, _ := newScriptedInvoker("")
 	rapid.Check(t, func(t *rapid.T) {
 		boundary := rapid.SampledFrom([]int{1, smallEventBytes, 4 * smallEventBytes, api.MaxEventBytes}).Draw(t, "boundary")
 		body := bytes.Repeat([]byte{'x'}, boundary+rapid.IntRange(-1, 1).Draw(t, "delta"))
-		event, err := readEvent(i, "f", io.MultiReader(bytes.NewReader(body)))
+		event, err := i.ReadEvent(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(body))), EventOptions{})
 		if len(body) > api.MaxEventBytes {
 			require.ErrorAs(t, err, new(*http.MaxBytesError))
 		} else {
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(body, event.Bytes()))
-			require.Equal(t, sha256.Sum256(body), [sha256.Size]byte(event.hasher.Sum(nil)))
+			require.Equal(t, sha256.Sum256(body), [sha256.Size]byte(event.Hash()))
 			event.Release()
 		}
-		require.EqualValues(t, eventBudgetBytes, i.budget.freeBytes)
+		require.EqualValues(t, budgetBytes, i.budget.freeBytes)
 	})
 }

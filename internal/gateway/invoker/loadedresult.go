@@ -13,8 +13,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// resultBudgetBytes bounds the large results that one gateway holds whole.
-const resultBudgetBytes = 256 << 20
+// parsedResultFactor is the memory that parsing takes for each byte of a result: the JSON, its body member, and
+// that member decoded.
+const parsedResultFactor = 3
 
 var errResultBudgetExhausted = errors.New("the gateway holds too many large responses")
 
@@ -23,7 +24,7 @@ var errResultBudgetExhausted = errors.New("the gateway holds too many large resp
 type LoadedResult struct {
 	Body      []byte
 	w         http.ResponseWriter
-	lease     *lease
+	lease     lease
 	isEvicted atomic.Bool
 }
 
@@ -31,10 +32,11 @@ type LoadedResult struct {
 // *UnconfirmedError.
 func (i *Invoker) LoadResult(ctx context.Context, w http.ResponseWriter, function, id string, state *wire.InvocationState) (*LoadedResult, error) {
 	result := &LoadedResult{Body: state.Result.Body, w: w}
-	result.lease = i.resultBudget.newLease(function, func() {
+	// Results have their own account, so a function's new requests cannot keep its results from their callers.
+	result.lease = lease{budget: i.budget, account: function + "/results", abort: func() {
 		result.isEvicted.Store(true)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // fails only on a closed connection
-	})
+	}}
 	reference := state.BodyReference
 	if reference == nil {
 		return result, nil
@@ -42,7 +44,7 @@ func (i *Invoker) LoadResult(ctx context.Context, w http.ResponseWriter, functio
 	waitCtx, cancel := context.WithTimeout(ctx, api.MaxWait) // the handler has run, so an error is the last resort
 	defer cancel()
 	result.lease.endTransfer() // the client is not at fault while the parts arrive
-	for !result.lease.grow(int64(reference.ByteCount)) {
+	for !result.lease.resize(parsedResultFactor * int64(reference.ByteCount)) {
 		if !clock.Sleep(waitCtx, slowTransferTime) {
 			return nil, newUnconfirmedError(errResultBudgetExhausted)
 		}
@@ -64,7 +66,10 @@ func (i *Invoker) LoadResult(ctx context.Context, w http.ResponseWriter, functio
 // slowly while other results wait for the budget.
 func (r *LoadedResult) Send(content []byte) {
 	r.Body = nil
-	r.lease.resumeTransfer()
+	if r.lease.isHeld {
+		r.lease.resize(int64(cap(content)))
+		r.lease.resumeTransfer()
+	}
 	for step := range slices.Chunk(content, progressStepBytes) {
 		if _, err := r.w.Write(step); err != nil || r.isEvicted.Load() {
 			panic(http.ErrAbortHandler)

@@ -53,8 +53,8 @@ func (c stalledClient) SetWriteDeadline(time.Time) error {
 func TestStalledClientYieldsItsLoadedResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const byteCount = 4 * progressStepBytes
-		invoker := newTestInvoker(partSource{})
-		invoker.resultBudget = newMemoryBudget(byteCount)
+		invoker := New(Config{Router: partSource{}})
+		invoker.budget = newMemoryBudget(parsedResultFactor * byteCount)
 		state := &wire.InvocationState{Result: &wire.Result{}, BodyReference: &wire.BodyReference{ByteCount: byteCount}}
 		recorder, done := httptest.NewRecorder(), make(chan error)
 		go func() {
@@ -74,6 +74,6 @@ func TestStalledClientYieldsItsLoadedResult(t *testing.T) {
 		stalled.Release()
 		require.NoError(t, <-done)
 		require.Equal(t, byteCount, recorder.Body.Len())
-		require.EqualValues(t, byteCount, invoker.resultBudget.freeBytes)
+		require.EqualValues(t, parsedResultFactor*byteCount, invoker.budget.freeBytes)
 	})
 }

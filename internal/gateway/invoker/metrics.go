@@ -59,16 +59,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) recordDecision(decision string, latency time.Duration) {
+// recordDecision takes nil for a request that ended unconfirmed.
+func (m *metrics) recordDecision(state *wire.InvocationState, latency time.Duration) {
+	decision := getDecision(state)
 	m.decisionSeconds[decision].Observe(latency.Seconds())
 	m.recentCounts[decision].addEvent(time.Since(m.creationTime))
 }
 
-func getDecision(status wire.InvocationStatus) string {
-	switch status {
-	case wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, wire.InvocationStatus_INVOCATION_STATUS_COMPLETED:
+func getDecision(state *wire.InvocationState) string {
+	switch state.GetStatus() {
+	case wire.InvocationStatus_INVOCATION_STATUS_UNSPECIFIED:
+		return decisionUnconfirmed
+	case statusAccepted, statusCompleted:
 		return decisionAccepted
-	case wire.InvocationStatus_INVOCATION_STATUS_REFUSED:
+	case statusRefused:
 		return decisionRefused
 	default:
 		return decisionInvalid

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -13,12 +12,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// maxPartsInFlight bounds the reads from one shard, so that readers wait here and not in front of decisions.
-	maxPartsInFlight = 4
-	// partTimeout outlasts a leader election and the turns of thousands of other readers.
-	partTimeout = 30 * time.Second
-)
+// maxPartsInFlight bounds the reads from one shard, so that readers wait here and not in front of decisions.
+const maxPartsInFlight = 4
 
 // WriteResult sends a completed invocation's body as a 200 response with header. It reads a large body
 // one part at a time, as the client takes it, so a slow client holds one part.
@@ -56,11 +51,11 @@ func (i *Invoker) WriteResult(ctx context.Context, w http.ResponseWriter, header
 
 // newPartRequest returns the request for the first part of a body.
 func (i *Invoker) newPartRequest(function, id string, reference *wire.BodyReference) *wire.ReadResultPartRequest {
-	return &wire.ReadResultPartRequest{Shard: i.router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId}
+	return &wire.ReadResultPartRequest{Shard: i.config.Router.ShardFor(function, id), Function: function, InvocationId: id, BucketId: reference.BucketId}
 }
 
 func (i *Invoker) readPart(ctx context.Context, request *wire.ReadResultPartRequest) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
 	value, _ := i.partWindows.LoadOrStore(request.Shard, semaphore.NewWeighted(maxPartsInFlight))
 	window := value.(*semaphore.Weighted)
@@ -69,7 +64,7 @@ func (i *Invoker) readPart(ctx context.Context, request *wire.ReadResultPartRequ
 	}
 	defer window.Release(1)
 	var part *wire.ResultPart
-	err := i.router.CallBulk(ctx, request.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (byteCount int, err error) {
+	err := i.config.Router.CallBulk(ctx, request.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (byteCount int, err error) {
 		part, err = wire.NewLedgerClient(conn).ReadResultPart(ctx, request)
 		return len(part.GetData()), err
 	})

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"github.com/google/uuid"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -16,7 +14,7 @@ const maxURLLookups = 64
 
 // GetURL asks a random shard for the URL settings of function. The error is always an *UnconfirmedError.
 func (i *Invoker) GetURL(ctx context.Context, function string) (*wire.CurrentURL, error) {
-	if i.router.ShardCount() == 0 {
+	if i.config.Router.ShardCount() == 0 {
 		return nil, newUnconfirmedError(errNoStore)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -25,10 +23,9 @@ func (i *Invoker) GetURL(ctx context.Context, function string) (*wire.CurrentURL
 		return nil, newUnconfirmedError(err)
 	}
 	defer i.urlLookups.Release(1)
-	request := &wire.GetFunctionURLRequest{Shard: i.router.ShardFor(function, uuid.NewString()), Function: function}
-	current, err := router.CallMethod(ctx, i.router, request.Shard, wire.NewLedgerClient, wire.LedgerClient.GetFunctionURL, request)
-	// No function has a URL while a store lacks the method.
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	request := &wire.GetFunctionURLRequest{Shard: i.config.Router.ShardFor(function, uuid.NewString()), Function: function}
+	current, err := router.CallMethod(ctx, i.config.Router, request.Shard, wire.NewLedgerClient, wire.LedgerClient.GetFunctionURL, request)
+	if err != nil {
 		return nil, newUnconfirmedError(err)
 	}
 	return current, nil

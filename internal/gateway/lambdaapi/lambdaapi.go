@@ -7,7 +7,6 @@
 package lambdaapi
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -15,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -27,11 +27,15 @@ import (
 const (
 	headerRequestID = "X-Amzn-Requestid"
 	maxLogTailBytes = 4 << 10
+	// emptyEvent stands for a payload of no bytes.
+	emptyEvent = "{}"
 
 	// budgetAccount is charged for every event of this API. A signature covers the body, so the body
 	// is read before the sender is known, and an unknown sender must not be free to choose accounts.
 	budgetAccount = "(Lambda API)"
 )
+
+var emptyPayloadHash = sha256.Sum256(nil)
 
 // Config configures the API.
 type Config struct {
@@ -68,12 +72,12 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set(headerRequestID, request.id)
-	event, err := h.Invoker.ReadEvent(w, r, budgetAccount)
+	event, err := h.Invoker.ReadEvent(w, r, invoker.EventOptions{Account: budgetAccount})
 	if err != nil {
 		return err
 	}
 	defer event.Release()
-	request.payloadHash = sha256.Sum256(event.Bytes())
+	request.payloadHash = [sha256.Size]byte(event.Hash())
 	grant, err := findGrant(request)
 	if err != nil {
 		return err
@@ -123,16 +127,16 @@ func checkGrant(grant auth.Grant, request *invokeRequest) error {
 	return grant.Check(auth.Invoke, request.function)
 }
 
-// submitEvent returns the state of an accepted invocation. It does not wait for the result, so that
-// the payload is garbage once the decision is known.
-func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *invokeRequest, event *invoker.Event) (*wire.InvocationState, error) {
-	payload := event.Bytes()
-	var err error
-	if len(payload) == 0 {
-		payload = []byte("{}")
-		if event, err = h.copyEvent(w, r, payload); err != nil {
+// submitEvent returns the state of an accepted invocation.
+func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *invokeRequest, event *invoker.Event) (_ *wire.InvocationState, err error) {
+	if request.payloadHash == emptyPayloadHash {
+		replay := r.WithContext(r.Context())
+		replay.Body, replay.ContentLength = io.NopCloser(strings.NewReader(emptyEvent)), int64(len(emptyEvent))
+		event.Release()
+		if event, err = h.Invoker.ReadEvent(w, replay, invoker.EventOptions{Account: budgetAccount}); err != nil {
 			return nil, err
 		}
+		defer event.Release()
 	}
 	outcome, err := h.Invoker.Submit(r.Context(), request.buildSubmission(event))
 	if outcome.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH && !request.isNamed {
@@ -140,9 +144,6 @@ func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *i
 		// of this call derives the same second ID.
 		request.id = fmt.Sprintf("%.200s-%x", request.id, request.payloadHash[:16])
 		w.Header().Set(headerRequestID, request.id)
-		if event, err = h.copyEvent(w, r, payload); err != nil {
-			return nil, err
-		}
 		outcome, err = h.Invoker.Submit(r.Context(), request.buildSubmission(event))
 	}
 	if err != nil {
@@ -151,22 +152,11 @@ func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *i
 	return outcome.InvocationState, checkAccepted(request, outcome.InvocationState)
 }
 
-func (h *handler) copyEvent(w http.ResponseWriter, r *http.Request, payload []byte) (*invoker.Event, error) {
-	replay := r.WithContext(r.Context())
-	replay.Body, replay.ContentLength = io.NopCloser(bytes.NewReader(payload)), int64(len(payload))
-	return h.Invoker.ReadEvent(w, replay, budgetAccount)
-}
-
-func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) (err error) {
+func (h *handler) writeOutcome(ctx context.Context, w http.ResponseWriter, request *invokeRequest, state *wire.InvocationState) error {
 	w.Header().Set(api.HeaderVersion, hex.EncodeToString(state.Manifest))
 	if request.invocationType == typeEvent {
 		w.WriteHeader(http.StatusAccepted)
 		return nil
-	}
-	if state.Result == nil {
-		if state, err = h.Invoker.Get(ctx, request.function, request.id, api.MaxWait); err != nil {
-			return err
-		}
 	}
 	result := state.Result
 	if result == nil {

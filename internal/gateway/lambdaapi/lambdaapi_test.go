@@ -19,7 +19,6 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -28,6 +27,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -36,7 +36,7 @@ const (
 	invokeToken = "invoke-token"
 )
 
-// fakeShard is a router, a connection and a ledger whose functions return their event at once.
+// fakeShard is a router and a ledger whose functions return their event at once.
 // The function's name selects any other behaviour.
 type fakeShard struct {
 	invoker.ShardRouter
@@ -47,67 +47,42 @@ type fakeShard struct {
 func (*fakeShard) ShardCount() int                { return 1 }
 func (*fakeShard) ShardFor(string, string) uint32 { return 1 }
 
-func (s *fakeShard) Call(ctx context.Context, _ uint32, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return call(ctx, s)
-}
-
 func (s *fakeShard) getAccepted(id string) *wire.SubmitRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.accepted[id]
 }
 
-func (s *fakeShard) Invoke(_ context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
-	submitted := s.getAccepted(request.(*wire.GetRequest).InvocationId)
-	result := &wire.Result{Body: submitted.Event, LogTail: []byte(strings.Repeat("x", 5000) + submitted.ClientContext)}
-	if submitted.Function == "raising" {
-		result.FunctionError = "ValueError"
-	}
-	proto.Merge(reply.(proto.Message), &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: result})
-	return nil
-}
-
-func (s *fakeShard) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return &submitStream{shard: s}, nil
-}
-
-type submitStream struct {
-	grpc.ClientStream
-	shard   *fakeShard
-	request *wire.SubmitRequest
-}
-
-func (*submitStream) CloseSend() error { return nil }
-
-func (s *submitStream) SendMsg(request any) error {
-	s.request = request.(*wire.SubmitRequest)
-	return nil
-}
-
-func (s *submitStream) RecvMsg(reply any) error {
-	s.shard.mu.Lock()
-	defer s.shard.mu.Unlock()
-	state := reply.(*wire.InvocationState)
-	switch known := s.shard.accepted[s.request.InvocationId]; {
-	case s.request.Function == "leaderless":
-		return status.Error(codes.Unavailable, "no leader")
-	case s.request.Function == "missing":
+func (s *fakeShard) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	request, state := proto.CloneOf(call.Submit), &wire.InvocationState{}
+	switch known := s.accepted[request.InvocationId]; {
+	case request.Function == "leaderless":
+		return nil
+	case request.Function == "missing":
 		state.Status = wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION
-	case s.request.Function == "busy":
+	case request.Function == "busy":
 		state.Status, state.RetryAfterMs, state.RefusalReason = wire.InvocationStatus_INVOCATION_STATUS_REFUSED, 1200, "no free slot"
-	case known != nil && !bytes.Equal(known.Event, s.request.Event):
+	case known != nil && !bytes.Equal(known.RequestHash, request.RequestHash):
 		state.Status = wire.InvocationStatus_INVOCATION_STATUS_EVENT_MISMATCH
 	default:
-		s.shard.accepted[s.request.InvocationId] = s.request
-		state.Status = wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED
+		s.accepted[request.InvocationId] = request
+		replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED}
+		state.Status = wire.InvocationStatus_INVOCATION_STATUS_COMPLETED
+		state.Result = &wire.Result{Body: request.Event, LogTail: []byte(strings.Repeat("x", 5000) + request.ClientContext)}
+		if request.Function == "raising" {
+			state.Result.FunctionError = "ValueError"
+		}
 	}
-	return nil
+	replies <- state
+	return func() {}
 }
 
 func startAPI(t *testing.T) (*lambda.Client, *fakeShard) {
 	shard, mux := &fakeShard{accepted: map[string]*wire.SubmitRequest{}}, http.NewServeMux()
 	lambdaapi.Mount(mux, lambdaapi.Config{
-		Invoker: invoker.New(shard, nil, auth.Tokens{}, nil),
+		Invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard}),
 		Tokens:  auth.Tokens{Admin: []string{adminToken}, Invoke: []string{"", invokeToken}},
 		CheckFunction: func(_ context.Context, function string) error {
 			if function == "missing" {

@@ -47,9 +47,13 @@ type invokeRequest struct {
 }
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
-	return invoker.Request{
+	submission := invoker.Request{
 		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
 	}
+	if request.invocationType == typeRequestResponse {
+		submission.Wait = api.MaxWait
+	}
+	return submission
 }
 
 // parseRequest reads everything but the body. Like Lambda, it ignores the log type and the client
