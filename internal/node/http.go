@@ -21,6 +21,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/h2server"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
@@ -36,7 +37,6 @@ const (
 	maxHeaderBytes = 64 << 10
 	// A request that waits for its result holds a stream for the whole run.
 	maxConcurrentStreams = 100_000
-	receiveBufferBytes   = 4<<20 - 1 // the most that net/http allows
 )
 
 func (n *node) addHTTPServer() error {
@@ -50,14 +50,8 @@ func (n *node) addHTTPServer() error {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
-		Protocols:         new(http.Protocols),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveBufferBytes, WriteByteTimeout: transferTimeout,
-		},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: transferTimeout},
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
 	serve := server.Serve
 	n.handler, n.httpAddress, n.httpURL = n.mux, address, "http://"+address
 	if n.config.HTTPCertificatePath != "" {
@@ -74,6 +68,7 @@ func (n *node) addHTTPServer() error {
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		server.Handler = gateway.LimitWriteTime(n.handler, transferTimeout)
+		h2server.Configure(ctx, server)
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
 		listenConfig := net.ListenConfig{Control: limitUnsentBytes}

@@ -1,0 +1,203 @@
+package h2server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// stream is one request. It is the request's body, and its handler's http.ResponseWriter.
+type stream struct {
+	conn   *connection
+	id     uint32
+	ctx    context.Context
+	cancel context.CancelFunc
+	// declaredBytes is the request's Content-Length, or -1.
+	declaredBytes int64
+	hasBody       bool
+
+	// Only the handler uses these.
+	header       http.Header
+	isHeadMethod bool
+	// status is zero until the response's headers are sent.
+	status int
+
+	// The fields below are guarded by conn.mu. changed announces their changes.
+	changed sync.Cond
+	// err is set once no frame may be sent or received.
+	err                         error
+	input                       bytes.Buffer
+	receivedBytes               int64
+	isInputEnded                bool
+	needsContinue               bool
+	receiveWindow               receiveWindow
+	sendWindow                  int64
+	readDeadline, writeDeadline time.Time
+	// isQueued is set while the handler waits for conn.writable.
+	isQueued bool
+}
+
+func (c *connection) newStream(frame *http2.MetaHeadersFrame) *stream {
+	s := &stream{
+		conn: c, id: frame.StreamID, declaredBytes: -1, hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
+		receiveWindow: receiveWindow{availableBytes: streamWindowBytes}, sendWindow: c.initialSendWindow,
+	}
+	s.ctx, s.cancel = context.WithCancel(c.baseContext)
+	s.changed.L = &c.mu
+	for _, field := range frame.RegularFields() {
+		switch field.Name {
+		case "content-length":
+			if length, err := strconv.ParseUint(field.Value, 10, 63); err == nil { // buildRequest rejects any other.
+				s.declaredBytes = int64(length)
+			}
+		case "expect":
+			s.needsContinue = field.Value == "100-continue"
+		}
+	}
+	return s
+}
+
+// serve runs the handler, and then ends the stream.
+func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
+	failure := http2.ErrCodeInternal
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // as in net/http
+			s.conn.server.ErrorLog.Printf("panic while serving %s: %v\n%s", s.conn.remoteAddress, cause, debug.Stack())
+		}
+		s.finish(failure)
+	}()
+	s.header = http.Header{}
+	if isTruncated {
+		s.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
+	} else if request := s.buildRequest(fields); request == nil {
+		failure = http2.ErrCodeProtocol
+		return
+	} else {
+		s.isHeadMethod = request.Method == http.MethodHead
+		s.conn.handler.ServeHTTP(s, request)
+		s.WriteHeader(http.StatusOK)
+	}
+	failure = http2.ErrCodeNo
+}
+
+// finish completes the response, unless failure is an error code.
+func (s *stream) finish(failure http2.ErrCode) {
+	c := s.conn
+	s.cancel()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.err == nil && failure == http2.ErrCodeNo {
+		_ = c.writer.WriteData(s.id, true, nil)
+	}
+	// A reset without an error tells the client to stop sending a body that nobody reads.
+	if failure != http2.ErrCodeNo || !s.isInputEnded {
+		c.resetStreamLocked(s.id, failure)
+	}
+	s.failLocked(http.ErrBodyReadAfterClose)
+	if delete(c.streams, s.id); len(c.streams) == 0 {
+		c.idleSince = time.Now()
+	}
+	c.flushLocked()
+}
+
+// failLocked makes every read and write of the stream fail.
+func (s *stream) failLocked(err error) {
+	s.err = cmp.Or(s.err, err)
+	s.cancel()
+	s.conn.returnWindowLocked(nil, s.input.Len())
+	s.input = bytes.Buffer{}
+	s.wakeLocked()
+}
+
+func (s *stream) wakeLocked() {
+	s.changed.Broadcast()
+	if s.isQueued {
+		s.conn.writable.Broadcast()
+	}
+}
+
+// waitLocked waits for condition. A deadline has no effect on a read or write that needs no wait.
+func (s *stream) waitLocked(condition *sync.Cond, deadline time.Time) error {
+	if !deadline.IsZero() {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return os.ErrDeadlineExceeded
+		}
+		defer time.AfterFunc(remaining, func() { s.update(func() {}) }).Stop()
+	}
+	condition.Wait()
+	return nil
+}
+
+func (s *stream) update(change func()) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	change()
+	s.wakeLocked()
+}
+
+// SetReadDeadline implements http.ResponseController.SetReadDeadline.
+func (s *stream) SetReadDeadline(deadline time.Time) error {
+	s.update(func() { s.readDeadline = deadline })
+	return nil
+}
+
+// SetWriteDeadline implements http.ResponseController.SetWriteDeadline.
+func (s *stream) SetWriteDeadline(deadline time.Time) error {
+	s.update(func() { s.writeDeadline = deadline })
+	return nil
+}
+
+// receiveLocked adds data to the request's body.
+func (s *stream) receiveLocked(data []byte, isLast bool) error {
+	if s.isInputEnded {
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+	}
+	s.receivedBytes += int64(len(data))
+	if s.declaredBytes >= 0 && (s.receivedBytes > s.declaredBytes || isLast && s.receivedBytes < s.declaredBytes) {
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
+	}
+	s.input.Write(data)
+	s.isInputEnded, s.needsContinue = isLast, false
+	s.changed.Broadcast()
+	return nil
+}
+
+func (s *stream) Read(buffer []byte) (int, error) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s.input.Len() == 0 {
+		switch {
+		case s.err != nil:
+			return 0, s.err
+		case s.isInputEnded:
+			return 0, io.EOF
+		case s.needsContinue:
+			s.writeHeadersLocked(http.StatusContinue, nil)
+			c.startFlushLocked()
+		}
+		if err := s.waitLocked(&s.changed, s.readDeadline); err != nil {
+			return 0, err
+		}
+	}
+	byteCount, _ := s.input.Read(buffer) // fails only when empty
+	if s.input.Len() == 0 {
+		s.input = bytes.Buffer{} // The window bounds only unread bytes, so an empty buffer must hold no memory.
+	}
+	c.returnWindowLocked(s, byteCount)
+	return byteCount, nil
+}
+
+// Close does nothing, because the end of the handler drops what is unread.
+func (s *stream) Close() error { return nil }
