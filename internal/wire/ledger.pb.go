@@ -3336,10 +3336,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xa6\x06\n" +
-	"\x06Ledger\x12>\n" +
-	"\x06Submit\x12\x17.burst.v1.SubmitRequest\x1a\x19.burst.v1.InvocationState0\x01\x126\n" +
-	"\x03Get\x12\x14.burst.v1.GetRequest\x1a\x19.burst.v1.InvocationState\x12M\n" +
+	"2\xae\x05\n" +
+	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
 	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12G\n" +
@@ -3454,32 +3452,28 @@ var file_ledger_proto_depIdxs = []int32{
 	46, // 35: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
 	24, // 36: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
 	23, // 37: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	6,  // 38: burst.v1.Ledger.Submit:input_type -> burst.v1.SubmitRequest
-	9,  // 39: burst.v1.Ledger.Get:input_type -> burst.v1.GetRequest
-	14, // 40: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 41: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 42: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	7,  // 43: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	47, // 44: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	47, // 45: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 46: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	21, // 47: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	24, // 48: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	26, // 49: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	19, // 50: burst.v1.Ledger.Submit:output_type -> burst.v1.InvocationState
-	19, // 51: burst.v1.Ledger.Get:output_type -> burst.v1.InvocationState
-	15, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	29, // 54: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	8,  // 55: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	13, // 56: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	17, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	47, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	22, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	25, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	23, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	50, // [50:62] is the sub-list for method output_type
-	38, // [38:50] is the sub-list for method input_type
+	14, // 38: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 39: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 40: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	7,  // 41: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	47, // 42: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
+	47, // 43: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 44: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	21, // 45: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	24, // 46: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	26, // 47: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	15, // 48: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 49: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	29, // 50: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	8,  // 51: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	13, // 52: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
+	17, // 53: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	47, // 54: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	22, // 55: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	25, // 56: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	23, // 57: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	48, // [48:58] is the sub-list for method output_type
+	38, // [38:48] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name

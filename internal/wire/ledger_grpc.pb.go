@@ -19,8 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Submit_FullMethodName          = "/burst.v1.Ledger/Submit"
-	Ledger_Get_FullMethodName             = "/burst.v1.Ledger/Get"
 	Ledger_ListInvocations_FullMethodName = "/burst.v1.Ledger/ListInvocations"
 	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
 	Ledger_ReadFailedEvent_FullMethodName = "/burst.v1.Ledger/ReadFailedEvent"
@@ -39,12 +37,6 @@ const (
 //
 // Ledger is served by the leader of each shard.
 type LedgerClient interface {
-	// Submit sends the decision first. With wait set, an accepted invocation is followed by its result.
-	// The first message may already be the result. After a not-leader error nothing was recorded; any
-	// other error before the first message means that this request may still be accepted.
-	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InvocationState], error)
-	// Get returns the state, after waiting up to wait_ms for the result.
-	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error)
 	// ListInvocations returns Unimplemented before cluster version 2.
 	ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
@@ -73,35 +65,6 @@ type ledgerClient struct {
 
 func NewLedgerClient(cc grpc.ClientConnInterface) LedgerClient {
 	return &ledgerClient{cc}
-}
-
-func (c *ledgerClient) Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InvocationState], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Submit_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[SubmitRequest, InvocationState]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Ledger_SubmitClient = grpc.ServerStreamingClient[InvocationState]
-
-func (c *ledgerClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*InvocationState, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(InvocationState)
-	err := c.cc.Invoke(ctx, Ledger_Get_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *ledgerClient) ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error) {
@@ -210,12 +173,6 @@ func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest
 //
 // Ledger is served by the leader of each shard.
 type LedgerServer interface {
-	// Submit sends the decision first. With wait set, an accepted invocation is followed by its result.
-	// The first message may already be the result. After a not-leader error nothing was recorded; any
-	// other error before the first message means that this request may still be accepted.
-	Submit(*SubmitRequest, grpc.ServerStreamingServer[InvocationState]) error
-	// Get returns the state, after waiting up to wait_ms for the result.
-	Get(context.Context, *GetRequest) (*InvocationState, error)
 	// ListInvocations returns Unimplemented before cluster version 2.
 	ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
@@ -246,12 +203,6 @@ type LedgerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedLedgerServer struct{}
 
-func (UnimplementedLedgerServer) Submit(*SubmitRequest, grpc.ServerStreamingServer[InvocationState]) error {
-	return status.Error(codes.Unimplemented, "method Submit not implemented")
-}
-func (UnimplementedLedgerServer) Get(context.Context, *GetRequest) (*InvocationState, error) {
-	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
-}
 func (UnimplementedLedgerServer) ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInvocations not implemented")
 }
@@ -301,35 +252,6 @@ func RegisterLedgerServer(s grpc.ServiceRegistrar, srv LedgerServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Ledger_ServiceDesc, srv)
-}
-
-func _Ledger_Submit_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(SubmitRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(LedgerServer).Submit(m, &grpc.GenericServerStream[SubmitRequest, InvocationState]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Ledger_SubmitServer = grpc.ServerStreamingServer[InvocationState]
-
-func _Ledger_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LedgerServer).Get(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Ledger_Get_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).Get(ctx, req.(*GetRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Ledger_ListInvocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -520,10 +442,6 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*LedgerServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Get",
-			Handler:    _Ledger_Get_Handler,
-		},
-		{
 			MethodName: "ListInvocations",
 			Handler:    _Ledger_ListInvocations_Handler,
 		},
@@ -564,12 +482,6 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_RecallTokens_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Submit",
-			Handler:       _Ledger_Submit_Handler,
-			ServerStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "ledger.proto",
 }

@@ -11,13 +11,14 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
 	// requestBytes is the charge for a request without a decision: its goroutine, its headers, and an event up
 	// to smallEventBytes. It also bounds the number of requests that wait for a store.
 	requestBytes    = 16 << 10
-	smallEventBytes = 16 << 10
+	smallEventBytes = wire.SmallPayloadBytes
 )
 
 var errUploadEvicted = errors.New("the event arrived slowly, and the gateway needed its memory for other events")

@@ -13,8 +13,6 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const service = "ledger"
-
 // Router is the part of *router.Router that a Client uses.
 type Router interface {
 	ShardCount() int
@@ -108,6 +106,6 @@ func (c *Client) connect(ctx context.Context, key connectionKey, streams *sync.W
 	if key.class == transport.ClassControl { // A large event may take any time.
 		conn.stallTimeout = c.stallTimeout
 	}
-	streams.Go(func() { c.endpoint.KeepStream(ctx, key.address, service, options, conn.serveStream) })
+	streams.Go(func() { c.endpoint.KeepStream(ctx, key.address, wire.LedgerService, options, conn.serveStream) })
 	return conn
 }

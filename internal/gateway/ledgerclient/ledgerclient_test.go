@@ -37,7 +37,7 @@ func startStore(t *testing.T, stallTimeout time.Duration) *fakeStore {
 	s := &fakeStore{streams: make(chan *transport.Stream, 16), batches: make(chan *wire.LedgerCalls, 16), supersede: func() {}, changed: make(chan struct{})}
 	s.route.Address = endpoint.Address()
 	s.startTerm()
-	endpoint.RegisterStream(service, transport.StreamOptions{}, func(stream *transport.Stream) {
+	endpoint.RegisterStream(wire.LedgerService, transport.StreamOptions{}, func(stream *transport.Stream) {
 		announceStream := sync.OnceFunc(func() { s.streams <- stream })
 		_ = transport.ReceiveBatches(stream, func(batch *wire.LedgerCalls) { announceStream(); s.batches <- batch })
 	})

@@ -2,12 +2,10 @@ package dispatch
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -31,48 +29,6 @@ func askLeader[T any](ctx context.Context, l *leader, ask func(reply func(T))) (
 		return answer, status.FromContextError(ctx.Err()).Err()
 	case <-l.ctx.Done():
 		return answer, errTermEnded
-	}
-}
-
-func (s *server) Submit(request *wire.SubmitRequest, stream wire.Ledger_SubmitServer) error {
-	return s.runCall(stream.Context(), &wire.LedgerCall{Submit: request}, request.Wait, stream.Send)
-}
-
-func (s *server) Get(ctx context.Context, request *wire.GetRequest) (last *wire.InvocationState, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	err = s.runCall(ctx, &wire.LedgerCall{Get: request}, request.WaitMs > 0, func(state *wire.InvocationState) error {
-		last = state
-		time.AfterFunc(time.Duration(request.WaitMs)*time.Millisecond, cancel)
-		return nil
-	})
-	if last != nil && ctx.Err() != nil {
-		return last, nil
-	}
-	return last, err
-}
-
-// runCall serves a gRPC call as a stream with one call.
-func (s *server) runCall(ctx context.Context, message *wire.LedgerCall, wait bool, send func(*wire.InvocationState) error) error {
-	states := make(chan *wire.InvocationState, 2)
-	gateway := s.service.openGateway(func(reply *wire.LedgerReply) { states <- reply.State })
-	defer s.service.closeGateway(gateway)
-	s.service.postCalls(gateway, &wire.LedgerCalls{Calls: []*wire.LedgerCall{message}}, time.Now())
-	for {
-		select {
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
-		case state := <-states:
-			switch state {
-			case stateNotLeader:
-				return router.NotLeaderError(0)
-			case stateTermEnded, stateShed:
-				return errTermEnded
-			}
-			if err := send(state); err != nil || !wait || state.Status != wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
-				return err
-			}
-		}
 	}
 }
 
