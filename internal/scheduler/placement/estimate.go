@@ -47,7 +47,7 @@ func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermill
 // getExposure returns the shares of a first run's stall that the next run spends on remote and on local faults.
 func (h *holding) getExposure() (remote, local float64) {
 	remaining := 1 / (1 + float64(h.runCount)/halvingRunCount)
-	return remaining * h.getMissingShare(), remaining * localFaultShare * (1 - float64(h.installedPermille)/1000)
+	return remaining * h.getMissingShare(), remaining * localFaultShare * float64(max(0, h.storedPermille-h.installedPermille)) / 1000
 }
 
 // recordUsage learns from the growth of a version's totals on the host. held is the state in which that occurred.

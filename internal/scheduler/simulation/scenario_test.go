@@ -69,8 +69,8 @@ type outcome struct {
 	sale, tail                       population
 	rejectedCount, demandReportCount int
 	deliveredBytes                   uint64
-	// largeFillCount counts the fills of large versions, and mostLargeOpenCount is the most that one host opened.
-	largeFillCount, mostLargeOpenCount int
+	// largeFillCount counts the fills of large versions.
+	largeFillCount int
 	// largeOpenCount counts the large versions on all hosts, filled or not.
 	largeOpenCount int
 }
@@ -292,15 +292,12 @@ func simulate(install strategy, s scenario, seed uint64) outcome {
 		rejectedCount: w.rejectedCount, demandReportCount: w.demandReportCount, deliveredBytes: w.deliveredBytes,
 	}
 	for _, h := range w.hosts {
-		openCount := 0
 		for version, held := range h.holdings {
 			if version.StoredBytes > smallStoredBytes && (held.cached || held.runCount > 0) {
-				openCount++
+				result.largeOpenCount++
 				result.largeFillCount += countIf(held.isFilled)
 			}
 		}
-		result.largeOpenCount += openCount
-		result.mostLargeOpenCount = max(result.mostLargeOpenCount, openCount)
 	}
 	return result
 }

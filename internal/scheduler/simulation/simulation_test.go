@@ -58,7 +58,7 @@ func TestColdAndMixedBursts(t *testing.T) {
 		require.Zero(t, actual.sale.refusedPercent)
 		require.Less(t, actual.sale.p99, 150*time.Millisecond)
 		require.Less(t, actual.sale.overheadP99, 500*time.Millisecond)
-		require.LessOrEqual(t, actual.mostLargeOpenCount, 2)
+		require.Less(t, float64(actual.largeOpenCount)/float64(s.hostCount), 1.35, "large versions opened on each host")
 	}
 }
 

@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestHostsAreRankedByWhatTheyHold(t *testing.T) {
+	const open = wire.VersionState_VERSION_STATE_OPEN
+	states := []*wire.VersionReport{
+		{},
+		{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000},
+		{State: open, StoredPermille: 1000},
+		newFilledReport(),
+		{State: open, StoredPermille: 1000, InstalledPermille: 1000, IdleCount: 1},
+	}
+	f := newFixture(1, len(states), 1)
+	version := f.deploy(1)[0]
+	for index, state := range states {
+		f.hosts[index].report(version, state)
+		for h, isRestore := range ChooseHosts(f.cells[0].GetVersion(version), f.hosts, func(*testHost) bool { return true }, f.now) {
+			require.True(t, index == 0 || h == f.hosts[index], "state %d", index)
+			require.Equal(t, state.IdleCount == 0, isRestore)
+			h.ReleasePending(f.cells[0].GetVersion(version), isRestore)
+			break
+		}
+		f.now = f.now.Add(time.Second)
+	}
+}
+
+func TestUnreportedPlacementsSpillFromTheOnlyCopy(t *testing.T) {
+	f := newFixture(1, 20, 1)
+	version := f.deploy(1)[0]
+	f.hosts[0].report(version, newFilledReport())
+	counts := f.place(version, 40)
+	require.Greater(t, counts[f.hosts[0]], 5)
+	require.Less(t, counts[f.hosts[0]], 20)
+}
+
+func TestSmallBatchOpensOneHost(t *testing.T) {
+	f := newFixture(1, 20, 0)
+	version := f.deploy(1)[0]
+	f.hosts[0].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 1000})
+	require.Len(t, f.place(version, 4), 1)
+}
+
+func TestOnlyACPUBoundHandlerLeavesItsIdleSandboxOnABusyHost(t *testing.T) {
+	for cpuTime, expectedIndex := range map[time.Duration]int{time.Millisecond: 0, 100 * time.Millisecond: 1} {
+		f := newFixture(1, 2, 1)
+		version := f.deploy(1)[0]
+		f.hosts[0].hostLoad.CpuLoad = 4
+		state := newFilledReport()
+		state.IdleCount, state.Usage = 1, &wire.VersionUsage{EndedCount: 100, CpuUs: 100 * uint64(cpuTime.Microseconds())}
+		f.hosts[0].report(version, state)
+		f.hosts[1].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+		require.Contains(t, f.place(version, 1), f.hosts[expectedIndex], "a handler of %s", cpuTime)
+	}
+}
+
+func TestStartsFollowTheCoreCounts(t *testing.T) {
+	f := newFixture(1, 2, 1)
+	version := f.deploy(1)[0]
+	f.hosts[1].hostLoad.CoreCount = 8
+	for _, h := range f.hosts {
+		h.report(version, newFilledReport())
+	}
+	require.InDelta(t, 10, f.place(version, 50)[f.hosts[0]], 3)
+}
+
+func TestStallIsLearnedFromHostsThatLackTheVersion(t *testing.T) {
+	f := newFixture(1, 50, 1)
+	version := f.deploy(1)[0]
+	getStall := func() float64 { return f.getCosts(f.functions[version.Function], version).stall }
+	for _, h := range f.hosts {
+		h.report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: 1, StallUs: 20_000}})
+	}
+	require.InDelta(t, 0.02, getStall(), 0.001)
+	state := newFilledReport()
+	f.hosts[0].report(version, state)
+	state.Usage = &wire.VersionUsage{RunCount: 10_000, StallUs: 10_000_000}
+	f.hosts[0].report(version, state)
+	require.InDelta(t, 0.02, getStall(), 0.001)
+}
+
+func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {
+	f := newFixture(1, 3, 1)
+	version := f.deploy(1)[0]
+	f.hosts[0].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: 1}})
+	require.Equal(t, []string{"host-0"}, f.hosts[1].ListPeers(f.cells[0].GetVersion(version)))
+	require.Empty(t, f.hosts[0].ListPeers(f.cells[0].GetVersion(version)))
+}
+
+func BenchmarkChooseHosts(b *testing.B) {
+	const batchSize = 16
+	f := newFixture(1, 64, 1)
+	version := f.deploy(1)[0]
+	for _, h := range f.hosts {
+		h.report(version, newFilledReport())
+	}
+	v := f.cells[0].GetVersion(version)
+	for b.Loop() {
+		count := 0
+		f.now = f.now.Add(time.Millisecond)
+		for h, isRestore := range ChooseHosts(v, f.hosts, func(*testHost) bool { return true }, f.now) {
+			h.ReleasePending(v, isRestore)
+			if count++; count == batchSize {
+				break
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/choice")
+}

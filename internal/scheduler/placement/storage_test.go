@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestCurrentVersionsAreStoredEverywhereAndOthersReleased(t *testing.T) {
+	f := newFixture(2, 5, 3)
+	versions := f.deploy(3)
+	next := f.publish(newVersion(versions[0].Function, 1), nil)
+	f.UpdateFunctions(&wire.FunctionUpdate{Functions: []*wire.FunctionState{{Name: versions[1].Function}}})
+	f.advance(0)
+	for version, expectedCount := range map[*wire.Version]int{versions[0]: 0, versions[1]: 0, versions[2]: 10, next: 10} {
+		require.Len(t, f.listHosts(version, stored), expectedCount)
+	}
+}
+
+func TestFunctionThatHasSurgedComesFirstAndEveryVersionKeepsItsHomeCopies(t *testing.T) {
+	f := newFixture(2, 50, 15)
+	versions := f.deploy(100)
+	require.InDelta(t, 15, len(f.listHosts(versions[0], stored)), 10)
+	successor := f.publish(newVersion(versions[0].Function, 1), &wire.DemandHistory{PeakDemand: 1000})
+	f.advance(0)
+	require.Len(t, f.listHosts(successor, stored), 100)
+	for _, version := range versions[1:] {
+		require.GreaterOrEqual(t, len(f.listHosts(version, stored)), homeCopyCount)
+	}
+	for _, h := range f.hosts {
+		require.Len(t, h.plan, 15)
+	}
+}
+
+func TestDeployAndHostFailureMoveFewCopies(t *testing.T) {
+	f := newFixture(1, 50, 15)
+	f.deploy(100)
+	previousCount := f.countEntries()
+	f.publish(newVersion("new", 0), nil)
+	f.hosts[0].Remove()
+	f.advance(0)
+	require.Less(t, f.countEntries()-previousCount, 50)
+}
+
+func TestVersionWithoutPreseedingGetsOnlyHomeCopiesAfterItHasRun(t *testing.T) {
+	f := newFixture(1, 10, 10)
+	version := newVersion("lazy", 0)
+	version.Config = &wire.FunctionConfig{NoPreseed: true}
+	f.publish(version, &wire.DemandHistory{PeakDemand: 1000, RunVersionKey: 1})
+	f.setDemands([]*wire.Version{version}, 1)
+	f.advance(settlingTime)
+	require.Empty(t, f.listHosts(version, stored))
+	f.publish(version, f.ListHistory(f.now)[version.Function])
+	f.advance(0)
+	require.Len(t, f.listHosts(version, stored), homeCopyCount)
+}
+
+func TestPeakIsRecordedOnceAfterTheSurge(t *testing.T) {
+	f := newFixture(1, 1, 1)
+	versions := f.deploy(1)
+	f.setDemands(versions, 500)
+	require.Empty(t, f.ListHistory(f.now))
+	f.setDemands(versions)
+	f.advance(settlingTime)
+	history := f.ListHistory(f.now)[versions[0].Function]
+	require.EqualValues(t, 500, history.GetPeakDemand())
+	f.publish(versions[0], history)
+	f.setDemands(versions, 600)
+	f.advance(time.Hour)
+	require.Empty(t, f.ListHistory(f.now))
+}
+
+func TestOnlyAnActivePlannerThatKnowsTheFunctionsCommandsHosts(t *testing.T) {
+	f := &fixture{Planner: NewPlanner(Options{})}
+	fleet := []CellSize{{Name: "cell", HostCount: 1, IsActive: true}}
+	f.SetFleet(fleet)
+	h := f.addHost("cell", "host", 1)
+	f.Step(f.now)
+	require.Zero(t, h.entryCount)
+
+	f.SetFleet([]CellSize{{Name: "cell", HostCount: 1}})
+	f.UpdateFunctions(&wire.FunctionUpdate{IsComplete: true})
+	f.deploy(1)
+	require.Zero(t, h.entryCount)
+	f.SetFleet(fleet)
+	f.advance(0)
+	require.Len(t, h.plan, 1)
+}
