@@ -237,10 +237,10 @@ func (h *Host) DropCaches(context.Context) error {
 
 // measureUtilization is zero on a host without work, whose fills leave it to the kernel to share the processors with other programs.
 func (h *Host) measureUtilization() float64 {
-	if utilization := h.versions.MeasureUtilization(); h.slots.GetCounts().Busy() > 0 {
-		return utilization
+	if h.slots.GetCounts().Busy() == 0 {
+		return 0
 	}
-	return 0
+	return h.cpu.GetUtilization()
 }
 
 func (h *Host) getLease() (epoch uint64, isValid bool) {

@@ -31,7 +31,7 @@ type ClientConfig struct {
 	MinProbeTimeout time.Duration
 	// Congestion is shared by all clients of a node.
 	Congestion *Congestion
-	// Pacer, if set, learns how busy the senders of fills are.
+	// Pacer learns how busy the senders of fills are.
 	Pacer *Pacer
 	// HashFailures counts replies that did not match their hash.
 	HashFailures prometheus.Counter

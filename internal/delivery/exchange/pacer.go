@@ -10,8 +10,8 @@ import (
 const (
 	// targetUtilization leaves enough idle time for a fault to find a free processor on each of its hops.
 	targetUtilization = 0.75
-	// PaceInterval is the time between two adjustments of a Pacer. It spans several of the kernel's clock ticks.
-	PaceInterval = 50 * time.Millisecond
+	// PaceInterval is the time between two adjustments of a Pacer. Utilization cannot be measured much faster.
+	PaceInterval = 100 * time.Millisecond
 	// Rates in bytes per second. The minimum, for each processor, takes about 1% of its time.
 	initialFillRate = 16 << 20
 	minFillRate     = 256 << 10
@@ -26,11 +26,6 @@ const (
 type Pacer struct {
 	measureUtilization func() float64
 
-	// measureMu is never held together with mu, because a measurement reads a file.
-	measureMu   sync.Mutex
-	utilization float64
-	measureTime time.Time
-
 	mu sync.Mutex
 	// balanceBytes is negative while fills must wait.
 	rate, balanceBytes     float64
@@ -41,19 +36,17 @@ type Pacer struct {
 	senderUtilizationSum float64
 }
 
-// NewPacer returns a Pacer. measureUtilization returns the share of the processors' time that was in use since its
-// previous call, or zero if the node has no work of its own that a fill could delay. It may be nil.
+// NewPacer returns a Pacer. measureUtilization returns the share of the processors' time that was recently in use,
+// or zero if the node has no work of its own that a fill could delay. It is called for each message, and may be nil.
 func NewPacer(measureUtilization func() float64) *Pacer {
 	return &Pacer{measureUtilization: measureUtilization}
 }
 
-func (p *Pacer) getUtilization(now time.Time) float64 {
-	p.measureMu.Lock()
-	defer p.measureMu.Unlock()
-	if p.measureUtilization != nil && now.Sub(p.measureTime) >= PaceInterval {
-		p.utilization, p.measureTime = p.measureUtilization(), now
+func (p *Pacer) getUtilization() float64 {
+	if p == nil || p.measureUtilization == nil {
+		return 0
 	}
-	return p.utilization
+	return p.measureUtilization()
 }
 
 func (p *Pacer) observeSender(utilization float64) {
@@ -72,7 +65,7 @@ func (p *Pacer) Charge(byteCount int) {
 
 // GetDelay returns zero if a fill may request more, and otherwise when to ask again.
 func (p *Pacer) GetDelay(now time.Time) time.Duration {
-	utilization := p.getUtilization(now)
+	utilization := p.getUtilization()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	elapsed := now.Sub(p.updateTime)

@@ -16,6 +16,7 @@ type simulatedFill struct {
 	foregroundShare, senderUtilization float64
 	// saturatingRate is the rate that takes all processor time.
 	saturatingRate  float64
+	utilization     float64
 	measureTime     time.Time
 	unmeasuredBytes int
 }
@@ -23,9 +24,11 @@ type simulatedFill struct {
 func newSimulatedFill(saturatingRate float64) *simulatedFill {
 	f := &simulatedFill{now: time.Unix(10, 0), saturatingRate: saturatingRate}
 	f.Pacer = NewPacer(func() float64 {
-		share := float64(f.unmeasuredBytes) / f.now.Sub(f.measureTime).Seconds() / f.saturatingRate
-		f.unmeasuredBytes, f.measureTime = 0, f.now
-		return min(f.foregroundShare+share, 1)
+		if elapsed := f.now.Sub(f.measureTime); elapsed >= PaceInterval {
+			f.utilization = min(f.foregroundShare+float64(f.unmeasuredBytes)/elapsed.Seconds()/f.saturatingRate, 1)
+			f.unmeasuredBytes, f.measureTime = 0, f.now
+		}
+		return f.utilization
 	})
 	return f
 }

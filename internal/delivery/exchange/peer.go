@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -173,7 +174,7 @@ func (p *Peer) Cancel(hash chunk.Hash) {
 }
 
 func (p *Peer) run(ctx context.Context) {
-	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+	for delays := retry.NewBackoff(minReconnectDelay, maxReconnectDelay); ; {
 		lanes, lanesCtx := errgroup.WithContext(ctx)
 		lanesCtx, cancel := context.WithCancel(lanesCtx)
 		p.client.mu.Lock()
@@ -184,11 +185,9 @@ func (p *Peer) run(ctx context.Context) {
 		_ = lanes.Wait() // The listener treats every cause alike.
 		cancel()
 		if p.disconnect() {
-			delay = minReconnectDelay
+			delays.Reset()
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !delays.Sleep(ctx) {
 			return
 		}
 	}

@@ -102,8 +102,12 @@ func (w *receiveWindow) hasRoom(key flowKey) bool {
 func (w *receiveWindow) releaseBatch(from *flow, now time.Time) {
 	peer := from.peers[0]
 	queue, lease := from.queues[peer], &receiveLease{startTime: now, flowKey: from.flowKey}
+	batchBytes := w.getBatchBytes()
+	if from.isFill {
+		batchBytes = w.getFillBatchBytes()
+	}
 	// A remainder of up to half a batch is not worth a message of its own.
-	count := w.getBatchBytes()/w.estimateChunkBytes() + 1
+	count := batchBytes/w.estimateChunkBytes() + 1
 	if len(queue) <= count+count/2 {
 		count = len(queue)
 	}

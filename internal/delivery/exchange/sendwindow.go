@@ -106,11 +106,14 @@ func (w *sendWindow) sumLeasesLocked(now time.Time) (usedBytes int, expiryTime t
 func (w *sendWindow) admitLocked(now time.Time) {
 	usedBytes, expiryTime := w.sumLeasesLocked(now)
 	for len(w.waiters) > 0 && usedBytes < w.limitBytes {
+		index := slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.isUrgent.Load() })
 		share := (w.limitBytes - usedBytes) / len(w.waiters)
 		lease := &sendLease{startTime: now, byteCount: min(max(share, w.getBatchBytes()), maxBatchBytes)}
+		if index < 0 {
+			index, lease.byteCount = 0, w.getFillBatchBytes()
+		}
 		w.leases = append(w.leases, lease)
 		usedBytes += lease.byteCount
-		index := max(slices.IndexFunc(w.waiters, func(waiter sendWaiter) bool { return waiter.isUrgent.Load() }), 0)
 		w.waiters[index].granted <- lease
 		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}

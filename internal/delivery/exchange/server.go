@@ -11,7 +11,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -128,8 +127,8 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		lease, batchBytes := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
-				if message.Fill = !from.isUrgent.Load(); message.Fill && s.Pacer != nil {
-					message.Utilization = float32(s.Pacer.getUtilization(time.Now()))
+				if message.Fill = !from.isUrgent.Load(); message.Fill {
+					message.Utilization = float32(s.Pacer.getUtilization())
 				}
 				message.Replies = from.loadReplies(buffer, batchBytes)
 			})

@@ -61,6 +61,9 @@ func newWindow() window { return window{limitBytes: initialWindowBytes} }
 
 func (w *window) getBatchBytes() int { return min(w.limitBytes/batchesPerWindow, maxBatchBytes) }
 
+// getFillBatchBytes is larger, because a message costs more CPU time than its bytes, and a fill need not keep the link busy.
+func (w *window) getFillBatchBytes() int { return min(w.limitBytes, maxBatchBytes) }
+
 func (w *window) getLeaseDuration() time.Duration {
 	return max(leaseRoundCount*w.roundTrip, minLeaseDuration)
 }

@@ -153,5 +153,5 @@ func TestReceiveWindowIsSharedByFlowsAndOrdersThemByUrgency(t *testing.T) {
 	otherFill, relay := queueFlow(client, Query{Flow: 2, Level: 2, IsFill: true}, 1000), queueFlow(client, Query{Level: 1, IsFill: true}, 2)
 	workingSet := queueFlow(client, Query{Flow: 3, Level: 2}, 10)
 	require.Equal(t, []int{windowCount, 0, 2, 10}, release(now, fill, otherFill, relay, workingSet))
-	require.Equal(t, []int{windowCount * 3 / 2, windowCount / 2}, release(now.Add(minLeaseDuration), fill, otherFill))
+	require.Equal(t, []int{windowCount, windowCount}, release(now.Add(minLeaseDuration), fill, otherFill), "fills take turns, a window at a time")
 }

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -163,7 +163,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 	outcomes, isOpen := make(chan outcome), map[string]bool{}
 	var lastErr error
 	isDenied := map[string]bool{}
-	retryDelay := minUploadRetryDelay
+	delays := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay)
 	for ctx.Err() == nil {
 		store := u.selectStore(isOpen)
 		if store != nil {
@@ -189,10 +189,9 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 			}
 			delete(isOpen, ended.store)
 			u.slowStores.Store(ended.store, struct{}{})
-			if membership.SleepWithJitter(ctx, retryDelay) {
+			if delays.Sleep(ctx) {
 				lastErr = fmt.Errorf("%s: %w", ended.store, ended.err)
 			}
-			retryDelay = min(2*retryDelay, maxUploadRetryDelay)
 		case <-time.After(uploadHedgeDelay):
 			u.slowStores.Store(store.GetName(), struct{}{})
 		case <-ctx.Done():

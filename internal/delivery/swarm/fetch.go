@@ -32,6 +32,8 @@ var faultMode = mode{isDirect: true}
 type waiter struct {
 	level uint32
 	mode
+	// route, if set, replaces the stripe's in a fetch that this waiter starts.
+	route []tree.Source
 	// isPending and finish are called with the mutex of the fetch's shard held, and must not block.
 	isPending func() bool
 	finish    func(stored []byte, err error)

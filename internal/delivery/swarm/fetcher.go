@@ -124,7 +124,9 @@ func (f *fetcher) joinUnflushed(version, hash chunk.Hash, joining waiter) bool {
 func (f *fetcher) startFetchLocked(version, hash chunk.Hash, first waiter) *fetch {
 	stripe := f.getTopology().plan.GetStripe(hash)
 	started := &fetch{hash: hash, version: version, level: first.level, mode: first.mode, route: stripe.TreeRoute, workingTime: time.Now()}
-	if first.isDirect {
+	if first.route != nil {
+		started.route = first.route
+	} else if first.isDirect {
 		started.route = stripe.DirectRoute
 	}
 	shard := f.getShard(hash)

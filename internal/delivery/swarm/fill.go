@@ -22,7 +22,8 @@ const (
 	DefaultStoreAheadMbit = 100
 	// fillRoundCount chunks are grouped by owner at a time, which makes one large message for each host of a cell.
 	fillRoundCount = 2048
-	fillBatchCount = 64
+	// A larger share is divided evenly into batches of at least fillBatchCount.
+	fillBatchCount = 40
 	// estimatedChunkBytes is charged to the pacer until a chunk has arrived.
 	estimatedChunkBytes = 8 << 10
 	// chunksPerFault chunks in a fill cost the two hosts as much CPU time as one remote fault; see journal/fills-yield.md.
@@ -209,8 +210,9 @@ func waitUntilDue(ctx context.Context, getDelay func() time.Duration) {
 // listBatches divides the indexes from start until end by owner. The order is random, so that hosts which fill
 // one version together do not all ask one owner.
 func (n *Node) listBatches(hashes []chunk.Hash, start, end int) (batches [][]int) {
-	for _, share := range n.groupByOwner(hashes, start, end) {
-		batches = slices.AppendSeq(batches, slices.Chunk(share, fillBatchCount))
+	plan := n.fetcher.getTopology().plan
+	for _, share := range groupBySource(start, end, func(index int) []tree.Source { return plan.GetStripe(hashes[index]).TreeRoute }) {
+		batches = slices.AppendSeq(batches, slices.Chunk(share, len(share)/max(len(share)/fillBatchCount, 1)+1))
 	}
 	rand.Shuffle(len(batches), func(a, b int) { batches[a], batches[b] = batches[b], batches[a] })
 	return batches

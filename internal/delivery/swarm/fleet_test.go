@@ -133,9 +133,17 @@ func (f *fleet) deploy(seed uint64, chunkCount, chunkBytes int) version {
 type reader func(ctx context.Context, host *testHost, deployed version) error
 
 func subscribeAll(ctx context.Context, host *testHost, deployed version) error {
+	return checkSubscription(ctx, host.Subscribe, deployed)
+}
+
+func subscribeShared(ctx context.Context, host *testHost, deployed version) error {
+	return checkSubscription(ctx, host.SubscribeShared, deployed)
+}
+
+func checkSubscription(ctx context.Context, subscribe func(context.Context, chunk.Hash, []chunk.Hash, func(int, []byte)) error, deployed version) error {
 	received := make([][]byte, len(deployed.Hashes))
 	deliveryCount := 0
-	err := host.Subscribe(ctx, deployed.id, deployed.Hashes, func(index int, stored []byte) {
+	err := subscribe(ctx, deployed.id, deployed.Hashes, func(index int, stored []byte) {
 		received[index] = stored
 		deliveryCount++
 	})
@@ -168,7 +176,7 @@ func subscribeAndFault(ctx context.Context, host *testHost, deployed version) er
 	return group.Wait()
 }
 
-var readers = map[string]reader{"subscription": subscribeAll, "faults": faultAll, "both": subscribeAndFault}
+var readers = map[string]reader{"subscription": subscribeAll, "shared": subscribeShared, "faults": faultAll, "both": subscribeAndFault}
 
 // startReads starts read on every one of hosts. The returned function waits for all to succeed.
 func (f *fleet) startReads(hosts []*testHost, deployed version, read reader) (wait func()) {

@@ -87,7 +87,7 @@ func TestDropCacheCostsOneMoreRead(t *testing.T) {
 func (f *fleet) fillOwners(deployed version) {
 	f.runReads(f.hosts, deployed, func(ctx context.Context, host *testHost, share version) error {
 		share.Hashes = slices.DeleteFunc(slices.Clone(share.Hashes), func(hash chunk.Hash) bool { return !host.isOwner(hash) })
-		return discardAll(ctx, host, share)
+		return fillCache(ctx, host, share)
 	})
 }
 

@@ -84,11 +84,30 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 // in the order of arrival. The bytes are verified and must not be modified. A slow deliver does not delay
 // forwarding to other hosts.
 func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
+	return n.subscribe(ctx, version, hashes, false, deliver)
+}
+
+// SubscribeShared is Subscribe for a list that many hosts may fetch at once. Unless it is short, other hosts than
+// the owners relay a part of it; see tree.Plan.ListBalancedRoutes.
+func (n *Node) SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
+	return n.subscribe(ctx, version, hashes, true, deliver)
+}
+
+func (n *Node) subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, isShared bool, deliver func(int, []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &subscription{
 		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
 		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), flow: n.subscriptionCount.Add(1)},
+	}
+	switch plan := n.fetcher.getTopology().plan; {
+	case current.mode.isDirect:
+		current.getRoute = func(index int) []tree.Source { return plan.GetStripe(hashes[index]).DirectRoute }
+	case isShared:
+		routes := plan.ListBalancedRoutes(hashes)
+		current.getRoute = func(index int) []tree.Source { return routes[index] }
+	default:
+		current.getRoute = func(index int) []tree.Source { return plan.GetStripe(hashes[index]).TreeRoute }
 	}
 	for current.nextIndex < len(hashes) || current.pendingCount > 0 {
 		step := current.receiveChunk
@@ -118,6 +137,7 @@ type subscription struct {
 	version  chunk.Hash
 	hashes   []chunk.Hash
 	deliver  func(index int, stored []byte)
+	getRoute func(index int) []tree.Source
 	mode     mode
 	arrivals chan arrival
 	// nextIndex is the first index that has not been requested, and pendingCount of those before it are awaited.
@@ -136,7 +156,7 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	}
 	var cachedIndexes []int
 	end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount)
-	for _, share := range s.node.groupByOwner(s.hashes, s.nextIndex, end) {
+	for _, share := range groupBySource(s.nextIndex, end, s.getRoute) {
 		cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, share)...)
 	}
 	s.nextIndex = end
@@ -149,15 +169,18 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	return nil
 }
 
-// groupByOwner divides the indexes from start until end, in the order of each owner's first chunk.
-// An owner's requests are then queued together, and so share a message whenever the window releases them.
-func (n *Node) groupByOwner(hashes []chunk.Hash, start, end int) (shares [][]int) {
-	plan, positions := n.fetcher.getTopology().plan, map[string]int{}
+// groupBySource divides the indexes from start until end by the first host of their routes, in the order of each
+// host's first chunk. Its requests are then queued together, and so share a message whenever the window releases them.
+func groupBySource(start, end int, getRoute func(index int) []tree.Source) (shares [][]int) {
+	positions := map[string]int{}
 	for index := start; index < end; index++ {
-		owner := plan.GetStripe(hashes[index]).Owner
-		position, found := positions[owner]
+		var source string
+		if route := getRoute(index); len(route) > 0 {
+			source = route[0].Address
+		}
+		position, found := positions[source]
 		if !found {
-			position, positions[owner], shares = len(shares), len(shares), append(shares, nil)
+			position, positions[source], shares = len(shares), len(shares), append(shares, nil)
 		}
 		shares[position] = append(shares[position], index)
 	}
@@ -168,7 +191,9 @@ func (n *Node) groupByOwner(hashes []chunk.Hash, start, end int) (shares [][]int
 func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
 	defer s.node.fetcher.flush()
 	cachedIndexes := slices.DeleteFunc(indexes, func(index int) bool {
-		return s.node.fetcher.joinUnflushed(s.version, s.hashes[index], newLocalWaiter(ctx, s.mode, index, s.arrivals))
+		joining := newLocalWaiter(ctx, s.mode, index, s.arrivals)
+		joining.route = s.getRoute(index)
+		return s.node.fetcher.joinUnflushed(s.version, s.hashes[index], joining)
 	})
 	s.pendingCount += len(indexes) - len(cachedIndexes)
 	return cachedIndexes

@@ -24,6 +24,14 @@ func TestBlockedSubscriptionIsBoundedAndDelaysNoOther(t *testing.T) {
 	wait()
 }
 
+func TestSharedSubscriptionGoesAroundADeadRelay(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 16})
+	deployed := f.deploy(1, 192, 1000)
+	f.hosts[0].stop()
+	f.runReads(f.hosts[1:], deployed, subscribeShared)
+	require.LessOrEqual(t, f.getOriginRatio(deployed), originGoal)
+}
+
 func TestOwnerCountsOnlyTheFaultsThatItPassesOn(t *testing.T) {
 	const metric = "burst_chunk_forwarded_faults_total"
 	f := startFleet(t, fleetConfig{hostCount: 2})

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
 
 func buildCells(sizes ...int) []Cell {
@@ -60,6 +62,29 @@ func TestRoutesFormOneTreePerStripe(t *testing.T) {
 					}
 				}
 				require.Equal(t, 1, originReaderCount)
+			}
+		}
+	})
+}
+
+func TestBalancedRoutesEndAtTheOwnerAndReadersAgreeOnRelays(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		plans := planAll(buildCells(rapid.SliceOfN(rapid.IntRange(1, 40), 1, 2).Draw(t, "sizes")...), Shape{StripeCount: 32, Fanout: 2})
+		var hashes []chunk.Hash
+		for _, first := range rapid.SliceOfN(rapid.Byte(), 1, 100).Draw(t, "hashes") {
+			hashes = append(hashes, chunk.Hash{first})
+		}
+		routes := map[string][][]Source{}
+		for address, plan := range plans {
+			routes[address] = plan.ListBalancedRoutes(hashes)
+		}
+		for address, plan := range plans {
+			for index, route := range routes[address] {
+				if expected := plan.GetStripe(hashes[index]).TreeRoute; !slices.Equal(route, expected) {
+					require.Equal(t, expected, route[1:])
+					require.Greater(t, route[0].Level, route[1].Level)
+					require.Equal(t, route[1], routes[route[0].Address][index][0], "the relay reads the owner")
+				}
 			}
 		}
 	})

@@ -20,10 +20,10 @@ type Monitor struct {
 	// GetIdleClassTime returns the total CPU time of the threads that yield to all others, which do not count.
 	GetIdleClassTime func() time.Duration
 
-	mutex     sync.Mutex
-	sampledAt time.Time
-	previous  sample
-	load      float64
+	mutex             sync.Mutex
+	sampledAt         time.Time
+	previous          sample
+	load, utilization float64
 }
 
 // sample holds CPU seconds since boot.
@@ -40,12 +40,27 @@ type sample struct {
 func (m *Monitor) GetLoad(maxAge time.Duration) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.refreshLocked(maxAge)
+	return m.load
+}
+
+// GetUtilization returns the share of the CPUs' time that was in use between the last two samples.
+func (m *Monitor) GetUtilization() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshLocked(0)
+	return m.utilization
+}
+
+func (m *Monitor) refreshLocked(maxAge time.Duration) {
 	if now := time.Now(); now.Sub(m.sampledAt) >= max(maxAge, minSampleInterval) {
 		current := readSample()
 		current.ownBusy -= m.GetIdleClassTime().Seconds()
+		if ownTime := current.ownTotal - m.previous.ownTotal; ownTime > 0 {
+			m.utilization = (current.ownBusy - m.previous.ownBusy) / ownTime
+		}
 		m.load, m.previous, m.sampledAt = computeLoad(m.previous, current), current, now
 	}
-	return m.load
 }
 
 // computeLoad has only the machine's total of waiting threads. Threads wait for CPUs that are busy, so it divides

@@ -28,6 +28,8 @@ type VolumeConfig struct {
 	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
+	// SubscribeShared, if set, replaces Subscribe for the manifest and the working sets, which every host reads alike.
+	SubscribeShared SubscribeFunc
 	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
 	// not wait for the reader, which cannot exit until then.
 	OnReadError func(error)
@@ -78,9 +80,12 @@ type Volume struct {
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.
 // It takes two serial fetches: all roots, then one subscription to everything that they name.
 func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volume, error) {
+	if config.SubscribeShared == nil {
+		config.SubscribeShared = config.Subscribe
+	}
 	v := &Volume{
 		fileSystem: f, config: config, name: rand.Text(),
-		source:  newPrefetchSource(config.Source, config.Subscribe, f.fetchTimeout),
+		source:  newPrefetchSource(config.Source, config.SubscribeShared, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
 		ranges: map[manifest.Page]rangeState{},
 	}

@@ -47,6 +47,7 @@ type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	HasChunk(hash chunk.Hash) bool
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+	SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
 	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
 }
@@ -100,14 +101,13 @@ const (
 
 // Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
 type Cache struct {
-	config           Config
-	goroutines       sync.WaitGroup
-	starts           *startQueue
-	cpu              cpuMonitor
-	memoryBudget     atomic.Int64
-	plan             plan
-	utilizationTimes cpuTimes
-	stopStoring      context.CancelFunc
+	config       Config
+	goroutines   sync.WaitGroup
+	starts       *startQueue
+	cpu          cpuMonitor
+	memoryBudget atomic.Int64
+	plan         plan
+	stopStoring  context.CancelFunc
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry
@@ -174,18 +174,6 @@ func (c *Cache) SampleCPU(now time.Time) {
 		times.idle += c.config.FileSystem.GetInstallerCPUTime().Seconds()
 	}
 	c.starts.setCPUSaturated(c.cpu.addSample(times, now), now)
-}
-
-// MeasureUtilization returns the share of the processors' time that was in use since its previous call, apart from
-// that of installers. Calls must not overlap.
-func (c *Cache) MeasureUtilization() float64 {
-	previous := c.utilizationTimes
-	c.utilizationTimes = readCPUTimes()
-	c.utilizationTimes.idle += c.config.FileSystem.GetInstallerCPUTime().Seconds()
-	if elapsed := c.utilizationTimes.total - previous.total; elapsed > 0 {
-		return 1 - (c.utilizationTimes.idle-previous.idle)/elapsed
-	}
-	return 0
 }
 
 // GetState returns the state of one version.

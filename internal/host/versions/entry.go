@@ -89,6 +89,9 @@ func (e *entry) open() (err error) {
 		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
 			return config.Delivery.Subscribe(ctx, e.manifest, hashes, deliver)
 		},
+		SubscribeShared: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+			return config.Delivery.SubscribeShared(ctx, e.manifest, hashes, deliver)
+		},
 		HasChunk:    config.Delivery.HasChunk,
 		OnReadError: e.fail,
 		OnScan:      e.handleScan,

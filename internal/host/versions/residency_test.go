@@ -76,6 +76,10 @@ func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chu
 	return nil
 }
 
+func (d *fakeDelivery) SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
+	return d.Subscribe(ctx, version, hashes, deliver)
+}
+
 func (d *fakeDelivery) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, _ swarm.Priority) error {
 	if d.fillGate != nil {
 		d.fillGate <- ctx
