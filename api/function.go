@@ -177,6 +177,9 @@ type Version struct {
 	OriginReadBytes *uint64        `json:"origin_read_bytes,omitempty"`
 	CreatedAt       time.Time      `json:"created_at"`
 	Config          FunctionConfig `json:"config"`
+	// PreviousConfig, in a list of a function's versions, is what a rollback returns to if the last change has
+	// kept the current version.
+	PreviousConfig *FunctionConfig `json:"previous_config,omitempty"`
 }
 
 // RollbackRequest names the version to make current. Empty means the previous one.

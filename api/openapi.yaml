@@ -497,6 +497,7 @@ components:
       properties:
         function: {type: string}
         version: {$ref: "#/components/schemas/VersionID"}
+        previous_config: {$ref: "#/components/schemas/FunctionConfig"}
         snapshot_bytes: {type: integer}
         stored_bytes: {type: integer}
         working_set_bytes: {type: integer}

@@ -57,7 +57,7 @@ func newRollbackCommand() *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:               "rollback NAME [VERSION]",
-		Short:             "Make a retained version current with its settings, by default the previous one",
+		Short:             "Undo the last deploy or update, or make a retained version current with its settings",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeFunctionName,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -80,7 +80,10 @@ func findRollbackTarget(ctx context.Context, c *client.Client, function, version
 		return c.GetVersion(ctx, function, versionID)
 	}
 	versions, err := c.ListVersions(ctx, function)
-	if len(versions) < 2 {
+	if len(versions) > 0 && versions[0].PreviousConfig != nil {
+		versions[0].Config, versions[0].PreviousConfig = *versions[0].PreviousConfig, nil
+		return versions[0], nil
+	} else if len(versions) < 2 {
 		return api.Version{}, cmp.Or(err, fmt.Errorf("function %q has no previous version", function))
 	}
 	return versions[1], nil

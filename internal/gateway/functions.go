@@ -54,6 +54,9 @@ func (g *Gateway) listVersions(w http.ResponseWriter, r *http.Request) error {
 	for index, version := range list.Versions {
 		versions[index] = describeVersion(version)
 	}
+	if list.PreviousConfig != nil {
+		versions[0].PreviousConfig = new(describeConfig(list.PreviousConfig))
+	}
 	return writeJSON(w, http.StatusOK, versions)
 }
 

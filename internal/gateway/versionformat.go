@@ -31,7 +31,6 @@ func encodeURL(config api.FunctionConfig) *wire.FunctionURL {
 }
 
 func describeVersion(version *wire.Version) api.Version {
-	config := cmp.Or(version.GetConfig(), &wire.FunctionConfig{})
 	return api.Version{
 		Function:        version.Function,
 		Version:         hex.EncodeToString(version.Manifest),
@@ -39,14 +38,18 @@ func describeVersion(version *wire.Version) api.Version {
 		StoredBytes:     version.StoredBytes,
 		WorkingSetBytes: version.WorkingSetBytes,
 		CreatedAt:       time.UnixMilli(version.CreatedUnixMs).UTC(),
-		Config: api.FunctionConfig{
-			Runtime: config.GetRuntime(), Handler: config.GetHandler(),
-			MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
-			MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
-			NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
-			AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(),
-			URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
-		},
+		Config:          describeConfig(cmp.Or(version.Config, &wire.FunctionConfig{})),
+	}
+}
+
+func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
+	return api.FunctionConfig{
+		Runtime: config.GetRuntime(), Handler: config.GetHandler(),
+		MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
+		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
+		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
+		AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(),
+		URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
 	}
 }
 

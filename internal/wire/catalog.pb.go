@@ -357,10 +357,12 @@ func (x *VersionKey) GetManifest() []byte {
 }
 
 type VersionList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*Version             `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// As in CatalogFunction, in a list of one function's versions.
+	PreviousConfig *FunctionConfig `protobuf:"bytes,2,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionList) Reset() {
@@ -396,6 +398,13 @@ func (*VersionList) Descriptor() ([]byte, []int) {
 func (x *VersionList) GetVersions() []*Version {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *VersionList) GetPreviousConfig() *FunctionConfig {
+	if x != nil {
+		return x.PreviousConfig
 	}
 	return nil
 }
@@ -734,9 +743,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"VersionKey\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"<\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"\x7f\n" +
 	"\vVersionList\x12-\n" +
-	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\"\xa3\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12A\n" +
+	"\x0fprevious_config\x18\x02 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\"\xa3\x01\n" +
 	"\x14AddWorkingSetRequest\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.burst.v1.VersionKeyR\x03key\x12\x1f\n" +
 	"\vworking_set\x18\x02 \x01(\fR\n" +
@@ -804,45 +814,47 @@ var file_catalog_proto_goTypes = []any{
 	(*PrewarmRequest)(nil),       // 10: burst.v1.PrewarmRequest
 	(*PrewarmResponse)(nil),      // 11: burst.v1.PrewarmResponse
 	(*Version)(nil),              // 12: burst.v1.Version
-	(*Empty)(nil),                // 13: burst.v1.Empty
+	(*FunctionConfig)(nil),       // 13: burst.v1.FunctionConfig
+	(*Empty)(nil),                // 14: burst.v1.Empty
 }
 var file_catalog_proto_depIdxs = []int32{
 	12, // 0: burst.v1.DeployIntent.deployed_version:type_name -> burst.v1.Version
 	12, // 1: burst.v1.CommitDeployRequest.version:type_name -> burst.v1.Version
 	12, // 2: burst.v1.VersionList.versions:type_name -> burst.v1.Version
-	5,  // 3: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
-	12, // 4: burst.v1.Roots.versions:type_name -> burst.v1.Version
-	0,  // 5: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
-	1,  // 6: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
-	2,  // 7: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
-	4,  // 8: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
-	3,  // 9: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
-	3,  // 10: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
-	5,  // 11: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
-	5,  // 12: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
-	5,  // 13: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
-	5,  // 14: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
-	13, // 15: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
-	9,  // 16: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
-	10, // 17: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
-	0,  // 18: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
-	0,  // 19: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
-	3,  // 20: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
-	12, // 21: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
-	13, // 22: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
-	13, // 23: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
-	12, // 24: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
-	13, // 25: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
-	12, // 26: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
-	6,  // 27: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
-	8,  // 28: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
-	13, // 29: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
-	11, // 30: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 3: burst.v1.VersionList.previous_config:type_name -> burst.v1.FunctionConfig
+	5,  // 4: burst.v1.AddWorkingSetRequest.key:type_name -> burst.v1.VersionKey
+	12, // 5: burst.v1.Roots.versions:type_name -> burst.v1.Version
+	0,  // 6: burst.v1.Catalog.BeginChange:input_type -> burst.v1.Change
+	1,  // 7: burst.v1.Catalog.RefuseChange:input_type -> burst.v1.Refusal
+	2,  // 8: burst.v1.Catalog.BeginDeploy:input_type -> burst.v1.BeginDeployRequest
+	4,  // 9: burst.v1.Catalog.CommitDeploy:input_type -> burst.v1.CommitDeployRequest
+	3,  // 10: burst.v1.Catalog.AbortDeploy:input_type -> burst.v1.DeployIntent
+	3,  // 11: burst.v1.Catalog.RenewIntent:input_type -> burst.v1.DeployIntent
+	5,  // 12: burst.v1.Catalog.Rollback:input_type -> burst.v1.VersionKey
+	5,  // 13: burst.v1.Catalog.DeleteFunction:input_type -> burst.v1.VersionKey
+	5,  // 14: burst.v1.Catalog.GetVersion:input_type -> burst.v1.VersionKey
+	5,  // 15: burst.v1.Catalog.ListVersions:input_type -> burst.v1.VersionKey
+	14, // 16: burst.v1.Catalog.ListRoots:input_type -> burst.v1.Empty
+	9,  // 17: burst.v1.Catalog.SetDraining:input_type -> burst.v1.SetDrainingRequest
+	10, // 18: burst.v1.Catalog.Prewarm:input_type -> burst.v1.PrewarmRequest
+	0,  // 19: burst.v1.Catalog.BeginChange:output_type -> burst.v1.Change
+	0,  // 20: burst.v1.Catalog.RefuseChange:output_type -> burst.v1.Change
+	3,  // 21: burst.v1.Catalog.BeginDeploy:output_type -> burst.v1.DeployIntent
+	12, // 22: burst.v1.Catalog.CommitDeploy:output_type -> burst.v1.Version
+	14, // 23: burst.v1.Catalog.AbortDeploy:output_type -> burst.v1.Empty
+	14, // 24: burst.v1.Catalog.RenewIntent:output_type -> burst.v1.Empty
+	12, // 25: burst.v1.Catalog.Rollback:output_type -> burst.v1.Version
+	14, // 26: burst.v1.Catalog.DeleteFunction:output_type -> burst.v1.Empty
+	12, // 27: burst.v1.Catalog.GetVersion:output_type -> burst.v1.Version
+	6,  // 28: burst.v1.Catalog.ListVersions:output_type -> burst.v1.VersionList
+	8,  // 29: burst.v1.Catalog.ListRoots:output_type -> burst.v1.Roots
+	14, // 30: burst.v1.Catalog.SetDraining:output_type -> burst.v1.Empty
+	11, // 31: burst.v1.Catalog.Prewarm:output_type -> burst.v1.PrewarmResponse
+	19, // [19:32] is the sub-list for method output_type
+	6,  // [6:19] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

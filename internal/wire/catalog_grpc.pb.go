@@ -56,7 +56,7 @@ type CatalogClient interface {
 	AbortDeploy(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
 	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended.
 	RenewIntent(ctx context.Context, in *DeployIntent, opts ...grpc.CallOption) (*Empty, error)
-	// Rollback makes a retained version current; an empty manifest means the previous one.
+	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Version, error)
 	DeleteFunction(ctx context.Context, in *VersionKey, opts ...grpc.CallOption) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.
@@ -232,7 +232,7 @@ type CatalogServer interface {
 	AbortDeploy(context.Context, *DeployIntent) (*Empty, error)
 	// RenewIntent restarts the lifetime of a backup's intent, and fails if that has ended.
 	RenewIntent(context.Context, *DeployIntent) (*Empty, error)
-	// Rollback makes a retained version current; an empty manifest means the previous one.
+	// Rollback makes a retained version current; an empty manifest undoes the last deploy, update or rollback.
 	Rollback(context.Context, *VersionKey) (*Version, error)
 	DeleteFunction(context.Context, *VersionKey) (*Empty, error)
 	// GetVersion returns a retained version; an empty manifest means the current one.

@@ -651,10 +651,12 @@ type CatalogFunction struct {
 	Sequence           uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PropagatedSequence uint64 `protobuf:"varint,4,opt,name=propagated_sequence,json=propagatedSequence,proto3" json:"propagated_sequence,omitempty"`
 	// The generation with which the current version's snapshot became current, if that is not the version's own.
-	SnapshotGeneration uint64         `protobuf:"varint,5,opt,name=snapshot_generation,json=snapshotGeneration,proto3" json:"snapshot_generation,omitempty"`
-	History            *DemandHistory `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	SnapshotGeneration uint64 `protobuf:"varint,5,opt,name=snapshot_generation,json=snapshotGeneration,proto3" json:"snapshot_generation,omitempty"`
+	// Set with snapshot_generation: the settings before their last change, which a rollback returns to.
+	PreviousConfig *FunctionConfig `protobuf:"bytes,6,opt,name=previous_config,json=previousConfig,proto3" json:"previous_config,omitempty"`
+	History        *DemandHistory  `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogFunction) Reset() {
@@ -720,6 +722,13 @@ func (x *CatalogFunction) GetSnapshotGeneration() uint64 {
 		return x.SnapshotGeneration
 	}
 	return 0
+}
+
+func (x *CatalogFunction) GetPreviousConfig() *FunctionConfig {
+	if x != nil {
+		return x.PreviousConfig
+	}
+	return nil
 }
 
 func (x *CatalogFunction) GetHistory() *DemandHistory {
@@ -1234,13 +1243,14 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +
 	"\flast_members\x18\x03 \x03(\v2\x10.burst.v1.MemberR\vlastMembers\x12\"\n" +
-	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xaf\x02\n" +
+	"\rended_unix_ms\x18\x04 \x01(\x03R\vendedUnixMs\"\xf2\x02\n" +
 	"\x0fCatalogFunction\x12-\n" +
 	"\bversions\x18\x01 \x03(\v2\x11.burst.v1.VersionR\bversions\x12<\n" +
 	"\x10retired_versions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\x0fretiredVersions\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12/\n" +
 	"\x13propagated_sequence\x18\x04 \x01(\x04R\x12propagatedSequence\x12/\n" +
-	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x121\n" +
+	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x12A\n" +
+	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
 	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\xb0\x01\n" +
 	"\rCatalogIntent\x12\x1a\n" +
@@ -1296,8 +1306,9 @@ var file_catalog_state_proto_goTypes = []any{
 	(*DemandRecords)(nil),                 // 22: burst.v1.DemandRecords
 	(*Member)(nil),                        // 23: burst.v1.Member
 	(*Version)(nil),                       // 24: burst.v1.Version
-	(*DemandHistory)(nil),                 // 25: burst.v1.DemandHistory
-	(*RegisterRequest)(nil),               // 26: burst.v1.RegisterRequest
+	(*FunctionConfig)(nil),                // 25: burst.v1.FunctionConfig
+	(*DemandHistory)(nil),                 // 26: burst.v1.DemandHistory
+	(*RegisterRequest)(nil),               // 27: burst.v1.RegisterRequest
 }
 var file_catalog_state_proto_depIdxs = []int32{
 	11, // 0: burst.v1.CatalogCommand.refusal:type_name -> burst.v1.Refusal
@@ -1324,16 +1335,17 @@ var file_catalog_state_proto_depIdxs = []int32{
 	23, // 21: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
 	24, // 22: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
 	24, // 23: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	25, // 24: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	24, // 25: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	24, // 26: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	26, // 27: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 28: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 24: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	26, // 25: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	24, // 26: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	24, // 27: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	27, // 28: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 29: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }

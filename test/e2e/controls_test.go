@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -45,7 +46,14 @@ def handler(event, context):
 	require.NoError(t, err)
 	deployed.Config.MaxConcurrency, deployed.Config.ReservedConcurrency, deployed.NewBytes, deployed.Report = 3, 2, nil, nil
 	require.Len(t, versions, 1)
+	deployed.PreviousConfig = new(deployed.Config)
+	deployed.PreviousConfig.URL = api.URLPublic
 	require.Equal(t, deployed, versions[0])
+
+	for _, arguments := range [][]string{{"rollback", "shop", "--dry-run"}, {"rollback", "shop"}} {
+		require.Contains(t, runCommand(t, cluster.newCommand(t, arguments...)), "Settings that change:\n  added   url")
+	}
+	require.Equal(t, http.StatusOK, getURLStatus())
 
 	output, _ = update("--reserved-concurrency", "4")
 	require.Contains(t, output, "exceeds the maximum concurrency 3")

@@ -72,7 +72,7 @@ func (s catalogServer) ListVersions(ctx context.Context, key *wire.VersionKey) (
 	defer s.state.mu.RUnlock()
 	if key.Function != "" {
 		function, _, err := s.state.findVersionLocked(&wire.VersionKey{Function: key.Function})
-		return &wire.VersionList{Versions: function.GetVersions()}, err
+		return &wire.VersionList{Versions: function.GetVersions(), PreviousConfig: function.GetPreviousConfig()}, err
 	}
 	list := &wire.VersionList{}
 	for _, function := range s.state.functions.rows {

@@ -88,6 +88,10 @@ func (s *state) rollBack(store kv.ReadWriter, key *wire.VersionKey) outcome {
 		return outcome{err: err}
 	case len(key.Manifest) > 0 && index == 0:
 		return outcome{version: function.Versions[0], sequence: function.Sequence}
+	case index == 0 && function.PreviousConfig != nil:
+		version := proto.CloneOf(function.Versions[0])
+		version.Config = function.PreviousConfig
+		return s.makeCurrent(store, version, true)
 	case len(function.Versions) == 1:
 		return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has no previous version", key.Function)}
 	}
@@ -103,8 +107,9 @@ func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version, keepsSna
 	function := s.functions.copyRow(version.Function)
 	if keepsSnapshot {
 		function.SnapshotGeneration = cmp.Or(function.SnapshotGeneration, function.Versions[0].Generation)
+		function.PreviousConfig = function.Versions[0].Config
 	} else {
-		function.SnapshotGeneration = 0
+		function.SnapshotGeneration, function.PreviousConfig = 0, nil
 	}
 	version.Generation = s.advanceSequence(function)
 	others := slices.DeleteFunc(function.Versions, func(other *wire.Version) bool { return bytes.Equal(other.Manifest, version.Manifest) })

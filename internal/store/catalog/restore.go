@@ -32,7 +32,7 @@ func AmendRestored(store kv.ReadWriter, filter AccessFilter) error {
 				version.Config.Url = nil
 			}
 		}
-		function.PropagatedSequence = 0
+		function.PropagatedSequence, function.PreviousConfig = 0, nil
 		s.functions.set(store, name, function)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.tokens.rows)) {
