@@ -33,8 +33,12 @@ const (
 	DefaultAsyncRetryDelay = time.Minute
 	MaxAsyncRetryDelay     = time.Hour
 
+	// MaxCallChainLength bounds the invocations that call one another in turn, as Lambda bounds a loop.
+	MaxCallChainLength = 16
+
 	MaxEnvBytes        = 64 << 10
 	MaxEgressCount     = 64
+	MaxCalleeCount     = 64
 	MaxWarmupEvents    = 32
 	MaxAcceptedSites   = 64
 	MaxCallSiteBytes   = 512
@@ -59,8 +63,10 @@ type FunctionConfig struct {
 	// ReservedConcurrency is the number of slots that no other function may take.
 	ReservedConcurrency uint32   `json:"reserved_concurrency,omitempty"`
 	AllowEgress         []string `json:"allow_egress,omitempty"`
-	NoReuse             bool     `json:"no_reuse,omitempty"`
-	NoPreseed           bool     `json:"no_preseed,omitempty"`
+	// AllowInvoke names the functions that a handler may call.
+	AllowInvoke []string `json:"allow_invoke,omitempty"`
+	NoReuse     bool     `json:"no_reuse,omitempty"`
+	NoPreseed   bool     `json:"no_preseed,omitempty"`
 	// AsyncRetries is the number of further runs of an Event invocation whose handler fails, and AsyncRetryDelayMs
 	// the time before the first of them. Nil and zero select the defaults.
 	AsyncRetries      *uint32 `json:"async_retries,omitempty"`
@@ -113,7 +119,19 @@ func (s *DeploySpec) Normalize() error {
 			return fmt.Errorf("warm-up event %d has %d bytes, above the limit of %d", index+1, len(event), MaxEventBytes)
 		}
 	}
-	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateEnv(s.Env), validateCallSites(s.AcceptSharedRandom))
+	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateCallees(s.AllowInvoke), validateEnv(s.Env), validateCallSites(s.AcceptSharedRandom))
+}
+
+func validateCallees(names []string) error {
+	if len(names) > MaxCalleeCount {
+		return fmt.Errorf("%d functions to invoke exceed the limit of %d", len(names), MaxCalleeCount)
+	}
+	for _, name := range names {
+		if err := ValidateFunctionName(name); err != nil {
+			return fmt.Errorf("function to invoke: %w", err)
+		}
+	}
+	return nil
 }
 
 func validateCallSites(sites []string) error {

@@ -470,6 +470,7 @@ components:
         async_retries: {type: integer, default: 2, maximum: 16}
         async_retry_delay_ms: {type: integer, default: 60000, maximum: 3600000}
         allow_egress: {type: array, items: {type: string}}
+        allow_invoke: {type: array, maxItems: 64, items: {type: string}, description: See docs/checkout.md.}
         no_reuse: {type: boolean}
         no_preseed: {type: boolean}
         url: {enum: [public, token, "off"], description: Access to /fn/NAME/; see docs/function-urls.md.}

@@ -35,6 +35,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.Uint32Var(&config.MaxConcurrency, "max-concurrency", 0, "cluster-wide cap on running invocations")
 	flags.Uint32Var(&config.ReservedConcurrency, "reserved-concurrency", 0, "slots that no other function may take")
 	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
+	flags.StringArrayVar(&config.AllowInvoke, "allow-invoke", nil, "`NAME` of a function that this one may call with an AWS SDK (repeatable)")
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
 	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host ahead of demand")
 	flags.StringArrayVar(&f.warmupPaths, "warmup-event", nil, "`FILE` with a sample event that is safe to run at deploy (repeatable)")
@@ -75,7 +76,7 @@ func (f *settingFlags) buildSpec() (api.DeploySpec, error) {
 	}
 	spec.TimeoutMs = uint32(f.timeout.Milliseconds())
 	spec.AllowEgress, spec.CORSOrigins = parseList(spec.AllowEgress), parseList(spec.CORSOrigins)
-	spec.AcceptSharedRandom = parseList(spec.AcceptSharedRandom)
+	spec.AllowInvoke, spec.AcceptSharedRandom = parseList(spec.AllowInvoke), parseList(spec.AcceptSharedRandom)
 	for _, path := range f.envPaths {
 		env, err := readEnvFile(path)
 		if err != nil {

@@ -8,10 +8,15 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -28,10 +33,33 @@ func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
 	}
 	// 100 Continue has been sent, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
+	if err := g.checkCallees(r, spec.Config.AllowInvoke); err != nil {
+		return err
+	}
 	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
 		built, err := g.build(ctx, spec, bundle)
 		return built, nil, err
 	})
+}
+
+// checkCallees keeps a scoped token from reaching other functions through one that it deploys. It may keep the
+// callees of the current version.
+func (g *Gateway) checkCallees(r *http.Request, callees []string) error {
+	grant, err := g.Tokens.GetBearerGrant(r)
+	foreign := slices.DeleteFunc(slices.Clone(callees), func(callee string) bool { return grant.Check(auth.Deploy, callee) == nil })
+	if err != nil || len(foreign) == 0 {
+		return err
+	}
+	current, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: r.PathValue("function")})
+	if err != nil && status.Code(err) != codes.NotFound {
+		return err
+	}
+	for _, callee := range foreign {
+		if !slices.Contains(current.GetConfig().GetAllowInvoke(), callee) {
+			return problem.New(http.StatusForbidden, "this token is not valid for function %q, so it cannot allow calls to it", callee)
+		}
+	}
+	return nil
 }
 
 // prepareVersion returns a version to make current. If it also returns a base, that must still be current.

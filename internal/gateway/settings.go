@@ -35,6 +35,9 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) error {
 		if spec, err = request.ApplyTo(spec); err != nil {
 			return nil, nil, problem.New(http.StatusBadRequest, "%v", err)
 		}
+		if err := g.checkCallees(r, spec.AllowInvoke); err != nil {
+			return nil, nil, err
+		}
 		// A chunk that cannot be read is the platform's failure, which the build would report as a bad bundle.
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)

@@ -18,7 +18,7 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
 			Url: encodeURL(spec.FunctionConfig), ReservedConcurrency: spec.ReservedConcurrency,
-			AsyncRetries: spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs,
+			AsyncRetries: spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs, AllowInvoke: spec.AllowInvoke,
 		},
 	}
 }
@@ -48,7 +48,7 @@ func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
 		MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
-		AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(),
+		AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(), AllowInvoke: config.GetAllowInvoke(),
 		URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 	"github.com/burst-runtime/burst/internal/host/builder"
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
@@ -95,6 +96,7 @@ type Host struct {
 	versions   *versions.Cache
 	slots      *slots.Pool[*versions.Sandbox]
 	runs       *runs.Table[*versions.Sandbox]
+	calls      *calls.Server
 	selfTest   *selftest.Tester
 	logs       *logexport.Exporter
 	lease      *membership.Lease
@@ -145,10 +147,11 @@ func New(config Config) (*Host, error) {
 		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
 		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
 	})
+	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	h.runs = runs.New(runs.Config[*versions.Sandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
-		SelfTest: h.selfTest,
-		Clock:    config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
+		SelfTest: h.selfTest, NewCallHandler: h.calls.NewHandler,
+		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)
 	config.Endpoint.RegisterStream(wire.RunsService, transport.RunStreamOptions, h.runs.ServeStream)
@@ -213,6 +216,7 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
 	group.Go(func() error { h.selfTest.Run(ctx); return nil })
 	group.Go(func() error { h.runs.Run(ctx); return nil })
+	group.Go(func() error { h.calls.Run(ctx); return nil })
 	err := group.Wait()
 	h.runs.Close()
 	h.slots.Close()

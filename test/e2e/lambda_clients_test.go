@@ -15,6 +15,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 )
 
 // newAWSCommand returns a command that can use nothing but the fixture's endpoint and these keys.
@@ -45,14 +48,24 @@ func TestLambdaAPIWithPythonSDK(t *testing.T) {
 	f.checkLambdaClient(t, f.newScriptClient("python3", "testdata/lambda/invoke.py"))
 }
 
-func TestLambdaAPIWithJavaScriptSDK(t *testing.T) {
-	f := startLambdaFixture(t)
-	directory := t.TempDir()
+func installJavaScriptSDK(t *testing.T) (directory string) {
+	directory = t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/lambda")))
 	install := exec.CommandContext(newContext(t), "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund")
 	install.Dir = directory
 	runCommand(t, install)
-	f.checkLambdaClient(t, f.newScriptClient("node", filepath.Join(directory, "invoke.mjs")))
+	return directory
+}
+
+func TestLambdaAPIWithJavaScriptSDK(t *testing.T) {
+	f := startLambdaFixture(t)
+	f.checkLambdaClient(t, f.newScriptClient("node", filepath.Join(installJavaScriptSDK(t), "invoke.mjs")))
+}
+
+func TestCallsOfTheJavaScriptSDKCompleteOnce(t *testing.T) {
+	caller := client.Deployment{Path: installJavaScriptSDK(t)}
+	caller.Runtime, caller.Handler = api.RuntimeNodeJS, "caller.handler"
+	checkCallsCompleteOnce(t, caller)
 }
 
 var cliErrorPattern = regexp.MustCompile(`An error occurred \((\w+)\)`)

@@ -43,10 +43,21 @@ func TestScopedTokens(t *testing.T) {
 			expect(403, token, strings.Replace(request, "NAME", "other", 1))
 		}
 	}
-	for _, request := range []string{"PATCH /v1/functions/other", "POST /v1/functions/other/versions", "POST /v1/functions/other/rollback", "POST /2015-03-31/functions/other/invocations"} {
+	for _, request := range []string{"PATCH /v1/functions/other", "POST /v1/functions/other/versions", "POST /v1/functions/other/rollback", "POST /2015-03-31/functions/other/invocations",
+		"GET /v1/functions/other/invocations/saved/event", "POST /v1/functions/other/invocations/saved/replay"} {
 		expect(403, tokens[api.ScopeDeploy], request)
 		expect(403, tokens[api.ScopeInvoke], request)
 	}
+	allowCalls := func(arguments ...string) string {
+		command := cluster.newCommand(t, append(arguments, "--allow-invoke", "own", "--allow-invoke", "other")...)
+		command.Env = append(command.Env, "BURST_TOKEN="+tokens[api.ScopeDeploy].Secret)
+		output, _ := command.CombinedOutput()
+		return string(output)
+	}
+	require.Contains(t, allowCalls("update", "own"), `not valid for function "other"`)
+	source := writeFiles(t, map[string]string{"app.py": "def handler(event, context): pass"})
+	require.Contains(t, allowCalls("deploy", "own", source, "--runtime", "python", "--handler", "app.handler"), `not valid for function "other"`)
+	runCommand(t, cluster.newCommand(t, "update", "own", "--allow-invoke", "other"))
 	update := cluster.newCommand(t, "update", "own", "--env", "A=1")
 	update.Env = append(update.Env, "BURST_TOKEN="+tokens[api.ScopeDeploy].Secret)
 	require.Contains(t, runCommand(t, update), "added   env.A")

@@ -23,6 +23,7 @@ type errorKind struct {
 var (
 	kindInvalidContent      = errorKind{http.StatusBadRequest, "InvalidRequestContentException"}
 	kindInvalidParameter    = errorKind{http.StatusBadRequest, "InvalidParameterValueException"}
+	kindRecursive           = errorKind{http.StatusBadRequest, "RecursiveInvocationException"}
 	kindSnapStart           = errorKind{http.StatusBadRequest, "SnapStartException"}
 	kindSnapStartTimeout    = errorKind{http.StatusRequestTimeout, "SnapStartTimeoutException"}
 	kindRequestTimeout      = errorKind{http.StatusRequestTimeout, "RequestTimeoutException"}

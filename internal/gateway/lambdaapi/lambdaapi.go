@@ -49,10 +49,12 @@ type Config struct {
 type handler struct{ Config }
 
 // Mount adds the API's routes to mux.
-func Mount(mux *http.ServeMux, config Config) {
-	h := &handler{config}
+func Mount(mux *http.ServeMux, config Config) { Route(mux, (&handler{config}).serveInvoke) }
+
+// Route gives Invoke requests to serveInvoke, and sends its error in Lambda's format.
+func Route(mux *http.ServeMux, serveInvoke func(http.ResponseWriter, *http.Request) error) {
 	mux.HandleFunc("POST /2015-03-31/functions/{name}/invocations", func(w http.ResponseWriter, r *http.Request) {
-		if err := h.serveInvoke(w, r); err != nil {
+		if err := serveInvoke(w, r); err != nil {
 			problem.DiscardBody(w, r)
 			writeError(w, err)
 		}

@@ -44,11 +44,13 @@ type invokeRequest struct {
 	includeLogTail bool
 	clientContext  string
 	payloadHash    [sha256.Size]byte
+	callDepth      uint32
 }
 
 func (request *invokeRequest) buildSubmission(event *invoker.Event) invoker.Request {
 	submission := invoker.Request{
 		Function: request.function, ID: request.id, Event: event, ClientContext: request.clientContext, IsAsync: request.invocationType == typeEvent,
+		CallDepth: request.callDepth,
 	}
 	if request.invocationType == typeRequestResponse {
 		submission.Wait = api.MaxWait

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -26,6 +27,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -182,8 +184,13 @@ func (b *build) extractBundle(ctx context.Context, bundleReader io.Reader) error
 
 func (b *build) takeSnapshot(ctx context.Context) error {
 	config := b.spec.GetConfig()
+	env := b.spec.Env
+	if len(config.GetAllowInvoke()) > 0 {
+		env = runtimeapi.CallEnvironment()
+		maps.Copy(env, b.spec.Env)
+	}
 	info, err := b.Sandboxes.Snapshot(ctx, b.directory, sandbox.Spec{
-		Function: b.spec.Function, Runtime: config.GetRuntime(), Handler: config.GetHandler(), Env: b.spec.Env,
+		Function: b.spec.Function, Runtime: config.GetRuntime(), Handler: config.GetHandler(), Env: env,
 		MemoryMB: int(config.GetMemoryMb()), AllowEgress: config.GetAllowEgress(), CPUFeatures: cpufeature.Set(b.spec.CpuFeatures),
 	})
 	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)

@@ -92,7 +92,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	initialSuspension := t.suspension.advance()
 	invocation := runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
-		TraceID: request.TraceId, OnOutput: onOutput,
+		TraceID: request.TraceId, OnOutput: onOutput, Calls: t.config.NewCallHandler(request),
 		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
 		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
 		StallTime:   func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
@@ -59,7 +60,9 @@ type Config[S Sandbox] struct {
 	// CanRun reports whether the version is well formed and suits this host.
 	CanRun   func(*wire.Version) bool
 	SelfTest SelfTest
-	Clock    *clock.Clock
+	// NewCallHandler returns the value of runtimeapi.Invocation.Calls.
+	NewCallHandler func(*wire.ReleaseRequest) http.Handler
+	Clock          *clock.Clock
 	// Logs is nil if output is not exported.
 	Logs *logexport.Exporter
 	// StageSeconds has one label, the stage.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -159,10 +160,11 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 		})
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
 			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler),
-			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
-			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
-			SelfTest:     f,
-			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+			GetLease:       func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
+			CanRun:         func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
+			NewCallHandler: func(*wire.ReleaseRequest) http.Handler { return nil },
+			SelfTest:       f,
+			StageSeconds:   prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		f.setLease(membership.State{Epoch: epoch, Valid: true})
 		f.store = f.openStream(1, nil)

@@ -68,6 +68,9 @@ func (s *Session) serveConnection(conn net.Conn) {
 		limited.N = maxHeaderBytes
 		if _, err := reader.Peek(1); err != nil {
 			return
+		} else if startsWithCall(reader) {
+			s.serveCalls(conn, reader)
+			return
 		}
 		heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
 	}

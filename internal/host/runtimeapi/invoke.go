@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -20,6 +21,7 @@ var (
 // run is an invocation whose event has been sent. Session.mu guards result.
 type run struct {
 	id     string
+	calls  http.Handler
 	result *Result
 }
 
@@ -103,7 +105,10 @@ func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Po
 	if poll.Conn == nil {
 		return nil, Poll{}, errors.Join(errNotIdle, s.cause)
 	}
-	s.poll, s.run = Poll{}, &run{id: invocation.ID}
+	s.poll, s.run = Poll{}, &run{id: invocation.ID, calls: invocation.Calls}
+	if invocation.Calls != nil {
+		s.connectionLimit = maxCallerConnections
+	}
 	s.setStateLocked(stateRunning)
 	return s.run, poll, nil
 }

@@ -16,6 +16,7 @@ package runtimeapi
 
 import (
 	"net"
+	"net/http"
 	"strconv"
 	"time"
 )
@@ -47,6 +48,9 @@ type Invocation struct {
 	FunctionARN   string
 	ClientContext string // decoded JSON
 	TraceID       string // the caller's X-Amzn-Trace-Id
+
+	// Calls, if set, serves the handler's requests to Lambda's Invoke API.
+	Calls http.Handler
 
 	// IsDryRun makes our own bootstraps run a stand-in for the handler. Any other
 	// client ignores it and runs the handler.

@@ -36,10 +36,12 @@ type Session struct {
 	state       state
 	changed     chan struct{} // closed at the next change; nil when nobody waits
 	connections []net.Conn
-	poll        Poll  // the unanswered poll; the zero value if there is none
-	run         *run  // the invocation in progress, if any
-	hasHooks    bool  // the function's own after-restore hooks have begun
-	cause       error // why the session ended; nil while it is alive
+	// connectionLimit is zero for maxConnections.
+	connectionLimit int
+	poll            Poll  // the unanswered poll; the zero value if there is none
+	run             *run  // the invocation in progress, if any
+	hasHooks        bool  // the function's own after-restore hooks have begun
+	cause           error // why the session ended; nil while it is alive
 }
 
 // NewSession returns a session whose process is initializing.
@@ -166,7 +168,7 @@ func (s *Session) notifyLocked() {
 }
 
 func (s *Session) addConnectionLocked(conn net.Conn) bool {
-	if s.cause != nil || len(s.connections) >= maxConnections {
+	if s.cause != nil || len(s.connections) >= max(s.connectionLimit, maxConnections) {
 		conn.Close()
 		return false
 	}
