@@ -108,10 +108,34 @@ So the cost no longer grows. The rate of 116 did not recur, even before: most of
 - `TestFreezingIsInvisibleToTheFunction`. Its child returned from `pause` after `SIGCONT`, ran the rest of the handler, and raced with its parent
   to answer. That is from reading the test; the failure did not recur here.
 
+## Interrupted calls, from signal(7)'s list
+
+A test now blocks one thread in each of 32 calls. Before, 9 got `EINTR` in a copy (every socket call with a timeout), 17 after an ignored
+signal during initialization, and 7 after a freeze. The checkpoint and the supervisor each had a list, and they differed.
+
+- After one interruption, `poll`, `nanosleep` and `futex` continue as `restart_syscall`, whose state stays in the old kernel. The
+  registers do not tell `poll(NULL, 0, t)` from `nanosleep(p, NULL)`, so the tracer remembers the number from the first stop.
+- A timed `epoll_wait` had been left alone, because the kernel does not tell how much of the timeout has passed. Returning 0 would end
+  Python's `epoll.poll(600)` early. Restarting with the whole timeout would starve a timer in a sandbox that is frozen often.
+  It now restarts with the deadline counted from its first stop, and carries that in the unused upper halves of two `int` arguments.
+
+## What was ready at a freeze
+
+A Go handler's POST failed with `EOF` in 24 of 60 reuses: the server had closed the idle connection during the freeze, and the
+close raced with the event. A copy's first event raced in the same way with the connections that the checkpoint closed.
+
+| Option | Verdict |
+| --- | --- |
+| Wait a fixed time after each thaw | Too short under load, and a cost to every function. |
+| Wait only if the relay has passed on a close | Misses `GOAWAY`, pings and the sandbox's own loopback. |
+| Wait until two samples find every thread asleep, if the sandbox has sockets | Chosen. It allows 10 ms of CPU time, and also precedes the freeze. |
+
+`pino` lost records for another reason. It starts each write in the previous one's callback, and the Node.js bootstrap blocks the event
+loop while it polls. No wait in the host would help, so the bootstrap polls only once no file request is pending, or after 100 ms.
+
 ## Not covered
 
-- An `epoll_wait` with a finite timeout returns `EINTR` after a freeze or an ignored signal. The kernel does not tell how much of the timeout
-  has passed, so a restart could nearly double an event loop's timer, while every event loop handles `EINTR` exactly. Recording each call's
-  start would take a stop for each call.
+- An ignored signal to a running copy still ends a timed `epoll_wait` with `EINTR`, unless that call has been restarted before.
+  A restart would make `asyncio.sleep(5)` last 9 s when a child exits after 4, while every event loop handles `EINTR` exactly.
 - During initialization, an ignored signal or the checkpoint itself can shorten a blocked write.
 - A blocked signal that the function takes with `sigwait` or a signalfd causes no stop, so its sender is not seen.

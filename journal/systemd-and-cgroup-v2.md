@@ -53,3 +53,13 @@ afterwards. The script did not keep the submits' statuses; they were presumably 
   in the thousands. It succeeded in a later boot, against the three cores instead of the single process.
 
 Not tested: Linux 5.19 itself, other versions of systemd, a real container engine, and a guest with swap.
+
+## A shared cgroup
+
+A host that was not alone in its cgroup used the nearest ancestor with the memory controller, to leave a login session alone. But a
+wrapper shell in a unit looks the same, and its sandboxes then escaped `MemoryMax` and outlived the unit. The host now always takes over its
+own cgroup, as it did in a container, which also deleted the search. That systemd leaves such a scope's controllers alone is by
+reasoning: the kernel refuses to disable one that a child has enabled. This was tested against plain files, not under systemd.
+
+A process is now created in its v2 cgroup with `CLONE_INTO_CGROUP`, since a move waits for an RCU grace period under a global lock.
+The test runs on a real v2 hierarchy without controllers. The gain was not measured here.
