@@ -3,6 +3,7 @@ package versions
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -10,13 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,8 @@ import (
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+var pause = flag.Duration("pause", 0, "idle time before each opening, in which a hypervisor can take free memory back")
 
 // diskDelivery is a host that has every chunk in its disk cache. It is also the sink of a build.
 type diskDelivery struct {
@@ -109,11 +112,17 @@ func readCosts(b *testing.B, registry *prometheus.Registry) map[string]float64 {
 	}
 	families, err := registry.Gather()
 	require.NoError(b, err)
-	units := map[string]string{"burst_image_requests_total": "requests", "burst_image_fault_seconds": "faults", "burst_image_installed_pages_total": "pages"}
 	for _, family := range families {
-		if unit, found := units[family.GetName()]; found {
-			for _, metric := range family.Metric {
-				costs[unit] += metric.GetCounter().GetValue() + float64(metric.GetHistogram().GetSampleCount())
+		for _, metric := range family.Metric {
+			switch histogram := metric.GetHistogram(); family.GetName() {
+			case "burst_image_requests_total":
+				costs["requests"] = metric.GetCounter().GetValue()
+			case "burst_image_installed_pages_total":
+				costs["pages"] += metric.GetCounter().GetValue()
+			case "burst_image_fault_seconds":
+				costs["faults"], costs["fault-ms"] = float64(histogram.GetSampleCount()), histogram.GetSampleSum()*1e3
+			case "stage":
+				costs[metric.Label[0].GetValue()+"-ms"] = histogram.GetSampleSum() * 1e3
 			}
 		}
 	}
@@ -134,6 +143,7 @@ func BenchmarkFirstInvocation(b *testing.B) {
 	require.NoError(b, err)
 	go func() { _ = disk.Run(b.Context()) }()
 	delivery := diskDelivery{cache: disk}
+	stages := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"})
 
 	for _, shape := range heap.Shapes[:3] {
 		b.Run(shape.Name, func(b *testing.B) {
@@ -145,18 +155,17 @@ func BenchmarkFirstInvocation(b *testing.B) {
 			for key := 0; b.Loop(); key++ {
 				versions := New(Config{
 					FileSystem: fileSystem, Sandboxes: sandboxes, Delivery: delivery, Disk: disk, Logger: logger, OnChange: func(chunk.Hash) {},
-					StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+					StageSeconds: stages,
 				})
 				evictFromPageCache(b, cacheDirectory)
-				debug.FreeOSMemory()
+				time.Sleep(*pause)
 				initialCosts, startedAt := readCosts(b, registry), time.Now()
 				s, err := versions.Restore(b.Context(), version)
 				require.NoError(b, err)
-				openedAt := time.Now()
 				result, err := s.Invoke(b.Context(), runtimeapi.Invocation{ID: "id", Event: fmt.Appendf(nil, `{"key": %d, "hold_ms": 0}`, key), Timeout: time.Minute})
 				require.NoError(b, err)
 				require.Empty(b, result.FunctionError, "%s", result.Body)
-				for unit, moment := range map[string]time.Time{"open-ms": openedAt, "entry-ms": result.EnteredAt, "result-ms": time.Now()} {
+				for unit, moment := range map[string]time.Time{"entry-ms": result.EnteredAt, "result-ms": time.Now()} {
 					samples[unit] = append(samples[unit], moment.Sub(startedAt).Seconds()*1e3)
 				}
 				for unit, total := range readCosts(b, registry) {
