@@ -137,7 +137,6 @@ function serve(handler) {
     client.receiveReply();
     startInvocation(client, handler, sendResult);
   };
-  client.send(INVOCATION_NEXT);
   startInvocation(client, handler, sendResult);
 }
 
@@ -157,6 +156,7 @@ function collectGarbage() {
   getHeapCodeStatistics();
 }
 
+/** Runs the hooks around the snapshot point, and asks for the first event. */
 async function waitForRestore() {
   await runHooks(hooks.beforeSnapshotHooks, "Runtime.BeforeSnapshotError");
   await runPendingCallbacks();
@@ -171,13 +171,17 @@ async function waitForRestore() {
   client.send(RESTORE_NEXT);
   client.receiveReply();
   startErrorPath = "/restore/error";
-  reseed();
-  if (hooks.afterRestoreHooks.length > 0) {
-    client.send(formatPost("/restore/hooks", "")); // from here on, a delay is the function's
-    client.receiveReply();
-    await runPendingCallbacks(); // as before a handler
+  if (hooks.afterRestoreHooks.length === 0) {
+    client.send(INVOCATION_NEXT); // the round trip overlaps the reseeding
+    reseed();
+    return;
   }
+  reseed();
+  client.send(formatPost("/restore/hooks", "")); // from here on, a delay is the function's
+  client.receiveReply();
+  await runPendingCallbacks(); // as before a handler
   await runHooks(hooks.afterRestoreHooks, "Runtime.AfterRestoreError");
+  client.send(INVOCATION_NEXT);
 }
 
 async function main() {

@@ -151,7 +151,7 @@ def warm_up() -> None:
 
 
 def wait_for_restore(client: Client) -> None:
-    """Run the hooks around the snapshot point."""
+    """Run the hooks around the snapshot point, and ask for the first event."""
     try:
         for hook, args, kwargs in reversed(snapshot_restore_py.get_before_snapshot()):
             hook(*args, **kwargs)
@@ -169,16 +169,21 @@ def wait_for_restore(client: Client) -> None:
 
     client.send(RESTORE_NEXT)
     client.receive_reply()
+    has_hooks = bool(after_restore)
+    if not has_hooks:
+        client.send(INVOCATION_NEXT)  # the round trip overlaps the reseeding
     try:
         for reseed in reseeders:
             reseed()
-        if after_restore:  # from here on, a delay is the function's
-            client.send(format_post(b"/restore/hooks", b""))
-            client.receive_reply()
+        if not has_hooks:
+            return
+        client.send(format_post(b"/restore/hooks", b""))  # from here on, a delay is the function's
+        client.receive_reply()
         for hook, args, kwargs in after_restore:
             hook(*args, **kwargs)
     except Exception as error:
         exit_with_error(client, b"/restore/error", report_error(error, "Runtime.AfterRestoreError"))
+    client.send(INVOCATION_NEXT)
 
 
 def main() -> NoReturn:
@@ -201,7 +206,6 @@ def main() -> NoReturn:
 
     wait_for_restore(client)
     handler = bootstrap.apply_patches(handler)
-    client.send(INVOCATION_NEXT)
     while True:
         run_invocation(client, handler)
 

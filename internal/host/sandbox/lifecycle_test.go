@@ -186,3 +186,20 @@ for _ in range(500):
 	}
 	require.NoError(t, <-finished)
 }
+
+func TestDelayedRestoreDoesNotCountAgainstTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	image := golang.openImage(t)
+	mounts, err := image.getMounts(t.Context())
+	require.NoError(t, err)
+	s, err := sharedManager.newSandbox(t.Context(), image, image.metadata.MemoryMB, image.allowlist)
+	require.NoError(t, err)
+	defer killAndWait(s)
+	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGSTOP))
+	image.resume(s, mounts)
+	defer time.AfterFunc(timeout+time.Second, func() { _ = syscall.Kill(s.process.PID, syscall.SIGCONT) }).Stop()
+	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(`""`), Timeout: timeout})
+	require.NoError(t, err)
+	require.Empty(t, result.FunctionError)
+}

@@ -23,7 +23,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		alive: factory.NewGauge(prometheus.GaugeOpts{Name: "burst_sandbox_processes", Help: "Sandboxes whose function process is alive."}),
 		restoreSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "burst_sandbox_restore_seconds", Help: "Time from a restore request until the copy's threads resume.",
+			Name: "burst_sandbox_restore_seconds", Help: "Time from a restore request until the copy has its threads.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
 		spareMisses:   newCounter("spare_misses_total", "Starts that waited for a sandbox to be prepared."),

@@ -22,6 +22,9 @@ import (
 // that cannot be snapshotted. It is the user's fault.
 type InitError = runtimeapi.InitError
 
+// maxAttachDelay ends the wait for a copy that has been stopped from outside before its supervisor could see that.
+const maxAttachDelay = time.Minute
+
 var errKilled = errors.New("the host killed it")
 
 // Sandbox is one running function. It is safe for concurrent use.
@@ -37,6 +40,7 @@ type Sandbox struct {
 	isKilled  atomic.Bool
 
 	supervisor  *tracee.Supervisor // runs only for a restored copy
+	attachDelay atomic.Int64       // from createdAt, or 0 until the supervisor has attached
 	freezer     freezer
 	killTargets killTargets
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
@@ -117,7 +121,9 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 		s.session.ReportHooksStarted()
 	}
 	s.process.Resume()
-	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
+	delay := time.Since(s.createdAt)
+	s.attachDelay.Store(int64(delay))
+	s.manager.metrics.restoreSeconds.Observe(delay.Seconds())
 }
 
 // reapProcess must follow the process's exit.
@@ -177,6 +183,9 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.forgetOwnOOMKill()
 	s.Thaw()
 	s.processBacklog(ctx)
+	if s.image != nil && s.attachDelay.Load() == 0 {
+		invocation.StallTime = s.addAttachDelay(invocation.StallTime)
+	}
 	result, err := s.session.Invoke(ctx, invocation)
 	switch {
 	case err != nil:
@@ -189,6 +198,18 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		s.Kill()
 	}
 	return result, err
+}
+
+// addAttachDelay extends stallTime, which may be nil, by the time until the copy has its threads. A copy that was
+// checkpointed in its poll gets its event before that, and on a busy host it waits for a CPU and the mount lock.
+func (s *Sandbox) addAttachDelay(stallTime func() time.Duration) func() time.Duration {
+	return func() time.Duration {
+		total := cmp.Or(time.Duration(s.attachDelay.Load()), min(time.Since(s.createdAt), maxAttachDelay))
+		if stallTime != nil {
+			total += stallTime()
+		}
+		return total
+	}
 }
 
 // HostUserID returns the user that runs the sandbox's processes, and no others.
