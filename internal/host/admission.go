@@ -11,8 +11,6 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func (h *Host) canRestore() bool { return h.hasMemory() && !h.versions.IsCongested() }
-
 // canRun reports whether version is well formed and needs no CPU feature that the host lacks.
 func (h *Host) canRun(version *wire.Version) bool {
 	return len(version.GetManifest()) == chunk.HashSize && h.config.CPUFeatures.Missing(cpufeature.Set(version.RequiredCpuFeatures)) == 0
@@ -25,21 +23,18 @@ func (h *Host) canStart(version *wire.Version) bool {
 // schedulerInterface implements schedulerclient.Host.
 type schedulerInterface struct{ *Host }
 
-func (h schedulerInterface) Reserve(reservationID uint64, version *wire.Version) bool {
-	return h.lease.State().Valid && h.canStart(version) && h.slots.Reserve(reservationID, version)
+func (h schedulerInterface) Reserve(reservation *wire.Reservation) {
+	if h.lease.State().Valid && h.canStart(reservation.Version) {
+		h.memory.AdoptEstimate(reservation.Version, int64(reservation.MemoryBytes))
+		h.slots.Reserve(reservation.Id, reservation.Version, int(reservation.PromisedIdleCount))
+		h.askPeers(reservation.Version, reservation.Peers)
+	}
 }
 
 func (h schedulerInterface) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }
 
-func (h schedulerInterface) Prefetch(ctx context.Context, version *wire.Version) error {
-	if !h.canRun(version) {
-		return fmt.Errorf("this host cannot run version %x", version.GetManifest())
-	}
-	return h.versions.Prefetch(ctx, version)
-}
-
-func (h schedulerInterface) AskPeers(version *wire.Version, addresses []string) {
-	if len(addresses) > 0 && h.canRun(version) {
+func (h *Host) askPeers(version *wire.Version, addresses []string) {
+	if len(addresses) > 0 {
 		h.versions.AskPeers(version, addresses)
 	}
 }
@@ -54,8 +49,15 @@ func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
 	h.versions.UpdatePlan(update.IsReset, entries)
 }
 
-func (h schedulerInterface) Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error) {
-	for _, slot := range h.slots.Prewarm(version, sandboxCount, hold) {
+func (h schedulerInterface) Prefetch(ctx context.Context, prefetch *wire.Prefetch) (readyCount int, err error) {
+	if !h.canRun(prefetch.Version) {
+		return 0, fmt.Errorf("this host cannot run version %x", prefetch.Version.GetManifest())
+	}
+	h.askPeers(prefetch.Version, prefetch.Peers)
+	if err := h.versions.Prefetch(ctx, prefetch.Version); err != nil || prefetch.SandboxCount == 0 || h.getFreeMemory() == 0 {
+		return 0, err
+	}
+	for _, slot := range h.slots.Prewarm(prefetch.Version, int(prefetch.SandboxCount), time.Duration(prefetch.HoldMs)*time.Millisecond) {
 		restored, restoreErr := slot.WaitRestored(ctx)
 		if restoreErr == nil {
 			restoreErr = restored.WaitReady(ctx)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cpuload"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/logexport"
+	"github.com/burst-runtime/burst/internal/host/memory"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
@@ -94,8 +96,8 @@ type Host struct {
 	sandboxes  *sandbox.Manager
 	builder    *builder.Builder
 	versions   *versions.Cache
-	slots      *slots.Pool[*versions.Sandbox]
-	runs       *runs.Table[*versions.Sandbox]
+	slots      *slots.Pool[*meteredSandbox]
+	runs       *runs.Table[*meteredSandbox]
 	calls      *calls.Server
 	selfTest   *selftest.Tester
 	logs       *logexport.Exporter
@@ -103,8 +105,12 @@ type Host struct {
 	sessions   *schedulerclient.Client
 	// processors is nil unless the host owns the process.
 	processors *parallelism.Controller
-	memory     memoryMonitor
-	cpu        cpuload.Monitor
+	memory     *memory.Budget
+	headroom   cgroup.Headroom
+	// residencyBytes is the memory for the pages of resident versions.
+	residencyBytes atomic.Int64
+	throughput     throughputMeter
+	cpu            cpuload.Monitor
 }
 
 // New mounts the image file system and registers the Host service. The caller must call Run, which
@@ -134,21 +140,24 @@ func New(config Config) (*Host, error) {
 	h.versions = versions.New(versions.Config{
 		FileSystem: h.fileSystem, Sandboxes: h.sandboxes, Delivery: h.swarm, FetchSample: h.fetchSample,
 		Disk: h.swarm.Cache(), DisableFill: config.DisableFill,
-		Processors: h.processors, OnChange: h.sessions.MarkChanged, OnCongestionChange: h.sessions.MarkLoadChanged,
+		Processors: h.processors, OnChange: h.sessions.MarkChanged,
 		StageSeconds: stageSeconds, Logger: config.Logger,
 	})
-	h.memory.headroom = cgroup.FindHeadroom()
-	h.updateMemoryBudget()
+	h.headroom = cgroup.FindHeadroom()
+	h.memory = memory.New(memory.Config{
+		GetCapacity: h.measureMemoryCapacity, EvictIdle: func(count int) { h.slots.EvictIdle(count) }, OnCapacityChange: h.sessions.MarkLoadChanged,
+		OnEstimate: h.sessions.ReportMemoryEstimate,
+	})
 	h.selfTest = selftest.New(selftest.Config{
 		Restore: h.restoreAndKill, DrawVersion: h.drawCurrentVersion, CheckStores: h.checkStores,
-		OnChange: h.sessions.MarkLoadChanged, Logger: config.Logger, Metrics: config.Metrics,
+		OnChange: h.sessions.ReportLoadNow, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	h.slots = slots.New(slots.Config[*versions.Sandbox]{
-		Capacity: config.Slots, Restore: h.versions.Restore, OnChange: h.sessions.MarkChanged,
-		CanRestore: h.hasMemory, IsCongested: h.versions.IsCongested,
+	h.slots = slots.New(slots.Config[*meteredSandbox]{
+		Capacity: config.Slots, Restore: h.restoreSandbox, OnChange: h.sessions.MarkChanged,
+		OnSettle: h.sessions.SettleCredit, OnScarceSlotFreed: h.sessions.Flush,
 	})
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
-	h.runs = runs.New(runs.Config[*versions.Sandbox]{
+	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
 		SelfTest: h.selfTest, NewCallHandler: h.calls.NewHandler,
 		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
@@ -214,6 +223,7 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { return h.sessions.Run(ctx) })
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
+	group.Go(func() error { h.memory.Run(ctx); return nil })
 	group.Go(func() error { h.selfTest.Run(ctx); return nil })
 	group.Go(func() error { h.runs.Run(ctx); return nil })
 	group.Go(func() error { h.calls.Run(ctx); return nil })
@@ -266,7 +276,7 @@ func (h *Host) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	var reportedLoad float64
-	wasExhausted, reportedEvictedBytes := false, uint64(0)
+	var reportedEvictedBytes uint64
 	for {
 		select {
 		case <-ctx.Done():
@@ -277,13 +287,9 @@ func (h *Host) runMaintenance(ctx context.Context) {
 		h.processors.Adjust()
 		h.slots.Expire(now)
 		h.versions.EvictUnused(now)
-		h.versions.SampleCPU(now)
 		reportedLoad = h.reportCPULoadChange(reportedLoad)
-		h.updateMemoryBudget()
-		h.relieveMemoryPressure()
-		isExhausted, evictedBytes := !h.canRestore(), h.swarm.Cache().GetEvictedOwnedBytes()
-		if isExhausted != wasExhausted || evictedBytes != reportedEvictedBytes {
-			wasExhausted, reportedEvictedBytes = isExhausted, evictedBytes
+		if evictedBytes := h.swarm.Cache().GetEvictedOwnedBytes(); evictedBytes != reportedEvictedBytes {
+			reportedEvictedBytes = evictedBytes
 			h.sessions.MarkLoadChanged()
 		}
 	}

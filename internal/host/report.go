@@ -34,14 +34,14 @@ func (h *Host) reportCPULoadChange(reportedLoad float64) (newReportedLoad float6
 
 func (h schedulerInterface) GetLoad() *wire.HostLoad {
 	counts, cache := h.slots.GetCounts(), h.swarm.Cache()
-	startCapacity, isLimited := h.versions.GetStartCapacity()
+	cpuLoad := h.cpu.GetLoad(0)
 	load := &wire.HostLoad{
-		BusyCount: uint32(counts.Busy()), RestoringCount: uint32(counts.Restoring),
-		StartCapacity: uint32(startCapacity), Exhausted: !h.hasMemory() || isLimited && startCapacity == 0,
-		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(h.cpu.GetLoad(0)), ResidencyBytes: uint64(h.memory.budgetBytes.Load()),
+		BusyCount: uint32(counts.Running), RestoringCount: uint32(counts.Restoring), FreeMemoryBytes: uint64(h.getFreeMemory()),
+		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(cpuLoad), ResidencyBytes: uint64(h.residencyBytes.Load()),
 		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(),
 	}
+	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
 	if err := h.selfTest.GetFault(); err != nil {
 		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	}
@@ -51,7 +51,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionReport {
 	counts, residency := h.slots.GetVersionCounts(manifest), h.versions.GetResidency(manifest)
 	return &wire.VersionReport{
-		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Busy()), IdleCount: uint32(counts.Idle),
+		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle),
 		State: wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
 		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille),
 	}

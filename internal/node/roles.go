@@ -48,14 +48,14 @@ func (n *node) addStore() error {
 		return err
 	}
 	slotPlacer, err := placer.New(placer.Config{
-		Endpoint: n.endpoint, Members: n.members, Policy: n.getPlacementOptions(), Logger: n.logger, Metrics: n.metrics,
+		Endpoint: n.endpoint, Members: n.members, Policy: n.getPlacementOptions(), Metrics: n.metrics,
 	})
 	if err != nil {
 		return err
 	}
 	var replicationNode *replication.Node
 	dispatchService, err := dispatch.New(dispatch.Config{
-		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: placer.Async{Placer: slotPlacer}, Clock: n.clock,
+		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
 		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
 		DataDirectory: n.config.DataDirectory, ResultQuotaBytes: n.config.ResultQuotaBytes, FunctionMetrics: n.functionMetrics,
 		CountTableBytes: func() int64 { return replicationNode.CountTableBytes() },

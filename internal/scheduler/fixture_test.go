@@ -3,9 +3,8 @@ package scheduler_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/schedulerclient"
+	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
@@ -40,94 +40,56 @@ type node struct {
 	stop     func()
 }
 
-// fakeHost implements schedulerclient.Host for testVersion, with slots but no sandboxes.
+// fakeHost implements schedulerclient.Host for testVersion, with real slots and fake sandboxes.
 type fakeHost struct {
 	*node
-	client *schedulerclient.Client
-
-	mu           sync.Mutex
-	reservations map[uint64]bool // true once released
-	settled      map[uint64]bool // released or cancelled
-	state        versionState
+	client   *schedulerclient.Client
+	slots    *slots.Pool[fakeSandbox]
+	isCached atomic.Bool
 }
 
-func (h *fakeHost) Reserve(reservationID uint64, _ *wire.Version) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.settled[reservationID] || h.reserveLocked(reservationID)
+type fakeSandbox struct {
+	exited context.Context
+	exit   context.CancelFunc
 }
 
-// release starts a run that never ends, in the reserved slot or a free one.
-func (h *fakeHost) release(reservationID uint64) (started bool) {
-	h.update(func() {
-		h.settled[reservationID] = true
-		if started = h.reserveLocked(reservationID); started {
-			h.reservations[reservationID] = true
-		}
-	})
-	return started
+func (s fakeSandbox) Kill()     { s.exit() }
+func (fakeSandbox) Freeze()     {}
+func (s fakeSandbox) WaitExit() { <-s.exited.Done() }
+
+func (h *fakeHost) restoreSandbox(context.Context, *wire.Version) (s fakeSandbox, _ error) {
+	h.isCached.Store(true)
+	s.exited, s.exit = context.WithCancel(context.Background())
+	return s, nil
 }
 
-func (h *fakeHost) reserveLocked(reservationID uint64) bool {
-	if _, found := h.reservations[reservationID]; found || len(h.reservations) == int(h.member.Slots) {
-		return found
-	}
-	h.reservations[reservationID] = false
-	h.state = versionState{BusyCount: len(h.reservations), IdleCount: max(0, h.state.IdleCount-1), Cached: true}
-	return true
+func (h *fakeHost) Reserve(reservation *wire.Reservation) {
+	h.slots.Reserve(reservation.Id, reservation.Version, int(reservation.PromisedIdleCount))
 }
 
-func (h *fakeHost) CancelReservation(reservationID uint64) {
-	h.update(func() {
-		h.settled[reservationID] = true
-		if !h.reservations[reservationID] {
-			delete(h.reservations, reservationID)
-		}
-		h.state.BusyCount = len(h.reservations)
-	})
+func (h *fakeHost) CancelReservation(reservationID uint64) { h.slots.Cancel(reservationID) }
+
+func (h *fakeHost) Prefetch(_ context.Context, prefetch *wire.Prefetch) (int, error) {
+	h.isCached.Store(true)
+	return len(h.slots.Prewarm(prefetch.Version, int(prefetch.SandboxCount), time.Hour)), nil
 }
 
-func (h *fakeHost) Prefetch(context.Context, *wire.Version) error {
-	h.update(func() { h.state.Cached = true })
-	return nil
-}
-
-func (*fakeHost) AskPeers(*wire.Version, []string) {}
-
-func (*fakeHost) UpdatePlan(*wire.PlanUpdate) {}
-
-func (h *fakeHost) Prewarm(_ context.Context, _ *wire.Version, sandboxCount int, _ time.Duration) (int, error) {
-	h.update(func() { h.state.IdleCount = sandboxCount })
-	return sandboxCount, nil
-}
-
-func (h *fakeHost) update(change func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	change()
-	h.client.MarkChanged(testManifest)
-}
-
-type versionState struct {
-	BusyCount, IdleCount int
-	Cached               bool
-}
+func (*fakeHost) UpdatePlan(*wire.PlanUpdate)                 {}
+func (*fakeHost) ListMemoryEstimates() []*wire.MemoryEstimate { return nil }
+func (*fakeHost) ListVersions() []chunk.Hash                  { return []chunk.Hash{testManifest} }
 
 func (h *fakeHost) GetLoad() *wire.HostLoad {
-	return &wire.HostLoad{BusyCount: h.GetVersionReport(testManifest).BusyCount, CoreCount: 2}
+	return &wire.HostLoad{BusyCount: uint32(h.slots.GetCounts().Running), CoreCount: 2, FreeMemoryBytes: 1 << 50}
 }
 
 func (h *fakeHost) GetVersionReport(chunk.Hash) *wire.VersionReport {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	report := &wire.VersionReport{Key: placement.KeyOf(testManifest[:]), BusyCount: uint32(h.state.BusyCount), IdleCount: uint32(h.state.IdleCount)}
-	if h.state.Cached {
+	counts := h.slots.GetCounts()
+	report := &wire.VersionReport{Key: placement.KeyOf(testManifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle)}
+	if h.isCached.Load() {
 		report.State = wire.VersionState_VERSION_STATE_OPEN
 	}
 	return report
 }
-
-func (h *fakeHost) ListVersions() []chunk.Hash { return []chunk.Hash{testManifest} }
 
 // cluster is real schedulers, placers and sessions on loopback, with a member view that tests set.
 type cluster struct {
@@ -168,13 +130,18 @@ func startCluster(t *testing.T, size clusterSize) *cluster {
 		c.schedulers[n.member.Name] = n
 	}
 	for index := range size.cellCount * size.hostsPerCell {
-		h := &fakeHost{reservations: make(map[uint64]bool), settled: make(map[uint64]bool), node: addNode(&wire.Member{
+		h := &fakeHost{node: addNode(&wire.Member{
 			Name:  fmt.Sprintf("host-%d", index),
 			Role:  wire.Role_ROLE_HOST,
 			Cell:  fmt.Sprintf("cell-%d", index/size.hostsPerCell),
 			Slots: uint32(size.slotsPerHost),
 		})}
 		h.client = schedulerclient.New(schedulerclient.Config{Endpoint: h.endpoint, Members: c.members, Host: h})
+		h.slots = slots.New(slots.Config[fakeSandbox]{
+			Capacity: size.slotsPerHost, Restore: h.restoreSandbox,
+			OnChange: h.client.MarkChanged, OnSettle: h.client.SettleCredit, OnScarceSlotFreed: h.client.Flush,
+		})
+		t.Cleanup(h.slots.Close)
 		h.client.SetLease(membership.State{Epoch: h.member.Epoch, Cell: h.member.Cell, Valid: true})
 		h.stop = transporttest.Start(t, h.endpoint.Serve, h.client.Run)
 		c.hosts[h.member.Name] = h
@@ -219,13 +186,28 @@ func (c *cluster) startPlacer(members *membership.Watcher) *placer.Placer {
 	return p
 }
 
-func (c *cluster) waitForPlacement(p *placer.Placer) (placement *wire.Placement, reservationID uint64) {
+func requestCredit(p *placer.Placer) *wire.PlaceResponse {
+	responses := make(chan *wire.PlaceResponse, 1)
+	p.Place(&wire.PlaceRequest{Version: testVersion}, func(response *wire.PlaceResponse) { responses <- response })
+	return <-responses
+}
+
+func (c *cluster) waitForPlacement(p *placer.Placer) (credit *wire.Placement) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		placement, _ = p.Place(c.t.Context(), &wire.PlaceRequest{Version: testVersion, ReservationId: rand.Uint64()})
-		return placement != nil
+		credit = requestCredit(p).GetPlacement()
+		return credit != nil
 	}, waitTimeout, pollInterval)
-	return placement, placement.ReservationId
+	return credit
+}
+
+func (c *cluster) getHost(credit *wire.Placement) *fakeHost {
+	return c.hosts[c.members.View().MemberByEpoch(credit.HostEpoch).GetName()]
+}
+
+// release starts a run that never ends, and reports whether the host had a slot.
+func (c *cluster) release(credit *wire.Placement) bool {
+	return c.getHost(credit).slots.Claim(credit.ReservationId, testVersion) != nil
 }
 
 // waitForBusyCount waits until the hosts, and then their schedulers, count expected busy slots.
@@ -234,7 +216,7 @@ func (c *cluster) waitForBusyCount(expected int) {
 	c.waitForFleet(func(hosts []*wire.HostStatus) bool {
 		actual := 0
 		for _, host := range hosts {
-			if host.BusyCount != c.hosts[host.Name].GetLoad().BusyCount {
+			if int(host.BusyCount) != c.hosts[host.Name].slots.GetCounts().Busy() {
 				return false
 			}
 			actual += int(host.BusyCount)

@@ -4,7 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 var (
 	eventsDescription = prometheus.NewDesc("burst_scheduler_events_total",
-		"Placement events: placed, refused, hedged, unacknowledged, rejected (by the host) and delivered_ahead.",
+		"Credits that were placed, refused, returned or expired, and hosts that joined a replica set (delivered_ahead).",
 		[]string{"event"}, nil)
 	hostSessionsDescription = prometheus.NewDesc("burst_scheduler_host_sessions",
 		"Hosts that have a session with this scheduler.", nil, nil)
@@ -25,11 +25,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	c.scheduler.mu.Lock()
 	hostCount := len(c.scheduler.hosts)
 	for name, cell := range c.scheduler.cells {
-		totals["placed"] += cell.Counters.Placed
+		totals["placed"] += cell.Counters.Granted
 		totals["refused"] += cell.Counters.Refused
-		totals["hedged"] += cell.Counters.Hedged
-		totals["unacknowledged"] += cell.Counters.Unacknowledged
-		totals["rejected"] += cell.Counters.Rejected
+		totals["returned"] += cell.Counters.Returned
+		totals["expired"] += cell.Counters.Expired
 		totals["delivered_ahead"] += c.scheduler.planner.GetCell(name).FillCount
 	}
 	c.scheduler.mu.Unlock()

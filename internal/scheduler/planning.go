@@ -116,7 +116,10 @@ func (p *planning) watchFunctions(ctx context.Context, conn grpc.ClientConnInter
 	for err == nil {
 		var update *wire.FunctionUpdate
 		if update, err = stream.Recv(); err == nil {
-			p.scheduler.update(func(time.Time) { p.scheduler.planner.UpdateFunctions(update) })
+			p.scheduler.update(func(time.Time) {
+				p.scheduler.planner.UpdateFunctions(update)
+				p.scheduler.updateReservationsLocked(update)
+			})
 		}
 	}
 	return err
@@ -138,12 +141,4 @@ func (p *planning) applyView(view *membership.View) {
 	defer s.mu.Unlock()
 	s.planner.SetFleet(fleet)
 	s.planner.RetainPeers(peers)
-}
-
-// addPlanEntry adds a call of placement.Commander.UpdatePlan to an unsent update, which may be nil.
-func addPlanEntry(update *wire.PlanUpdate, entry *wire.PlanEntry) *wire.PlanUpdate {
-	if entry == nil {
-		return &wire.PlanUpdate{IsReset: true}
-	}
-	return &wire.PlanUpdate{IsReset: update.GetIsReset(), Entries: append(update.GetEntries(), entry)}
 }

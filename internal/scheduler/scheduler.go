@@ -1,8 +1,8 @@
-// Package scheduler is the scheduler role: it connects package policy to hosts and placers.
+// Package scheduler is the scheduler role: it connects packages policy and placement to hosts and stores.
 //
-// A scheduler keeps only soft state, for every cell whose hosts open a session to it, and places for
-// any of them on request. Being active or the standby is the placers' convention, not a lock: hosts
-// reject reservations that do not fit, so two schedulers that both act cost a round trip at worst.
+// A scheduler keeps only soft state, for every cell whose hosts open a stream to it, and grants credits for
+// any of them on request. Being active or the standby is the stores' convention, not a lock: hosts reject
+// releases that do not fit, so two schedulers that both act cost a move at worst.
 package scheduler
 
 import (
@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	// tickInterval is the resolution of hedges and summaries. An idle scheduler does not tick.
+	// tickInterval is the resolution of timeouts and summaries. An idle scheduler does not tick.
 	tickInterval    = 2 * time.Millisecond
 	cleanupInterval = 2 * time.Second
 )
@@ -47,12 +48,14 @@ type Scheduler struct {
 	tickNeeded chan struct{}
 	planning   *planning
 
-	// mu guards the fields below and every Cell. It is taken before an outbox's lock.
+	// mu guards the fields below and every Cell. It is taken before a stream's lock.
 	mu      sync.Mutex
 	planner *placement.Planner
 	cells   map[string]*policy.Cell
-	hosts   map[uint64]*hostSession // by epoch
-	placers map[*placerSession]struct{}
+	hosts   map[uint64]*hostStream // by epoch
+	placers map[placerStream]struct{}
+	// reservedCounts holds the reserved concurrency of each function that has any.
+	reservedCounts map[string]uint32
 }
 
 // New registers the scheduler's services. The caller keeps the role's membership.Lease.
@@ -66,8 +69,10 @@ func New(config Config) (*Scheduler, error) {
 		tickNeeded: make(chan struct{}, 1),
 		planner:    placement.NewPlanner(config.Policy.Options),
 		cells:      make(map[string]*policy.Cell),
-		hosts:      make(map[uint64]*hostSession),
-		placers:    make(map[*placerSession]struct{}),
+		hosts:      make(map[uint64]*hostStream),
+		placers:    make(map[placerStream]struct{}),
+
+		reservedCounts: make(map[string]uint32),
 	}
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{s}); err != nil {
@@ -76,6 +81,8 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.planning = newPlanning(s)
 	wire.RegisterSchedulerServer(config.Endpoint, s)
+	config.Endpoint.RegisterStream(wire.CreditsService, transport.StreamOptions{}, s.servePlacer)
+	config.Endpoint.RegisterStream(wire.HostReportsService, transport.StreamOptions{FlushInterval: policy.FlushInterval}, s.serveHost)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
 	relay.Register(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	return s, nil
@@ -97,8 +104,11 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		case <-viewChanged:
 			viewChanged = s.config.Members.Changed()
 			s.update(func(time.Time) {
-				for _, session := range s.hosts {
-					s.applyViewLocked(session)
+				for _, h := range s.hosts {
+					s.applyViewLocked(h)
+				}
+				if len(s.reservedCounts) > 0 {
+					s.divideReservationsLocked()
 				}
 			})
 		case <-cleanup.C:
@@ -146,13 +156,14 @@ func (s *Scheduler) tick() {
 		return
 	}
 	for placer := range s.placers {
-		placer.sendSummaries(summaries...)
+		placer.send(&wire.PlacerUpdate{Summaries: summaries})
 	}
 }
 
 func (s *Scheduler) getCellLocked(name string) *policy.Cell {
 	if s.cells[name] == nil {
-		s.cells[name] = policy.NewCell(name, s.planner)
+		s.cells[name] = policy.NewCell(name, s.planner.GetCell(name), 1+rand.Uint64()/2)
+		s.cells[name].SetReservations(s.reservedCounts, s.config.Members.View().Cells())
 	}
 	return s.cells[name]
 }

@@ -1,7 +1,6 @@
 package scheduler_test
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,29 +15,20 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-func newRequest() *wire.PlaceRequest {
-	return &wire.PlaceRequest{Version: testVersion, ReservationId: rand.Uint64()}
-}
-
 func TestFullClusterRefusesWithRetryAfterAndRecovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterSize{schedulerCount: 1, cellCount: 2, hostsPerCell: 1, slotsPerHost: 4})
 	p := c.startPlacer(nil)
 	for range 7 {
-		c.waitForPlacement(p)
+		require.True(t, c.release(c.waitForPlacement(p)))
 	}
-	last, lastID := c.waitForPlacement(p)
-	c.waitForBusyCount(8)
+	last := c.waitForPlacement(p)
+	refusal := requestCredit(p)
+	require.Equal(t, policy.ReasonNoSlot, refusal.RefusalReason)
+	require.Positive(t, refusal.RetryAfterMs)
 
-	_, err := p.Place(t.Context(), newRequest())
-	var refusal *placer.RefusedError
-	require.ErrorAs(t, err, &refusal)
-	require.Equal(t, policy.ReasonNoSlot, refusal.Reason)
-	require.Positive(t, refusal.RetryAfter)
-
-	p.Cancel(last, lastID)
-	next, _ := c.waitForPlacement(p)
-	require.Equal(t, last.Host, next.Host)
+	p.Cancel(last)
+	require.Equal(t, last.HostEpoch, c.waitForPlacement(p).HostEpoch)
 }
 
 func TestStandbyTakesOverBeforeTheViewChanges(t *testing.T) {
@@ -54,12 +44,13 @@ func TestStandbyTakesOverBeforeTheViewChanges(t *testing.T) {
 			active := c.getActiveScheduler()
 			fail(active)
 
-			// The first placement may have to wait for the standby's sessions, which the fixture does not.
-			c.waitForPlacement(p)
+			// The first credits may be pooled, or have to wait for the standby's streams, which the fixture does not.
+			for c.waitForPlacement(p).Scheduler == active.member.Address {
+			}
 			for range 100 {
-				placement, err := p.Place(t.Context(), newRequest())
-				require.NoError(t, err)
-				require.NotEqual(t, active.member.Address, placement.Scheduler)
+				credit := requestCredit(p).GetPlacement()
+				require.NotNil(t, credit)
+				require.NotEqual(t, active.member.Address, credit.Scheduler)
 			}
 		})
 	}
@@ -73,8 +64,7 @@ func TestEndedEpochLosesItsSession(t *testing.T) {
 	c.members.SetView(c.copyViewWithout(func(member *wire.Member) bool { return member.Name == "host-0" }))
 	c.waitForFleet(func(hosts []*wire.HostStatus) bool { return len(hosts) == 1 })
 	for range 20 {
-		placement, _ := c.waitForPlacement(p)
-		require.Equal(t, "host-1", placement.Host)
+		require.Same(t, c.hosts["host-1"], c.getHost(c.waitForPlacement(p)))
 	}
 }
 
@@ -91,9 +81,12 @@ func TestPreseedAndPrewarmReachHosts(t *testing.T) {
 			seededCounts[h.member.Cell]++
 		}
 	}
-	home, _ := c.waitForPlacement(c.startPlacer(nil))
+	p := c.startPlacer(nil)
+	home := c.waitForPlacement(p)
 	require.Equal(t, map[string]int{home.Cell: 1}, seededCounts, "the cell that retains the version takes its traffic")
-	c.hosts[home.Host].CancelReservation(home.ReservationId)
+	require.True(t, c.release(home))
+	c.waitForBusyCount(1)
+	c.getHost(home).slots.Reset()
 	c.waitForBusyCount(0)
 
 	request := &wire.PrewarmCellRequest{Cell: "cell-0", Version: testVersion, SandboxCount: 100}
@@ -120,23 +113,16 @@ func TestStaleViews(t *testing.T) {
 		placers = append(placers, c.startPlacer(members))
 	}
 	for _, name := range []string{"host-0", "host-5"} {
-		_, err := c.hosts[name].Prewarm(t.Context(), testVersion, 3, time.Hour)
-		require.NoError(t, err)
+		c.hosts[name].slots.Prewarm(testVersion, 3, time.Hour)
 	}
 
-	var mu sync.Mutex
-	running := make(map[string][]uint64)
 	var runningCount atomic.Int64
 	var clients sync.WaitGroup
 	deadline := time.Now().Add(waitTimeout)
 	for index := range 64 {
 		clients.Go(func() {
 			for runningCount.Load() < slotCount && assert.True(t, time.Now().Before(deadline), "the hosts did not fill up") {
-				placement, err := placers[index%len(placers)].Place(t.Context(), newRequest())
-				if err == nil && c.hosts[placement.Host].release(placement.ReservationId) {
-					mu.Lock()
-					running[placement.Host] = append(running[placement.Host], placement.ReservationId)
-					mu.Unlock()
+				if credit := requestCredit(placers[index%len(placers)]).GetPlacement(); credit != nil && c.release(credit) {
 					runningCount.Add(1)
 				}
 			}
@@ -144,24 +130,21 @@ func TestStaleViews(t *testing.T) {
 	}
 	clients.Wait()
 	for name, h := range c.hosts {
-		require.Len(t, running[name], int(h.member.Slots), name)
+		require.EqualValues(t, h.member.Slots, h.slots.GetCounts().Running, name)
 	}
 }
 
-func TestBurstTakesReservationsMadeAheadAndReturnsTheRest(t *testing.T) {
+func TestBurstTakesPooledCreditsAndReturnsTheRest(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterSize{schedulerCount: 1, cellCount: 1, hostsPerCell: 2, slotsPerHost: 100_000})
 	p := c.startPlacer(nil)
 	runningCount := 0
-	for aheadCount, deadline := 0, time.Now().Add(waitTimeout); aheadCount < 10; runningCount++ {
-		require.True(t, time.Now().Before(deadline), "no request took a reservation that was made ahead")
-		request := newRequest()
-		placement, err := p.Place(t.Context(), request)
-		require.NoError(t, err)
-		require.True(t, c.hosts[placement.Host].release(placement.ReservationId))
-		if placement.ReservationId != request.ReservationId {
-			aheadCount++
-		}
+	for pooledCount, deadline := 0, time.Now().Add(waitTimeout); pooledCount < 10; runningCount++ {
+		require.True(t, time.Now().Before(deadline), "no request took a pooled credit")
+		responses := make(chan *wire.PlaceResponse, 1)
+		p.Place(&wire.PlaceRequest{Version: testVersion}, func(response *wire.PlaceResponse) { responses <- response })
+		pooledCount += len(responses)
+		require.True(t, c.release((<-responses).Placement))
 	}
 	c.waitForBusyCount(runningCount)
 }

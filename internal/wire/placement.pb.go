@@ -405,15 +405,13 @@ func (x *DemandReport) GetDemands() map[string]float32 {
 
 type HostLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Slots that are reserved or running. Idle sandboxes do not count.
+	// Running slots. Reserved ones count at their scheduler, as credits.
 	BusyCount      uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
 	RestoringCount uint32 `protobuf:"varint,2,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
-	// The host takes no reservation, whatever its free slots.
-	Exhausted bool `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// The host has no valid lease.
+	IsSuspended bool `protobuf:"varint,3,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// Chunk bytes that the process has received from other hosts.
 	PeerBytes uint64 `protobuf:"varint,4,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
-	// Further reservations that the host has the CPU for. Zero means no such limit.
-	StartCapacity uint32 `protobuf:"varint,5,opt,name=start_capacity,json=startCapacity,proto3" json:"start_capacity,omitempty"`
 	// Processors that sandboxes may use.
 	CoreCount uint32 `protobuf:"varint,6,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	// Memory that the host offers for the pages of resident versions.
@@ -427,9 +425,14 @@ type HostLoad struct {
 	// The threads of any process that run on those processors or wait for one. It exceeds core_count under overload.
 	CpuLoad float32 `protobuf:"fixed32,11,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
 	// The part of cache_bytes that the plan may take.
-	PlanBytes     uint64 `protobuf:"varint,12,opt,name=plan_bytes,json=planBytes,proto3" json:"plan_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PlanBytes uint64 `protobuf:"varint,12,opt,name=plan_bytes,json=planBytes,proto3" json:"plan_bytes,omitempty"`
+	// Memory for further runs, including that of idle sandboxes.
+	FreeMemoryBytes uint64 `protobuf:"varint,30,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
+	// The runs that compete for a CPU, and the number at which the host should get no more.
+	CpuQueueLength uint32 `protobuf:"varint,31,opt,name=cpu_queue_length,json=cpuQueueLength,proto3" json:"cpu_queue_length,omitempty"`
+	CpuQueueLimit  uint32 `protobuf:"varint,32,opt,name=cpu_queue_limit,json=cpuQueueLimit,proto3" json:"cpu_queue_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -476,9 +479,9 @@ func (x *HostLoad) GetRestoringCount() uint32 {
 	return 0
 }
 
-func (x *HostLoad) GetExhausted() bool {
+func (x *HostLoad) GetIsSuspended() bool {
 	if x != nil {
-		return x.Exhausted
+		return x.IsSuspended
 	}
 	return false
 }
@@ -486,13 +489,6 @@ func (x *HostLoad) GetExhausted() bool {
 func (x *HostLoad) GetPeerBytes() uint64 {
 	if x != nil {
 		return x.PeerBytes
-	}
-	return 0
-}
-
-func (x *HostLoad) GetStartCapacity() uint32 {
-	if x != nil {
-		return x.StartCapacity
 	}
 	return 0
 }
@@ -542,6 +538,27 @@ func (x *HostLoad) GetCpuLoad() float32 {
 func (x *HostLoad) GetPlanBytes() uint64 {
 	if x != nil {
 		return x.PlanBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetFreeMemoryBytes() uint64 {
+	if x != nil {
+		return x.FreeMemoryBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetCpuQueueLength() uint32 {
+	if x != nil {
+		return x.CpuQueueLength
+	}
+	return 0
+}
+
+func (x *HostLoad) GetCpuQueueLimit() uint32 {
+	if x != nil {
+		return x.CpuQueueLimit
 	}
 	return 0
 }
@@ -647,7 +664,8 @@ func (x *VersionUsage) GetCpuUs() uint64 {
 type VersionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First eight bytes of the manifest hash.
-	Key       uint64        `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Key uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Reserved slots are neither.
 	BusyCount uint32        `protobuf:"varint,2,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
 	IdleCount uint32        `protobuf:"varint,3,opt,name=idle_count,json=idleCount,proto3" json:"idle_count,omitempty"`
 	State     VersionState  `protobuf:"varint,4,opt,name=state,proto3,enum=burst.v1.VersionState" json:"state,omitempty"`
@@ -1022,15 +1040,14 @@ const file_placement_proto_rawDesc = "" +
 	"\ademands\x18\x03 \x03(\v2#.burst.v1.DemandReport.DemandsEntryR\ademands\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\x9f\x03\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xfb\x03\n" +
 	"\bHostLoad\x12\x1d\n" +
 	"\n" +
 	"busy_count\x18\x01 \x01(\rR\tbusyCount\x12'\n" +
-	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12\x1c\n" +
-	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x1d\n" +
+	"\x0frestoring_count\x18\x02 \x01(\rR\x0erestoringCount\x12!\n" +
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspended\x12\x1d\n" +
 	"\n" +
-	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\x12%\n" +
-	"\x0estart_capacity\x18\x05 \x01(\rR\rstartCapacity\x12\x1d\n" +
+	"peer_bytes\x18\x04 \x01(\x04R\tpeerBytes\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x06 \x01(\rR\tcoreCount\x12'\n" +
 	"\x0fresidency_bytes\x18\a \x01(\x04R\x0eresidencyBytes\x12.\n" +
@@ -1041,7 +1058,10 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\tR\x05fault\x12\x19\n" +
 	"\bcpu_load\x18\v \x01(\x02R\acpuLoad\x12\x1d\n" +
 	"\n" +
-	"plan_bytes\x18\f \x01(\x04R\tplanBytes\"\xdf\x01\n" +
+	"plan_bytes\x18\f \x01(\x04R\tplanBytes\x12*\n" +
+	"\x11free_memory_bytes\x18\x1e \x01(\x04R\x0ffreeMemoryBytes\x12(\n" +
+	"\x10cpu_queue_length\x18\x1f \x01(\rR\x0ecpuQueueLength\x12&\n" +
+	"\x0fcpu_queue_limit\x18  \x01(\rR\rcpuQueueLimit\"\xdf\x01\n" +
 	"\fVersionUsage\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\x04R\frestoreCount\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Priority int32
+
+const (
+	Priority_PRIORITY_ARRIVAL Priority = 0
+	// May take the slots that fair sharing keeps free, and ignores CPU limits.
+	Priority_PRIORITY_NESTED Priority = 1
+	// The same, and waits at the scheduler for the next free slot.
+	Priority_PRIORITY_ACCEPTED Priority = 2
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_ARRIVAL",
+		1: "PRIORITY_NESTED",
+		2: "PRIORITY_ACCEPTED",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_ARRIVAL":  0,
+		"PRIORITY_NESTED":   1,
+		"PRIORITY_ACCEPTED": 2,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_scheduler_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_scheduler_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{0}
+}
+
 // Warmth tells how fast a cell can start a version. A higher value is faster.
 type Warmth int32
 
@@ -61,11 +112,11 @@ func (x Warmth) String() string {
 }
 
 func (Warmth) Descriptor() protoreflect.EnumDescriptor {
-	return file_scheduler_proto_enumTypes[0].Descriptor()
+	return file_scheduler_proto_enumTypes[1].Descriptor()
 }
 
 func (Warmth) Type() protoreflect.EnumType {
-	return &file_scheduler_proto_enumTypes[0]
+	return &file_scheduler_proto_enumTypes[1]
 }
 
 func (x Warmth) Number() protoreflect.EnumNumber {
@@ -74,26 +125,23 @@ func (x Warmth) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Warmth.Descriptor instead.
 func (Warmth) EnumDescriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{0}
+	return file_scheduler_proto_rawDescGZIP(), []int{1}
 }
 
+// PlaceRequest asks a store's own pool for one credit.
 type PlaceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Random, chosen by the shard leader, and named again in the release.
-	ReservationId uint64 `protobuf:"fixed64,2,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	// An accepted invocation outranks new arrivals.
 	Accepted bool `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// Epochs of hosts that failed this invocation.
+	// Epochs of hosts that failed this invocation. They get it only if no other host has room.
 	AvoidEpochs []uint64 `protobuf:"varint,4,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
-	// Set by the placer.
-	Cell string `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	// The caller is a running invocation.
-	Nested bool `protobuf:"varint,7,opt,name=nested,proto3" json:"nested,omitempty"`
 	// Hosts that failed this invocation repeatedly. It waits for any other host of the cell, even a full one.
 	ExcludedAddresses []string `protobuf:"bytes,6,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A running handler waits for this invocation.
+	Nested        bool `protobuf:"varint,7,opt,name=nested,proto3" json:"nested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceRequest) Reset() {
@@ -133,13 +181,6 @@ func (x *PlaceRequest) GetVersion() *Version {
 	return nil
 }
 
-func (x *PlaceRequest) GetReservationId() uint64 {
-	if x != nil {
-		return x.ReservationId
-	}
-	return 0
-}
-
 func (x *PlaceRequest) GetAccepted() bool {
 	if x != nil {
 		return x.Accepted
@@ -154,11 +195,11 @@ func (x *PlaceRequest) GetAvoidEpochs() []uint64 {
 	return nil
 }
 
-func (x *PlaceRequest) GetCell() string {
+func (x *PlaceRequest) GetExcludedAddresses() []string {
 	if x != nil {
-		return x.Cell
+		return x.ExcludedAddresses
 	}
-	return ""
+	return nil
 }
 
 func (x *PlaceRequest) GetNested() bool {
@@ -168,307 +209,17 @@ func (x *PlaceRequest) GetNested() bool {
 	return false
 }
 
-func (x *PlaceRequest) GetExcludedAddresses() []string {
-	if x != nil {
-		return x.ExcludedAddresses
-	}
-	return nil
-}
-
-type Cancellation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	ReservationId uint64                 `protobuf:"fixed64,2,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	HostEpoch     uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Cancellation) Reset() {
-	*x = Cancellation{}
-	mi := &file_scheduler_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Cancellation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Cancellation) ProtoMessage() {}
-
-func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
-func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Cancellation) GetCell() string {
-	if x != nil {
-		return x.Cell
-	}
-	return ""
-}
-
-func (x *Cancellation) GetReservationId() uint64 {
-	if x != nil {
-		return x.ReservationId
-	}
-	return 0
-}
-
-func (x *Cancellation) GetHostEpoch() uint64 {
-	if x != nil {
-		return x.HostEpoch
-	}
-	return 0
-}
-
-type PlacerMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*PlaceRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Cancellations []*Cancellation        `protobuf:"bytes,2,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PlacerMessage) Reset() {
-	*x = PlacerMessage{}
-	mi := &file_scheduler_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PlacerMessage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PlacerMessage) ProtoMessage() {}
-
-func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PlacerMessage.ProtoReflect.Descriptor instead.
-func (*PlacerMessage) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *PlacerMessage) GetRequests() []*PlaceRequest {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
-}
-
-func (x *PlacerMessage) GetCancellations() []*Cancellation {
-	if x != nil {
-		return x.Cancellations
-	}
-	return nil
-}
-
-type PlacerUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*PlaceResponse       `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	Summaries     []*CellSummary         `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PlacerUpdate) Reset() {
-	*x = PlacerUpdate{}
-	mi := &file_scheduler_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PlacerUpdate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PlacerUpdate) ProtoMessage() {}
-
-func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PlacerUpdate.ProtoReflect.Descriptor instead.
-func (*PlacerUpdate) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PlacerUpdate) GetResponses() []*PlaceResponse {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
-}
-
-func (x *PlacerUpdate) GetSummaries() []*CellSummary {
-	if x != nil {
-		return x.Summaries
-	}
-	return nil
-}
-
-type CellSummary struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Cell           string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	HostCount      uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	Slots          uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	FreeSlots      uint32                 `protobuf:"varint,4,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
-	RestoringCount uint32                 `protobuf:"varint,5,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
-	RetryAfterMs   uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// Free slots that limited_functions may not take, because those hold their fair share.
-	Headroom         uint32   `protobuf:"varint,7,opt,name=headroom,proto3" json:"headroom,omitempty"`
-	LimitedFunctions []string `protobuf:"bytes,8,rep,name=limited_functions,json=limitedFunctions,proto3" json:"limited_functions,omitempty"`
-	// The distinct CPU feature sets of the hosts.
-	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
-	// Changes since the previous summary of this session, by the first eight bytes of the manifest hash.
-	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CellSummary) Reset() {
-	*x = CellSummary{}
-	mi := &file_scheduler_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CellSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CellSummary) ProtoMessage() {}
-
-func (x *CellSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
-func (*CellSummary) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *CellSummary) GetCell() string {
-	if x != nil {
-		return x.Cell
-	}
-	return ""
-}
-
-func (x *CellSummary) GetHostCount() uint32 {
-	if x != nil {
-		return x.HostCount
-	}
-	return 0
-}
-
-func (x *CellSummary) GetSlots() uint32 {
-	if x != nil {
-		return x.Slots
-	}
-	return 0
-}
-
-func (x *CellSummary) GetFreeSlots() uint32 {
-	if x != nil {
-		return x.FreeSlots
-	}
-	return 0
-}
-
-func (x *CellSummary) GetRestoringCount() uint32 {
-	if x != nil {
-		return x.RestoringCount
-	}
-	return 0
-}
-
-func (x *CellSummary) GetRetryAfterMs() uint32 {
-	if x != nil {
-		return x.RetryAfterMs
-	}
-	return 0
-}
-
-func (x *CellSummary) GetHeadroom() uint32 {
-	if x != nil {
-		return x.Headroom
-	}
-	return 0
-}
-
-func (x *CellSummary) GetLimitedFunctions() []string {
-	if x != nil {
-		return x.LimitedFunctions
-	}
-	return nil
-}
-
-func (x *CellSummary) GetCpuFeatures() []uint64 {
-	if x != nil {
-		return x.CpuFeatures
-	}
-	return nil
-}
-
-func (x *CellSummary) GetWarmth() map[uint64]Warmth {
-	if x != nil {
-		return x.Warmth
-	}
-	return nil
-}
-
+// Placement is a credit: the right to start one invocation on one host.
 type Placement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Host      string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HostEpoch uint64                 `protobuf:"varint,3,opt,name=host_epoch,json=hostEpoch,proto3" json:"host_epoch,omitempty"`
-	Cell      string                 `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Address of the scheduler that made the reservation.
+	// The store sets the cell and the address of the scheduler that granted the credit.
+	Cell      string `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	Scheduler string `protobuf:"bytes,5,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
-	// Differs from the request's when the placer made the reservation ahead of the request.
+	// The credit's ID, which the release names.
 	ReservationId uint64 `protobuf:"fixed64,6,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	// The host had no idle sandbox, as far as the scheduler knew.
+	// The host had no idle sandbox, as far as the scheduler knew, and has been sent a Reservation.
 	Restores      bool `protobuf:"varint,7,opt,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,7 +227,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +239,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,14 +252,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Placement) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
+	return file_scheduler_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Placement) GetAddress() string {
@@ -559,16 +303,13 @@ type PlaceResponse struct {
 	Placement     *Placement `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
 	RetryAfterMs  uint32     `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	RefusalReason string     `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
-	ReservationId uint64     `protobuf:"fixed64,4,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	// The accepted invocation is waiting for a slot. Another response follows.
-	Queued        bool `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceResponse) Reset() {
 	*x = PlaceResponse{}
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +321,7 @@ func (x *PlaceResponse) String() string {
 func (*PlaceResponse) ProtoMessage() {}
 
 func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +334,7 @@ func (x *PlaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceResponse.ProtoReflect.Descriptor instead.
 func (*PlaceResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{6}
+	return file_scheduler_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlaceResponse) GetPlacement() *Placement {
@@ -617,42 +358,321 @@ func (x *PlaceResponse) GetRefusalReason() string {
 	return ""
 }
 
-func (x *PlaceResponse) GetReservationId() uint64 {
+type CreditRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cell     string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Version  *Version               `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Priority Priority               `protobuf:"varint,4,opt,name=priority,proto3,enum=burst.v1.Priority" json:"priority,omitempty"`
+	// Credits for which invocations wait.
+	NeededCount uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
+	// Further credits for the pool, which at a low concurrency need idle sandboxes unless spares_may_restore is set.
+	SpareCount       uint32 `protobuf:"varint,6,opt,name=spare_count,json=spareCount,proto3" json:"spare_count,omitempty"`
+	SparesMayRestore bool   `protobuf:"varint,7,opt,name=spares_may_restore,json=sparesMayRestore,proto3" json:"spares_may_restore,omitempty"`
+	// As in PlaceRequest.
+	AvoidEpochs       []uint64 `protobuf:"varint,8,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
+	ExcludedAddresses []string `protobuf:"bytes,9,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CreditRequest) Reset() {
+	*x = CreditRequest{}
+	mi := &file_scheduler_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditRequest) ProtoMessage() {}
+
+func (x *CreditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[3]
 	if x != nil {
-		return x.ReservationId
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditRequest.ProtoReflect.Descriptor instead.
+func (*CreditRequest) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CreditRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
 
-func (x *PlaceResponse) GetQueued() bool {
+func (x *CreditRequest) GetCell() string {
 	if x != nil {
-		return x.Queued
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CreditRequest) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *CreditRequest) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_ARRIVAL
+}
+
+func (x *CreditRequest) GetNeededCount() uint32 {
+	if x != nil {
+		return x.NeededCount
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetSpareCount() uint32 {
+	if x != nil {
+		return x.SpareCount
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetSparesMayRestore() bool {
+	if x != nil {
+		return x.SparesMayRestore
 	}
 	return false
 }
 
-type ReservationAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReservationId uint64                 `protobuf:"fixed64,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	Granted       bool                   `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
+func (x *CreditRequest) GetAvoidEpochs() []uint64 {
+	if x != nil {
+		return x.AvoidEpochs
+	}
+	return nil
+}
+
+func (x *CreditRequest) GetExcludedAddresses() []string {
+	if x != nil {
+		return x.ExcludedAddresses
+	}
+	return nil
+}
+
+type CreditGrant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Credits   []*Placement           `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
+	// Set if there are fewer than needed_count.
+	RefusalReason string `protobuf:"bytes,3,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
+	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The request waits for a slot. Another grant follows.
+	IsQueued      bool `protobuf:"varint,5,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReservationAck) Reset() {
-	*x = ReservationAck{}
+func (x *CreditGrant) Reset() {
+	*x = CreditGrant{}
+	mi := &file_scheduler_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditGrant) ProtoMessage() {}
+
+func (x *CreditGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditGrant.ProtoReflect.Descriptor instead.
+func (*CreditGrant) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CreditGrant) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *CreditGrant) GetCredits() []*Placement {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *CreditGrant) GetRefusalReason() string {
+	if x != nil {
+		return x.RefusalReason
+	}
+	return ""
+}
+
+func (x *CreditGrant) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *CreditGrant) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
+}
+
+type CreditReturn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditReturn) Reset() {
+	*x = CreditReturn{}
+	mi := &file_scheduler_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditReturn) ProtoMessage() {}
+
+func (x *CreditReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditReturn.ProtoReflect.Descriptor instead.
+func (*CreditReturn) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreditReturn) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CreditReturn) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type PlacerMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*CreditRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Returns       []*CreditReturn        `protobuf:"bytes,2,rep,name=returns,proto3" json:"returns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacerMessage) Reset() {
+	*x = PlacerMessage{}
+	mi := &file_scheduler_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacerMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacerMessage) ProtoMessage() {}
+
+func (x *PlacerMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacerMessage.ProtoReflect.Descriptor instead.
+func (*PlacerMessage) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PlacerMessage) GetRequests() []*CreditRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *PlacerMessage) GetReturns() []*CreditReturn {
+	if x != nil {
+		return x.Returns
+	}
+	return nil
+}
+
+type PlacerUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grants        []*CreditGrant         `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	Summaries     []*CellSummary         `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacerUpdate) Reset() {
+	*x = PlacerUpdate{}
 	mi := &file_scheduler_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReservationAck) String() string {
+func (x *PlacerUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReservationAck) ProtoMessage() {}
+func (*PlacerUpdate) ProtoMessage() {}
 
-func (x *ReservationAck) ProtoReflect() protoreflect.Message {
+func (x *PlacerUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_scheduler_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -664,41 +684,200 @@ func (x *ReservationAck) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReservationAck.ProtoReflect.Descriptor instead.
-func (*ReservationAck) Descriptor() ([]byte, []int) {
+// Deprecated: Use PlacerUpdate.ProtoReflect.Descriptor instead.
+func (*PlacerUpdate) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ReservationAck) GetReservationId() uint64 {
+func (x *PlacerUpdate) GetGrants() []*CreditGrant {
 	if x != nil {
-		return x.ReservationId
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *PlacerUpdate) GetSummaries() []*CellSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+type CellSummary struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	HostCount uint32                 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	Slots     uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	FreeSlots uint32                 `protobuf:"varint,4,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"`
+	// Restores that are granted or in progress.
+	StartCount uint32 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// The cell grants no spare credits, and stores return those that they have.
+	IsNearlyFull bool `protobuf:"varint,6,opt,name=is_nearly_full,json=isNearlyFull,proto3" json:"is_nearly_full,omitempty"`
+	// The distinct CPU feature sets of the hosts.
+	CpuFeatures []uint64 `protobuf:"fixed64,9,rep,packed,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// Changes since the previous summary of this stream, by the first eight bytes of the manifest hash.
+	Warmth        map[uint64]Warmth `protobuf:"bytes,10,rep,name=warmth,proto3" json:"warmth,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=burst.v1.Warmth"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellSummary) Reset() {
+	*x = CellSummary{}
+	mi := &file_scheduler_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellSummary) ProtoMessage() {}
+
+func (x *CellSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
+func (*CellSummary) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CellSummary) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellSummary) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
 	}
 	return 0
 }
 
-func (x *ReservationAck) GetGranted() bool {
+func (x *CellSummary) GetSlots() uint32 {
 	if x != nil {
-		return x.Granted
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetFreeSlots() uint32 {
+	if x != nil {
+		return x.FreeSlots
+	}
+	return 0
+}
+
+func (x *CellSummary) GetStartCount() uint32 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+func (x *CellSummary) GetIsNearlyFull() bool {
+	if x != nil {
+		return x.IsNearlyFull
 	}
 	return false
 }
 
-// HostReport describes a state that includes the effect of its acknowledgements.
+func (x *CellSummary) GetCpuFeatures() []uint64 {
+	if x != nil {
+		return x.CpuFeatures
+	}
+	return nil
+}
+
+func (x *CellSummary) GetWarmth() map[uint64]Warmth {
+	if x != nil {
+		return x.Warmth
+	}
+	return nil
+}
+
+// MemoryEstimate is what one run of a function uses, as far as a host has measured.
+type MemoryEstimate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryEstimate) Reset() {
+	*x = MemoryEstimate{}
+	mi := &file_scheduler_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryEstimate) ProtoMessage() {}
+
+func (x *MemoryEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryEstimate.ProtoReflect.Descriptor instead.
+func (*MemoryEstimate) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MemoryEstimate) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *MemoryEstimate) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// HostReport is alone in its frame.
 type HostReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set in the first report of a session, which lists every version.
-	Member          *Member           `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Load            *HostLoad         `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
-	Versions        []*VersionReport  `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
-	Acks            []*ReservationAck `protobuf:"bytes,4,rep,name=acks,proto3" json:"acks,omitempty"`
-	PrefetchResults []*PrefetchResult `protobuf:"bytes,5,rep,name=prefetch_results,json=prefetchResults,proto3" json:"prefetch_results,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in the first report of a stream, which lists every version and estimate.
+	Member   *Member          `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Load     *HostLoad        `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	Versions []*VersionReport `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Credits of any scheduler whose runs the load includes, or that will not run.
+	SettledCreditIds []uint64          `protobuf:"fixed64,4,rep,packed,name=settled_credit_ids,json=settledCreditIds,proto3" json:"settled_credit_ids,omitempty"`
+	PrefetchResults  []*PrefetchResult `protobuf:"bytes,5,rep,name=prefetch_results,json=prefetchResults,proto3" json:"prefetch_results,omitempty"`
+	MemoryEstimates  []*MemoryEstimate `protobuf:"bytes,6,rep,name=memory_estimates,json=memoryEstimates,proto3" json:"memory_estimates,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
 	*x = HostReport{}
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +889,7 @@ func (x *HostReport) String() string {
 func (*HostReport) ProtoMessage() {}
 
 func (x *HostReport) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +902,7 @@ func (x *HostReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
 func (*HostReport) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{8}
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostReport) GetMember() *Member {
@@ -747,9 +926,9 @@ func (x *HostReport) GetVersions() []*VersionReport {
 	return nil
 }
 
-func (x *HostReport) GetAcks() []*ReservationAck {
+func (x *HostReport) GetSettledCreditIds() []uint64 {
 	if x != nil {
-		return x.Acks
+		return x.SettledCreditIds
 	}
 	return nil
 }
@@ -761,19 +940,31 @@ func (x *HostReport) GetPrefetchResults() []*PrefetchResult {
 	return nil
 }
 
+func (x *HostReport) GetMemoryEstimates() []*MemoryEstimate {
+	if x != nil {
+		return x.MemoryEstimates
+	}
+	return nil
+}
+
+// Reservation starts the restore for a credit.
 type Reservation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// As in Prefetch.
-	Peers         []string `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peers []string `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The last MemoryEstimate of any host of the cell, or zero.
+	MemoryBytes uint64 `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The idle sandboxes of the version that other credits count on. The reservation takes only a further one.
+	PromisedIdleCount uint32 `protobuf:"varint,5,opt,name=promised_idle_count,json=promisedIdleCount,proto3" json:"promised_idle_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +976,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +989,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{9}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -822,20 +1013,37 @@ func (x *Reservation) GetPeers() []string {
 	return nil
 }
 
-// HostCommands are executed in the order of their fields.
+func (x *Reservation) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Reservation) GetPromisedIdleCount() uint32 {
+	if x != nil {
+		return x.PromisedIdleCount
+	}
+	return 0
+}
+
+// HostCommands are executed in the order of their fields. The host follows them with a report.
 type HostCommands struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
-	Reservations            []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	CancelledReservationIds []uint64               `protobuf:"fixed64,2,rep,packed,name=cancelled_reservation_ids,json=cancelledReservationIds,proto3" json:"cancelled_reservation_ids,omitempty"`
-	Plan                    *PlanUpdate            `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
-	Prefetches              []*Prefetch            `protobuf:"bytes,3,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	CancelledReservationIds []uint64               `protobuf:"fixed64,1,rep,packed,name=cancelled_reservation_ids,json=cancelledReservationIds,proto3" json:"cancelled_reservation_ids,omitempty"`
+	Reservations            []*Reservation         `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// An entry without a version empties the plan.
+	Plan       []*PlanEntry `protobuf:"bytes,3,rep,name=plan,proto3" json:"plan,omitempty"`
+	Prefetches []*Prefetch  `protobuf:"bytes,4,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
+	// Asks for nothing but the report.
+	IsProbe       bool `protobuf:"varint,5,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostCommands) Reset() {
 	*x = HostCommands{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1055,7 @@ func (x *HostCommands) String() string {
 func (*HostCommands) ProtoMessage() {}
 
 func (x *HostCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,14 +1068,7 @@ func (x *HostCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommands.ProtoReflect.Descriptor instead.
 func (*HostCommands) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *HostCommands) GetReservations() []*Reservation {
-	if x != nil {
-		return x.Reservations
-	}
-	return nil
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostCommands) GetCancelledReservationIds() []uint64 {
@@ -877,7 +1078,14 @@ func (x *HostCommands) GetCancelledReservationIds() []uint64 {
 	return nil
 }
 
-func (x *HostCommands) GetPlan() *PlanUpdate {
+func (x *HostCommands) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *HostCommands) GetPlan() []*PlanEntry {
 	if x != nil {
 		return x.Plan
 	}
@@ -889,6 +1097,13 @@ func (x *HostCommands) GetPrefetches() []*Prefetch {
 		return x.Prefetches
 	}
 	return nil
+}
+
+func (x *HostCommands) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
 }
 
 type PrewarmCellRequest struct {
@@ -903,7 +1118,7 @@ type PrewarmCellRequest struct {
 
 func (x *PrewarmCellRequest) Reset() {
 	*x = PrewarmCellRequest{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1130,7 @@ func (x *PrewarmCellRequest) String() string {
 func (*PrewarmCellRequest) ProtoMessage() {}
 
 func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1143,7 @@ func (x *PrewarmCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellRequest.ProtoReflect.Descriptor instead.
 func (*PrewarmCellRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewarmCellRequest) GetCell() string {
@@ -969,7 +1184,7 @@ type PrewarmCellResponse struct {
 
 func (x *PrewarmCellResponse) Reset() {
 	*x = PrewarmCellResponse{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1196,7 @@ func (x *PrewarmCellResponse) String() string {
 func (*PrewarmCellResponse) ProtoMessage() {}
 
 func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1209,7 @@ func (x *PrewarmCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewarmCellResponse.ProtoReflect.Descriptor instead.
 func (*PrewarmCellResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrewarmCellResponse) GetSandboxCount() uint32 {
@@ -1020,7 +1235,7 @@ type PreseedRequest struct {
 
 func (x *PreseedRequest) Reset() {
 	*x = PreseedRequest{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1247,7 @@ func (x *PreseedRequest) String() string {
 func (*PreseedRequest) ProtoMessage() {}
 
 func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1260,7 @@ func (x *PreseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreseedRequest.ProtoReflect.Descriptor instead.
 func (*PreseedRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PreseedRequest) GetVersion() *Version {
@@ -1065,7 +1280,7 @@ type FleetStatusRequest struct {
 
 func (x *FleetStatusRequest) Reset() {
 	*x = FleetStatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1292,7 @@ func (x *FleetStatusRequest) String() string {
 func (*FleetStatusRequest) ProtoMessage() {}
 
 func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1305,7 @@ func (x *FleetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatusRequest.ProtoReflect.Descriptor instead.
 func (*FleetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FleetStatusRequest) GetManifest() []byte {
@@ -1127,7 +1342,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1354,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1367,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1262,7 +1477,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1489,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1502,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FleetStatus) GetHosts() []*HostStatus {
@@ -1301,79 +1516,93 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xfc\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xc1\x01\n" +
 	"\fPlaceRequest\x12+\n" +
-	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12%\n" +
-	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1a\n" +
+	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
-	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x16\n" +
-	"\x06nested\x18\a \x01(\bR\x06nested\x12-\n" +
-	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\"h\n" +
-	"\fCancellation\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12%\n" +
-	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x12\x1d\n" +
-	"\n" +
-	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\"\x81\x01\n" +
-	"\rPlacerMessage\x122\n" +
-	"\brequests\x18\x01 \x03(\v2\x16.burst.v1.PlaceRequestR\brequests\x12<\n" +
-	"\rcancellations\x18\x02 \x03(\v2\x16.burst.v1.CancellationR\rcancellations\"z\n" +
-	"\fPlacerUpdate\x125\n" +
-	"\tresponses\x18\x01 \x03(\v2\x17.burst.v1.PlaceResponseR\tresponses\x123\n" +
-	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xb8\x03\n" +
-	"\vCellSummary\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
-	"\n" +
-	"host_count\x18\x02 \x01(\rR\thostCount\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1d\n" +
-	"\n" +
-	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x12'\n" +
-	"\x0frestoring_count\x18\x05 \x01(\rR\x0erestoringCount\x12$\n" +
-	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x1a\n" +
-	"\bheadroom\x18\a \x01(\rR\bheadroom\x12+\n" +
-	"\x11limited_functions\x18\b \x03(\tR\x10limitedFunctions\x12!\n" +
-	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
-	"\x06warmth\x18\n" +
-	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
-	"\vWarmthEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"\xcd\x01\n" +
-	"\tPlacement\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
+	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12-\n" +
+	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\x12\x16\n" +
+	"\x06nested\x18\a \x01(\bR\x06nested\"\xb9\x01\n" +
+	"\tPlacement\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x03 \x01(\x04R\thostEpoch\x12\x12\n" +
 	"\x04cell\x18\x04 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tscheduler\x18\x05 \x01(\tR\tscheduler\x12%\n" +
 	"\x0ereservation_id\x18\x06 \x01(\x06R\rreservationId\x12\x1a\n" +
-	"\brestores\x18\a \x01(\bR\brestores\"\xce\x01\n" +
+	"\brestores\x18\a \x01(\bR\brestores\"\x8f\x01\n" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12%\n" +
-	"\x0ereservation_id\x18\x04 \x01(\x06R\rreservationId\x12\x16\n" +
-	"\x06queued\x18\x05 \x01(\bR\x06queued\"Q\n" +
-	"\x0eReservationAck\x12%\n" +
-	"\x0ereservation_id\x18\x01 \x01(\x06R\rreservationId\x12\x18\n" +
-	"\agranted\x18\x02 \x01(\bR\agranted\"\x86\x02\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xd4\x02\n" +
+	"\rCreditRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12+\n" +
+	"\aversion\x18\x03 \x01(\v2\x11.burst.v1.VersionR\aversion\x12.\n" +
+	"\bpriority\x18\x04 \x01(\x0e2\x12.burst.v1.PriorityR\bpriority\x12!\n" +
+	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1f\n" +
+	"\vspare_count\x18\x06 \x01(\rR\n" +
+	"spareCount\x12,\n" +
+	"\x12spares_may_restore\x18\a \x01(\bR\x10sparesMayRestore\x12!\n" +
+	"\favoid_epochs\x18\b \x03(\x04R\vavoidEpochs\x12-\n" +
+	"\x12excluded_addresses\x18\t \x03(\tR\x11excludedAddresses\"\xc5\x01\n" +
+	"\vCreditGrant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
+	"\acredits\x18\x02 \x03(\v2\x13.burst.v1.PlacementR\acredits\x12%\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\x12$\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\tis_queued\x18\x05 \x01(\bR\bisQueued\"2\n" +
+	"\fCreditReturn\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"v\n" +
+	"\rPlacerMessage\x123\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.burst.v1.CreditRequestR\brequests\x120\n" +
+	"\areturns\x18\x02 \x03(\v2\x16.burst.v1.CreditReturnR\areturns\"r\n" +
+	"\fPlacerUpdate\x12-\n" +
+	"\x06grants\x18\x01 \x03(\v2\x15.burst.v1.CreditGrantR\x06grants\x123\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x15.burst.v1.CellSummaryR\tsummaries\"\xe7\x02\n" +
+	"\vCellSummary\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\rR\thostCount\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x1d\n" +
+	"\n" +
+	"free_slots\x18\x04 \x01(\rR\tfreeSlots\x12\x1f\n" +
+	"\vstart_count\x18\x05 \x01(\rR\n" +
+	"startCount\x12$\n" +
+	"\x0eis_nearly_full\x18\x06 \x01(\bR\fisNearlyFull\x12!\n" +
+	"\fcpu_features\x18\t \x03(\x06R\vcpuFeatures\x129\n" +
+	"\x06warmth\x18\n" +
+	" \x03(\v2!.burst.v1.CellSummary.WarmthEntryR\x06warmth\x1aK\n" +
+	"\vWarmthEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x10.burst.v1.WarmthR\x05value:\x028\x01\"B\n" +
+	"\x0eMemoryEstimate\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x02\n" +
 	"\n" +
 	"HostReport\x12(\n" +
 	"\x06member\x18\x01 \x01(\v2\x10.burst.v1.MemberR\x06member\x12&\n" +
 	"\x04load\x18\x02 \x01(\v2\x12.burst.v1.HostLoadR\x04load\x123\n" +
 	"\bversions\x18\x03 \x03(\v2\x17.burst.v1.VersionReportR\bversions\x12,\n" +
-	"\x04acks\x18\x04 \x03(\v2\x18.burst.v1.ReservationAckR\x04acks\x12C\n" +
-	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\"`\n" +
+	"\x12settled_credit_ids\x18\x04 \x03(\x06R\x10settledCreditIds\x12C\n" +
+	"\x10prefetch_results\x18\x05 \x03(\v2\x18.burst.v1.PrefetchResultR\x0fprefetchResults\x12C\n" +
+	"\x10memory_estimates\x18\x06 \x03(\v2\x18.burst.v1.MemoryEstimateR\x0fmemoryEstimates\"\xb3\x01\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
-	"\x05peers\x18\x03 \x03(\tR\x05peers\"\xe3\x01\n" +
-	"\fHostCommands\x129\n" +
-	"\freservations\x18\x01 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12:\n" +
-	"\x19cancelled_reservation_ids\x18\x02 \x03(\x06R\x17cancelledReservationIds\x12(\n" +
-	"\x04plan\x18\x04 \x01(\v2\x14.burst.v1.PlanUpdateR\x04plan\x122\n" +
+	"\x05peers\x18\x03 \x03(\tR\x05peers\x12!\n" +
+	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12.\n" +
+	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xfd\x01\n" +
+	"\fHostCommands\x12:\n" +
+	"\x19cancelled_reservation_ids\x18\x01 \x03(\x06R\x17cancelledReservationIds\x129\n" +
+	"\freservations\x18\x02 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12'\n" +
+	"\x04plan\x18\x03 \x03(\v2\x13.burst.v1.PlanEntryR\x04plan\x122\n" +
 	"\n" +
-	"prefetches\x18\x03 \x03(\v2\x12.burst.v1.PrefetchR\n" +
-	"prefetches\"\x93\x01\n" +
+	"prefetches\x18\x04 \x03(\v2\x12.burst.v1.PrefetchR\n" +
+	"prefetches\x12\x19\n" +
+	"\bis_probe\x18\x05 \x01(\bR\aisProbe\"\x93\x01\n" +
 	"\x12PrewarmCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +
@@ -1410,15 +1639,17 @@ const file_scheduler_proto_rawDesc = "" +
 	"cacheBytes\x12\x14\n" +
 	"\x05fault\x18\x0e \x01(\tR\x05fault\"9\n" +
 	"\vFleetStatus\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*N\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.burst.v1.HostStatusR\x05hosts*L\n" +
+	"\bPriority\x12\x14\n" +
+	"\x10PRIORITY_ARRIVAL\x10\x00\x12\x13\n" +
+	"\x0fPRIORITY_NESTED\x10\x01\x12\x15\n" +
+	"\x11PRIORITY_ACCEPTED\x10\x02*N\n" +
 	"\x06Warmth\x12\x0f\n" +
 	"\vWARMTH_COLD\x10\x00\x12\x11\n" +
 	"\rWARMTH_CACHED\x10\x01\x12\x0f\n" +
 	"\vWARMTH_USED\x10\x02\x12\x0f\n" +
-	"\vWARMTH_IDLE\x10\x032\xdf\x02\n" +
-	"\tScheduler\x12H\n" +
-	"\x11OpenPlacerSession\x12\x17.burst.v1.PlacerMessage\x1a\x16.burst.v1.PlacerUpdate(\x010\x01\x12C\n" +
-	"\x0fOpenHostSession\x12\x14.burst.v1.HostReport\x1a\x16.burst.v1.HostCommands(\x010\x01\x12F\n" +
+	"\vWARMTH_IDLE\x10\x032\xd0\x01\n" +
+	"\tScheduler\x12F\n" +
 	"\aPrewarm\x12\x1c.burst.v1.PrewarmCellRequest\x1a\x1d.burst.v1.PrewarmCellResponse\x124\n" +
 	"\aPreseed\x12\x18.burst.v1.PreseedRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetFleetStatus\x12\x1c.burst.v1.FleetStatusRequest\x1a\x15.burst.v1.FleetStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
@@ -1435,73 +1666,75 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_scheduler_proto_goTypes = []any{
-	(Warmth)(0),                 // 0: burst.v1.Warmth
-	(*PlaceRequest)(nil),        // 1: burst.v1.PlaceRequest
-	(*Cancellation)(nil),        // 2: burst.v1.Cancellation
-	(*PlacerMessage)(nil),       // 3: burst.v1.PlacerMessage
-	(*PlacerUpdate)(nil),        // 4: burst.v1.PlacerUpdate
-	(*CellSummary)(nil),         // 5: burst.v1.CellSummary
-	(*Placement)(nil),           // 6: burst.v1.Placement
-	(*PlaceResponse)(nil),       // 7: burst.v1.PlaceResponse
-	(*ReservationAck)(nil),      // 8: burst.v1.ReservationAck
-	(*HostReport)(nil),          // 9: burst.v1.HostReport
-	(*Reservation)(nil),         // 10: burst.v1.Reservation
-	(*HostCommands)(nil),        // 11: burst.v1.HostCommands
-	(*PrewarmCellRequest)(nil),  // 12: burst.v1.PrewarmCellRequest
-	(*PrewarmCellResponse)(nil), // 13: burst.v1.PrewarmCellResponse
-	(*PreseedRequest)(nil),      // 14: burst.v1.PreseedRequest
-	(*FleetStatusRequest)(nil),  // 15: burst.v1.FleetStatusRequest
-	(*HostStatus)(nil),          // 16: burst.v1.HostStatus
-	(*FleetStatus)(nil),         // 17: burst.v1.FleetStatus
-	nil,                         // 18: burst.v1.CellSummary.WarmthEntry
-	(*Version)(nil),             // 19: burst.v1.Version
-	(*Member)(nil),              // 20: burst.v1.Member
-	(*HostLoad)(nil),            // 21: burst.v1.HostLoad
-	(*VersionReport)(nil),       // 22: burst.v1.VersionReport
-	(*PrefetchResult)(nil),      // 23: burst.v1.PrefetchResult
-	(*PlanUpdate)(nil),          // 24: burst.v1.PlanUpdate
-	(*Prefetch)(nil),            // 25: burst.v1.Prefetch
-	(*Empty)(nil),               // 26: burst.v1.Empty
+	(Priority)(0),               // 0: burst.v1.Priority
+	(Warmth)(0),                 // 1: burst.v1.Warmth
+	(*PlaceRequest)(nil),        // 2: burst.v1.PlaceRequest
+	(*Placement)(nil),           // 3: burst.v1.Placement
+	(*PlaceResponse)(nil),       // 4: burst.v1.PlaceResponse
+	(*CreditRequest)(nil),       // 5: burst.v1.CreditRequest
+	(*CreditGrant)(nil),         // 6: burst.v1.CreditGrant
+	(*CreditReturn)(nil),        // 7: burst.v1.CreditReturn
+	(*PlacerMessage)(nil),       // 8: burst.v1.PlacerMessage
+	(*PlacerUpdate)(nil),        // 9: burst.v1.PlacerUpdate
+	(*CellSummary)(nil),         // 10: burst.v1.CellSummary
+	(*MemoryEstimate)(nil),      // 11: burst.v1.MemoryEstimate
+	(*HostReport)(nil),          // 12: burst.v1.HostReport
+	(*Reservation)(nil),         // 13: burst.v1.Reservation
+	(*HostCommands)(nil),        // 14: burst.v1.HostCommands
+	(*PrewarmCellRequest)(nil),  // 15: burst.v1.PrewarmCellRequest
+	(*PrewarmCellResponse)(nil), // 16: burst.v1.PrewarmCellResponse
+	(*PreseedRequest)(nil),      // 17: burst.v1.PreseedRequest
+	(*FleetStatusRequest)(nil),  // 18: burst.v1.FleetStatusRequest
+	(*HostStatus)(nil),          // 19: burst.v1.HostStatus
+	(*FleetStatus)(nil),         // 20: burst.v1.FleetStatus
+	nil,                         // 21: burst.v1.CellSummary.WarmthEntry
+	(*Version)(nil),             // 22: burst.v1.Version
+	(*Member)(nil),              // 23: burst.v1.Member
+	(*HostLoad)(nil),            // 24: burst.v1.HostLoad
+	(*VersionReport)(nil),       // 25: burst.v1.VersionReport
+	(*PrefetchResult)(nil),      // 26: burst.v1.PrefetchResult
+	(*PlanEntry)(nil),           // 27: burst.v1.PlanEntry
+	(*Prefetch)(nil),            // 28: burst.v1.Prefetch
+	(*Empty)(nil),               // 29: burst.v1.Empty
 }
 var file_scheduler_proto_depIdxs = []int32{
-	19, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
-	1,  // 1: burst.v1.PlacerMessage.requests:type_name -> burst.v1.PlaceRequest
-	2,  // 2: burst.v1.PlacerMessage.cancellations:type_name -> burst.v1.Cancellation
-	7,  // 3: burst.v1.PlacerUpdate.responses:type_name -> burst.v1.PlaceResponse
-	5,  // 4: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
-	18, // 5: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
-	6,  // 6: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
-	20, // 7: burst.v1.HostReport.member:type_name -> burst.v1.Member
-	21, // 8: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
-	22, // 9: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
-	8,  // 10: burst.v1.HostReport.acks:type_name -> burst.v1.ReservationAck
-	23, // 11: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
-	19, // 12: burst.v1.Reservation.version:type_name -> burst.v1.Version
-	10, // 13: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
-	24, // 14: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanUpdate
-	25, // 15: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
-	19, // 16: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
-	19, // 17: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
-	16, // 18: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
-	0,  // 19: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
-	3,  // 20: burst.v1.Scheduler.OpenPlacerSession:input_type -> burst.v1.PlacerMessage
-	9,  // 21: burst.v1.Scheduler.OpenHostSession:input_type -> burst.v1.HostReport
-	12, // 22: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
-	14, // 23: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
-	15, // 24: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
-	4,  // 25: burst.v1.Scheduler.OpenPlacerSession:output_type -> burst.v1.PlacerUpdate
-	11, // 26: burst.v1.Scheduler.OpenHostSession:output_type -> burst.v1.HostCommands
-	13, // 27: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
-	26, // 28: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
-	17, // 29: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 0: burst.v1.PlaceRequest.version:type_name -> burst.v1.Version
+	3,  // 1: burst.v1.PlaceResponse.placement:type_name -> burst.v1.Placement
+	22, // 2: burst.v1.CreditRequest.version:type_name -> burst.v1.Version
+	0,  // 3: burst.v1.CreditRequest.priority:type_name -> burst.v1.Priority
+	3,  // 4: burst.v1.CreditGrant.credits:type_name -> burst.v1.Placement
+	5,  // 5: burst.v1.PlacerMessage.requests:type_name -> burst.v1.CreditRequest
+	7,  // 6: burst.v1.PlacerMessage.returns:type_name -> burst.v1.CreditReturn
+	6,  // 7: burst.v1.PlacerUpdate.grants:type_name -> burst.v1.CreditGrant
+	10, // 8: burst.v1.PlacerUpdate.summaries:type_name -> burst.v1.CellSummary
+	21, // 9: burst.v1.CellSummary.warmth:type_name -> burst.v1.CellSummary.WarmthEntry
+	23, // 10: burst.v1.HostReport.member:type_name -> burst.v1.Member
+	24, // 11: burst.v1.HostReport.load:type_name -> burst.v1.HostLoad
+	25, // 12: burst.v1.HostReport.versions:type_name -> burst.v1.VersionReport
+	26, // 13: burst.v1.HostReport.prefetch_results:type_name -> burst.v1.PrefetchResult
+	11, // 14: burst.v1.HostReport.memory_estimates:type_name -> burst.v1.MemoryEstimate
+	22, // 15: burst.v1.Reservation.version:type_name -> burst.v1.Version
+	13, // 16: burst.v1.HostCommands.reservations:type_name -> burst.v1.Reservation
+	27, // 17: burst.v1.HostCommands.plan:type_name -> burst.v1.PlanEntry
+	28, // 18: burst.v1.HostCommands.prefetches:type_name -> burst.v1.Prefetch
+	22, // 19: burst.v1.PrewarmCellRequest.version:type_name -> burst.v1.Version
+	22, // 20: burst.v1.PreseedRequest.version:type_name -> burst.v1.Version
+	19, // 21: burst.v1.FleetStatus.hosts:type_name -> burst.v1.HostStatus
+	1,  // 22: burst.v1.CellSummary.WarmthEntry.value:type_name -> burst.v1.Warmth
+	15, // 23: burst.v1.Scheduler.Prewarm:input_type -> burst.v1.PrewarmCellRequest
+	17, // 24: burst.v1.Scheduler.Preseed:input_type -> burst.v1.PreseedRequest
+	18, // 25: burst.v1.Scheduler.GetFleetStatus:input_type -> burst.v1.FleetStatusRequest
+	16, // 26: burst.v1.Scheduler.Prewarm:output_type -> burst.v1.PrewarmCellResponse
+	29, // 27: burst.v1.Scheduler.Preseed:output_type -> burst.v1.Empty
+	20, // 28: burst.v1.Scheduler.GetFleetStatus:output_type -> burst.v1.FleetStatus
+	26, // [26:29] is the sub-list for method output_type
+	23, // [23:26] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1516,8 +1749,8 @@ func file_scheduler_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,23 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Scheduler_OpenPlacerSession_FullMethodName = "/burst.v1.Scheduler/OpenPlacerSession"
-	Scheduler_OpenHostSession_FullMethodName   = "/burst.v1.Scheduler/OpenHostSession"
-	Scheduler_Prewarm_FullMethodName           = "/burst.v1.Scheduler/Prewarm"
-	Scheduler_Preseed_FullMethodName           = "/burst.v1.Scheduler/Preseed"
-	Scheduler_GetFleetStatus_FullMethodName    = "/burst.v1.Scheduler/GetFleetStatus"
+	Scheduler_Prewarm_FullMethodName        = "/burst.v1.Scheduler/Prewarm"
+	Scheduler_Preseed_FullMethodName        = "/burst.v1.Scheduler/Preseed"
+	Scheduler_GetFleetStatus_FullMethodName = "/burst.v1.Scheduler/GetFleetStatus"
 )
 
 // SchedulerClient is the client API for Scheduler service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Scheduler places invocations on the hosts of its cells.
+// Scheduler grants credits for the hosts of its cells. Beside this service it has two streams: one with each
+// store, of PlacerMessage and PlacerUpdate, and one with each host, of HostReport and HostCommands.
 type SchedulerClient interface {
-	// OpenPlacerSession carries a store's placement requests, their answers and the cell summaries.
-	OpenPlacerSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate], error)
-	// OpenHostSession carries a host's reports and the scheduler's commands.
-	OpenHostSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HostReport, HostCommands], error)
 	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
 	Prewarm(ctx context.Context, in *PrewarmCellRequest, opts ...grpc.CallOption) (*PrewarmCellResponse, error)
 	// Preseed prepares the cells that the scheduler is active for to run a new version.
@@ -51,32 +46,6 @@ type schedulerClient struct {
 func NewSchedulerClient(cc grpc.ClientConnInterface) SchedulerClient {
 	return &schedulerClient{cc}
 }
-
-func (c *schedulerClient) OpenPlacerSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Scheduler_ServiceDesc.Streams[0], Scheduler_OpenPlacerSession_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[PlacerMessage, PlacerUpdate]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Scheduler_OpenPlacerSessionClient = grpc.BidiStreamingClient[PlacerMessage, PlacerUpdate]
-
-func (c *schedulerClient) OpenHostSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[HostReport, HostCommands], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Scheduler_ServiceDesc.Streams[1], Scheduler_OpenHostSession_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[HostReport, HostCommands]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Scheduler_OpenHostSessionClient = grpc.BidiStreamingClient[HostReport, HostCommands]
 
 func (c *schedulerClient) Prewarm(ctx context.Context, in *PrewarmCellRequest, opts ...grpc.CallOption) (*PrewarmCellResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -112,12 +81,9 @@ func (c *schedulerClient) GetFleetStatus(ctx context.Context, in *FleetStatusReq
 // All implementations must embed UnimplementedSchedulerServer
 // for forward compatibility.
 //
-// Scheduler places invocations on the hosts of its cells.
+// Scheduler grants credits for the hosts of its cells. Beside this service it has two streams: one with each
+// store, of PlacerMessage and PlacerUpdate, and one with each host, of HostReport and HostCommands.
 type SchedulerServer interface {
-	// OpenPlacerSession carries a store's placement requests, their answers and the cell summaries.
-	OpenPlacerSession(grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]) error
-	// OpenHostSession carries a host's reports and the scheduler's commands.
-	OpenHostSession(grpc.BidiStreamingServer[HostReport, HostCommands]) error
 	// Prewarm restores sandboxes ahead of demand, and returns how many are ready.
 	Prewarm(context.Context, *PrewarmCellRequest) (*PrewarmCellResponse, error)
 	// Preseed prepares the cells that the scheduler is active for to run a new version.
@@ -134,12 +100,6 @@ type SchedulerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSchedulerServer struct{}
 
-func (UnimplementedSchedulerServer) OpenPlacerSession(grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]) error {
-	return status.Error(codes.Unimplemented, "method OpenPlacerSession not implemented")
-}
-func (UnimplementedSchedulerServer) OpenHostSession(grpc.BidiStreamingServer[HostReport, HostCommands]) error {
-	return status.Error(codes.Unimplemented, "method OpenHostSession not implemented")
-}
 func (UnimplementedSchedulerServer) Prewarm(context.Context, *PrewarmCellRequest) (*PrewarmCellResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prewarm not implemented")
 }
@@ -169,20 +129,6 @@ func RegisterSchedulerServer(s grpc.ServiceRegistrar, srv SchedulerServer) {
 	}
 	s.RegisterService(&Scheduler_ServiceDesc, srv)
 }
-
-func _Scheduler_OpenPlacerSession_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(SchedulerServer).OpenPlacerSession(&grpc.GenericServerStream[PlacerMessage, PlacerUpdate]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Scheduler_OpenPlacerSessionServer = grpc.BidiStreamingServer[PlacerMessage, PlacerUpdate]
-
-func _Scheduler_OpenHostSession_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(SchedulerServer).OpenHostSession(&grpc.GenericServerStream[HostReport, HostCommands]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Scheduler_OpenHostSessionServer = grpc.BidiStreamingServer[HostReport, HostCommands]
 
 func _Scheduler_Prewarm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PrewarmCellRequest)
@@ -258,19 +204,6 @@ var Scheduler_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Scheduler_GetFleetStatus_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "OpenPlacerSession",
-			Handler:       _Scheduler_OpenPlacerSession_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-		{
-			StreamName:    "OpenHostSession",
-			Handler:       _Scheduler_OpenHostSession_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "scheduler.proto",
 }

@@ -29,15 +29,23 @@ func FindHeadroom() Headroom {
 func (h Headroom) GetAvailableBytes() int64 {
 	availableBytes := math.MaxInt64
 	for _, directory := range h.directories {
-		readCounter := func(source counter) int {
-			content, _ := os.ReadFile(filepath.Join(directory, source.file))
-			return source.parse(string(content))
-		}
 		// A missing limit reads as zero in version 2, and as nearly the largest integer in version 1.
-		if limit := readCounter(counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
-			usedBytes := readCounter(h.version.usage) - readCounter(h.version.activeFile) - readCounter(h.version.inactiveFile)
-			availableBytes = min(availableBytes, limit-usedBytes)
+		if limit := readCounter(directory, counter{file: h.version.memoryLimitFile}); limit > 0 && limit < math.MaxInt64/2 {
+			availableBytes = min(availableBytes, limit-readUsedBytes(directory, h.version))
 		}
 	}
 	return int64(max(0, availableBytes))
+}
+
+// GetUsedBytes returns the group's memory without the page cache.
+func (g *Group) GetUsedBytes() int64 { return int64(readUsedBytes(g.directory, g.pool.version)) }
+
+func readUsedBytes(directory string, v version) int {
+	stat, _ := os.ReadFile(filepath.Join(directory, v.activeFile.file))
+	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(string(stat))-v.inactiveFile.parse(string(stat)))
+}
+
+func readCounter(directory string, source counter) int {
+	content, _ := os.ReadFile(filepath.Join(directory, source.file))
+	return source.parse(string(content))
 }

@@ -151,8 +151,7 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{}
 		f.pool = slots.New(slots.Config[*fakeSandbox]{
-			Capacity: 1, CanRestore: func() bool { return true }, OnChange: func(chunk.Hash) {},
-			IsCongested: func() bool { return false },
+			Capacity: 1, OnChange: func(chunk.Hash) {},
 			Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
 				exited, exit := context.WithCancel(context.Background())
 				return &fakeSandbox{f, version, exited, exit}, nil
@@ -233,7 +232,7 @@ func TestUnsuitableReleasesDoNotRun(t *testing.T) {
 func TestReleaseRunsItsOwnVersionNotTheReservedOne(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		request := newRequest("a")
-		require.True(t, f.pool.Reserve(request.ReservationId, newRequest("a").Version))
+		f.pool.Reserve(request.ReservationId, newRequest("a").Version, 0)
 		request.Version.Manifest[0], request.Version.Config.NoReuse = 2, true
 		require.Equal(t, running, f.release(request))
 		finishRuns()

@@ -1,8 +1,8 @@
-// Package schedulerclient is the host's half of its sessions with the two schedulers of its cell.
+// Package schedulerclient is the host's end of its streams to the two schedulers of its cell.
 //
-// The client executes the schedulers' commands through the Host interface and reports the host's
-// state as deltas. The host only marks a version as changed; the client reads the state when it
-// sends. It calls no Host method from MarkChanged or SetLease, so both may be called under any lock.
+// The client executes the schedulers' commands through the Host interface and reports the host's state as
+// deltas. The host only marks what has changed, and the client reads the state when it sends. No exported
+// method but Run calls the Host, so they may be called under any lock.
 package schedulerclient
 
 import (
@@ -18,27 +18,22 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Host is the part of a host that schedulers control. Only Prefetch and Prewarm may block.
+// Host is the part of a host that schedulers control. Only Prefetch may block.
 type Host interface {
-	// Reserve takes a slot for version and starts its restore, or returns false. A repeated
-	// reservationID returns true and takes no slot, even after its release or cancellation, because
-	// a hedged request reaches the host through two schedulers. An unreleased reservation must expire.
-	Reserve(reservationID uint64, version *wire.Version) bool
-	// CancelReservation frees a reservation that has not been released. Unknown IDs are ignored.
+	// Reserve starts the restore for a credit, if a slot is free. An unclaimed reservation must expire.
+	Reserve(*wire.Reservation)
+	// CancelReservation frees a reservation that has not been claimed. Unknown IDs are ignored.
 	CancelReservation(reservationID uint64)
-	// Prefetch returns when version's working set is cached.
-	Prefetch(ctx context.Context, version *wire.Version) error
-	// AskPeers starts fetching a sample of version's faults from the hosts at addresses.
-	AskPeers(version *wire.Version, addresses []string)
-	UpdatePlan(update *wire.PlanUpdate)
-	// Prewarm restores unused idle sandboxes of version, up to sandboxCount, and keeps them for hold.
-	// readyCount is valid with an error too.
-	Prewarm(ctx context.Context, version *wire.Version, sandboxCount int, hold time.Duration) (readyCount int, err error)
-	// GetLoad returns a load that includes every Reserve that has returned.
+	// Prefetch returns when the version is open and its idle sandboxes are restored. readyCount is valid
+	// with an error too.
+	Prefetch(context.Context, *wire.Prefetch) (readyCount int, err error)
+	UpdatePlan(*wire.PlanUpdate)
+	// GetLoad returns a load that includes the run of every credit that has been passed to SettleCredit.
 	GetLoad() *wire.HostLoad
 	GetVersionReport(manifest chunk.Hash) *wire.VersionReport
 	// ListVersions returns the manifests whose state is not zero.
 	ListVersions() []chunk.Hash
+	ListMemoryEstimates() []*wire.MemoryEstimate
 }
 
 // Config configures a Client.
@@ -49,81 +44,110 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-// Client keeps a host's sessions. It is safe for concurrent use.
+// Client keeps a host's streams. It is safe for concurrent use.
 type Client struct {
 	config       Config
 	leaseChanged chan struct{}
 
-	mu       sync.Mutex
-	lease    membership.State
-	sessions map[*schedulerStream]struct{}
+	mu      sync.Mutex
+	lease   membership.State
+	streams map[*schedulerStream]struct{}
+	// activeEpoch is that of the cell's active scheduler.
+	activeEpoch uint64
 }
 
-// New returns a client that opens its sessions once SetLease has named an epoch.
+// New returns a client that opens its streams once SetLease has named an epoch.
 func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Client{config: config, leaseChanged: make(chan struct{}, 1), sessions: make(map[*schedulerStream]struct{})}
+	return &Client{config: config, leaseChanged: make(chan struct{}, 1), streams: make(map[*schedulerStream]struct{})}
 }
 
-// SetLease passes on each state of the host's lease. Without a valid lease the host is reported as
-// exhausted.
-func (c *Client) SetLease(state membership.State) {
+func (c *Client) update(change func()) {
 	c.mu.Lock()
-	c.lease = state
-	c.mu.Unlock()
-	c.MarkLoadChanged()
+	defer c.mu.Unlock()
+	change()
+}
+
+// SetLease passes on each state of the host's lease. Without a valid lease the host gets no credits.
+func (c *Client) SetLease(state membership.State) {
+	c.update(func() { c.lease = state })
+	c.ReportLoadNow()
 	select {
 	case c.leaseChanged <- struct{}{}:
 	default:
 	}
 }
 
-// MarkChanged schedules a report of the load and of one version's state. Call it after either has
-// changed, other than inside Reserve. When a run ends, call it before sending the result.
-func (c *Client) MarkChanged(manifest chunk.Hash) { c.markChangedExcept(nil, manifest) }
-
-func (c *Client) markChangedExcept(excluded *schedulerStream, manifest chunk.Hash) {
+// addToReports calls add for each stream, and schedules its report.
+func (c *Client) addToReports(add func(*schedulerStream)) {
+	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for session := range c.sessions {
-		if session != excluded {
-			session.markChanged(manifest)
+	for s := range c.streams {
+		add(s)
+		s.scheduleReportLocked(now)
+	}
+}
+
+// MarkLoadChanged schedules a report of the load.
+func (c *Client) MarkLoadChanged() { c.addToReports(func(*schedulerStream) {}) }
+
+// ReportLoadNow sends a report to every scheduler at once.
+func (c *Client) ReportLoadNow() {
+	c.addToReports(func(s *schedulerStream) { s.stream.Flush() })
+}
+
+// MarkChanged schedules a report of the load and of one version's state.
+func (c *Client) MarkChanged(manifest chunk.Hash) {
+	c.addToReports(func(s *schedulerStream) { s.changed[manifest] = struct{}{} })
+}
+
+// SettleCredit schedules a report that a credit was claimed or will never be.
+func (c *Client) SettleCredit(id uint64) {
+	c.addToReports(func(s *schedulerStream) { s.pending.SettledCreditIds = append(s.pending.SettledCreditIds, id) })
+}
+
+// ReportMemoryEstimate reports a function's new estimate without delay.
+func (c *Client) ReportMemoryEstimate(estimate *wire.MemoryEstimate) {
+	c.addToReports(func(s *schedulerStream) { s.pending.MemoryEstimates = append(s.pending.MemoryEstimates, estimate) })
+	c.Flush()
+}
+
+// Flush sends the scheduled report at once to the schedulers that grant credits.
+func (c *Client) Flush() {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.streams {
+		if s.isActiveLocked(now) {
+			s.stream.Flush()
 		}
 	}
 }
 
-// MarkLoadChanged schedules a report of the load alone.
-func (c *Client) MarkLoadChanged() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for session := range c.sessions {
-		session.markLoadChanged()
-	}
-}
-
-func (c *Client) getLease() membership.State {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lease
-}
-
-// sessionKey identifies a session by the epochs of its two ends.
-type sessionKey struct {
+// streamKey identifies a stream by the epochs of its two ends.
+type streamKey struct {
 	hostEpoch, schedulerEpoch uint64
 }
 
-// Run keeps one session to each scheduler of the host's cell until ctx ends.
+// Run keeps one stream to each scheduler of the host's cell until ctx ends.
 func (c *Client) Run(ctx context.Context) error {
-	var workers membership.Workers[sessionKey]
+	var workers membership.Workers[streamKey]
 	defer workers.Stop()
 	for {
 		viewChanged := c.config.Members.Changed()
 		view := c.config.Members.View()
-		expected := make(map[sessionKey]func(context.Context))
-		if self := view.MemberByEpoch(c.getLease().Epoch); self != nil {
-			for _, scheduler := range view.SchedulersFor(self.Cell) {
-				expected[sessionKey{self.Epoch, scheduler.Epoch}] = func(ctx context.Context) {
-					c.keepSession(ctx, self, scheduler)
+		var self *wire.Member
+		c.update(func() { self = view.MemberByEpoch(c.lease.Epoch) })
+		expected := make(map[streamKey]func(context.Context))
+		if self != nil {
+			for index, scheduler := range view.SchedulersFor(self.Cell) {
+				if index == 0 {
+					c.update(func() { c.activeEpoch = scheduler.Epoch })
+				}
+				expected[streamKey{self.Epoch, scheduler.Epoch}] = func(ctx context.Context) {
+					c.config.Endpoint.KeepStream(ctx, scheduler.Address, wire.HostReportsService, transport.StreamOptions{},
+						func(stream *transport.Stream) { c.serveStream(stream, self, scheduler.Epoch) })
 				}
 			}
 		}
@@ -134,25 +158,5 @@ func (c *Client) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-	}
-}
-
-// keepSession opens a session to scheduler again whenever it breaks, until ctx ends.
-func (c *Client) keepSession(ctx context.Context, self, scheduler *wire.Member) {
-	for {
-		session := newSchedulerStream(c, self, scheduler)
-		c.mu.Lock()
-		c.sessions[session] = struct{}{}
-		c.mu.Unlock()
-
-		err := session.run(ctx)
-
-		c.mu.Lock()
-		delete(c.sessions, session)
-		c.mu.Unlock()
-		if !membership.SleepWithJitter(ctx, reconnectDelay) {
-			return
-		}
-		c.config.Logger.Debug("reopening scheduler session", "scheduler", scheduler.Name, "error", err)
 	}
 }

@@ -2,188 +2,143 @@ package schedulerclient
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/scheduler/outbox"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	reconnectDelay = 100 * time.Millisecond
-	// standbyReportInterval is how stale a standby's view may be. The host rejects the reservations
-	// that do not fit, so staleness costs a round trip at worst.
-	standbyReportInterval = 250 * time.Millisecond
-	// activePeriod is how long after its last reservation a scheduler is treated as active. Placers
-	// turn to the standby seconds before the catalog notices a silent scheduler.
+	// standbyReportDelay is how stale a standby's view may be. The host rejects the releases that do not fit,
+	// so staleness costs a move at worst.
+	standbyReportDelay = 250 * time.Millisecond
+	// activePeriod is how long after its last command a standby is treated as granting credits. Stores turn
+	// to the standby seconds before the catalog notices a silent scheduler.
 	activePeriod = 3 * time.Second
 )
 
-// pendingReport is what the next report must cover.
-type pendingReport struct {
-	changed map[chunk.Hash]struct{}
-	acks    []*wire.ReservationAck
-	results []*wire.PrefetchResult
-}
-
-func (p *pendingReport) addVersion(manifest chunk.Hash) {
-	if p.changed == nil {
-		p.changed = make(map[chunk.Hash]struct{})
-	}
-	p.changed[manifest] = struct{}{}
-}
-
-// schedulerStream is one stream to one scheduler.
+// schedulerStream is one stream to one scheduler. Its reports are at least a report delay apart, unless Flush
+// sends one early, so their rate does not grow with the load.
 type schedulerStream struct {
-	client          *Client
-	self, scheduler *wire.Member
-	outbox          *outbox.Outbox[pendingReport]
-	// commanded ends the pause between two reports to a standby.
-	commanded         chan struct{}
-	lastReservationAt atomic.Pointer[time.Time]
+	client *Client
+	stream *transport.Stream
+	// timer flushes the stream at dueAt.
+	timer *time.Timer
+
+	// The fields below are guarded by Client.mu. pending and changed are what the next report must cover.
+	pending *wire.HostReport
+	changed map[chunk.Hash]struct{}
+	// dueAt is zero while there is nothing to report.
+	dueAt, commandedAt time.Time
+	schedulerEpoch     uint64
 }
 
-func newSchedulerStream(client *Client, self, scheduler *wire.Member) *schedulerStream {
-	return &schedulerStream{
-		client:    client,
-		self:      self,
-		scheduler: scheduler,
-		outbox:    outbox.New[pendingReport](),
-		commanded: make(chan struct{}, 1),
+func (s *schedulerStream) isActiveLocked(now time.Time) bool {
+	return s.schedulerEpoch == s.client.activeEpoch || now.Sub(s.commandedAt) < activePeriod
+}
+
+func (s *schedulerStream) scheduleReportLocked(now time.Time) {
+	delay := standbyReportDelay
+	if s.isActiveLocked(now) {
+		delay = policy.ReportDelay
+	}
+	if s.dueAt.IsZero() || s.dueAt.Sub(now) > delay {
+		s.dueAt = now.Add(delay)
+		s.timer.Reset(delay)
 	}
 }
 
-func (s *schedulerStream) markChanged(manifest chunk.Hash) {
-	s.outbox.Add(func(pending *pendingReport) { pending.addVersion(manifest) })
-}
-
-func (s *schedulerStream) markLoadChanged() {
-	s.outbox.Add(func(*pendingReport) {})
-}
-
-// run serves the session until it breaks or ctx ends.
-func (s *schedulerStream) run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	conn := s.client.config.Endpoint.Conn(s.scheduler.Address, transport.ClassControl)
-	group.Go(func() error {
-		stream, err := wire.NewSchedulerClient(conn).OpenHostSession(ctx, grpc.WaitForReady(true))
-		if err != nil {
-			return err
+// serveStream returns when the stream has ended.
+func (c *Client) serveStream(stream *transport.Stream, self *wire.Member, schedulerEpoch uint64) {
+	s := &schedulerStream{
+		client: c, stream: stream, schedulerEpoch: schedulerEpoch, timer: time.AfterFunc(time.Hour, stream.Flush),
+		pending: &wire.HostReport{Member: self}, changed: map[chunk.Hash]struct{}{}, dueAt: time.Now(),
+	}
+	defer s.timer.Stop()
+	c.update(func() { c.streams[s] = struct{}{} })
+	defer c.update(func() { delete(c.streams, s) })
+	manifests, estimates := c.config.Host.ListVersions(), c.config.Host.ListMemoryEstimates()
+	c.update(func() {
+		for _, manifest := range manifests {
+			s.changed[manifest] = struct{}{}
 		}
-		group.Go(func() error { return s.sendReports(ctx, stream) })
-		for {
-			commands, err := stream.Recv()
-			if err != nil {
-				return err
-			}
-			s.executeCommands(ctx, group, commands)
+		s.pending.MemoryEstimates = append(estimates, s.pending.MemoryEstimates...)
+	})
+	stream.SetCollector(s.sendReport)
+	stream.Flush()
+
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
+	err := transport.ReceiveBatches(stream, func(commands *wire.HostCommands) {
+		s.executeCommands(commands)
+		for _, prefetch := range commands.Prefetches {
+			prefetches.Go(func() { s.prefetch(stream.Context(), prefetch) })
 		}
 	})
-	return group.Wait()
+	c.config.Logger.Debug("scheduler stream has ended", "error", err)
 }
 
-func (s *schedulerStream) sendReports(ctx context.Context, stream wire.Scheduler_OpenHostSessionClient) error {
-	var everything pendingReport
-	for _, manifest := range s.client.config.Host.ListVersions() {
-		everything.addVersion(manifest)
+// sendReport takes the settled credits before it reads the load, which therefore includes their runs.
+func (s *schedulerStream) sendReport() {
+	c := s.client
+	c.mu.Lock()
+	if s.dueAt.IsZero() {
+		c.mu.Unlock()
+		return
 	}
-	first := s.buildReport(&everything)
-	first.Member = s.self
-	if err := stream.Send(first); err != nil {
-		return err
+	report, changed, isSuspended := s.pending, s.changed, !c.lease.Valid
+	s.pending, s.changed, s.dueAt = &wire.HostReport{}, map[chunk.Hash]struct{}{}, time.Time{}
+	s.timer.Stop()
+	c.mu.Unlock()
+
+	report.Load = c.config.Host.GetLoad()
+	report.Load.IsSuspended = isSuspended
+	for manifest := range changed {
+		report.Versions = append(report.Versions, c.config.Host.GetVersionReport(manifest))
 	}
-	return s.outbox.Drain(ctx, func(pending *pendingReport) error {
-		err := stream.Send(s.buildReport(pending))
-		if err == nil && !s.isSchedulerActive() {
-			select {
-			case <-time.After(standbyReportInterval):
-			case <-s.commanded:
-			case <-ctx.Done():
-			}
-		}
-		return err
-	})
+	if !s.stream.Send(report) {
+		s.stream.Close()
+	}
 }
 
-func (s *schedulerStream) isSchedulerActive() bool {
-	if at := s.lastReservationAt.Load(); at != nil && time.Since(*at) < activePeriod {
-		return true
-	}
-	schedulers := s.client.config.Members.View().SchedulersFor(s.self.Cell)
-	return len(schedulers) > 0 && schedulers[0].Epoch == s.scheduler.Epoch
-}
-
-func (s *schedulerStream) buildReport(pending *pendingReport) *wire.HostReport {
+func (s *schedulerStream) executeCommands(commands *wire.HostCommands) {
 	host := s.client.config.Host
-	report := &wire.HostReport{Load: host.GetLoad(), Acks: pending.acks, PrefetchResults: pending.results}
-	report.Load.Exhausted = report.Load.Exhausted || !s.client.getLease().Valid
-	for manifest := range pending.changed {
-		report.Versions = append(report.Versions, host.GetVersionReport(manifest))
-	}
-	return report
-}
-
-func (s *schedulerStream) executeCommands(ctx context.Context, group *errgroup.Group, commands *wire.HostCommands) {
-	for _, reservation := range commands.Reservations {
-		s.reserve(reservation)
-	}
-	for _, reservationID := range commands.CancelledReservationIds {
-		s.client.config.Host.CancelReservation(reservationID)
-	}
-	if commands.Plan != nil {
-		s.client.config.Host.UpdatePlan(commands.Plan)
-	}
-	for _, prefetch := range commands.Prefetches {
-		group.Go(func() error {
-			s.prefetch(ctx, prefetch)
-			return nil
-		})
-	}
-	select {
-	case s.commanded <- struct{}{}:
-	default:
-	}
-}
-
-func (s *schedulerStream) reserve(reservation *wire.Reservation) {
-	s.lastReservationAt.Store(new(time.Now()))
-	manifest, err := chunk.HashFromBytes(reservation.Version.GetManifest())
-	ack := &wire.ReservationAck{
-		ReservationId: reservation.Id,
-		Granted:       err == nil && s.client.config.Host.Reserve(reservation.Id, reservation.Version),
-	}
-	if ack.Granted && len(reservation.Peers) > 0 {
-		s.client.config.Host.AskPeers(reservation.Version, reservation.Peers)
-	}
-	s.outbox.Add(func(pending *pendingReport) {
-		pending.acks = append(pending.acks, ack)
-		pending.addVersion(manifest)
+	s.client.update(func() {
+		s.commandedAt = time.Now()
+		s.scheduleReportLocked(s.commandedAt)
 	})
-	s.client.markChangedExcept(s, manifest)
+	for _, reservationID := range commands.CancelledReservationIds {
+		host.CancelReservation(reservationID)
+	}
+	for _, reservation := range commands.Reservations {
+		host.Reserve(reservation)
+	}
+	if len(commands.Plan) > 0 {
+		update := &wire.PlanUpdate{}
+		for _, entry := range commands.Plan {
+			if update.Entries = append(update.Entries, entry); entry.Version == nil {
+				update.IsReset, update.Entries = true, nil
+			}
+		}
+		host.UpdatePlan(update)
+	}
 }
 
 func (s *schedulerStream) prefetch(ctx context.Context, prefetch *wire.Prefetch) {
-	host := s.client.config.Host
-	manifest, err := chunk.HashFromBytes(prefetch.Version.GetManifest())
-	if err == nil {
-		host.AskPeers(prefetch.Version, prefetch.Peers)
-		err = host.Prefetch(ctx, prefetch.Version)
-	}
-	var readyCount int
-	if err == nil && prefetch.SandboxCount > 0 {
-		readyCount, err = host.Prewarm(ctx, prefetch.Version, int(prefetch.SandboxCount), time.Duration(prefetch.HoldMs)*time.Millisecond)
-	}
+	c := s.client
+	readyCount, err := c.config.Host.Prefetch(ctx, prefetch)
 	if err != nil && ctx.Err() == nil {
-		s.client.config.Logger.Warn("prefetch failed", "function", prefetch.Version.GetFunction(), "error", err)
+		c.config.Logger.Warn("prefetch failed", "function", prefetch.Version.GetFunction(), "error", err)
 	}
-	s.outbox.Add(func(pending *pendingReport) {
-		pending.results = append(pending.results, &wire.PrefetchResult{Id: prefetch.Id, Succeeded: err == nil, SandboxCount: uint32(readyCount)})
-		pending.addVersion(manifest)
+	c.update(func() {
+		s.pending.PrefetchResults = append(s.pending.PrefetchResults, &wire.PrefetchResult{Id: prefetch.Id, Succeeded: err == nil, SandboxCount: uint32(readyCount)})
+		if manifest, err := chunk.HashFromBytes(prefetch.Version.GetManifest()); err == nil {
+			s.changed[manifest] = struct{}{}
+		}
+		s.scheduleReportLocked(time.Now())
 	})
-	s.client.markChangedExcept(s, manifest)
+	s.stream.Flush()
 }

@@ -3,7 +3,9 @@
 //
 // A slot holds one sandbox from the start of its restore. It is busy (reserved or running) or idle:
 //
-//	Reserve -> reserved -> Claim -> running -> Free -> idle -> Reserve ...
+//	Reserve -> reserved -> Claim -> running -> Free -> idle -> Reserve or Claim ...
+//
+// A scheduler reserves only for a credit that needs a restore, so that the restore overlaps the commit.
 //
 // Busy and idle slots together never exceed the capacity. New work evicts the oldest idle slot.
 package slots
@@ -27,7 +29,12 @@ const (
 	// UnusedTimeout is how long the sandbox of an abandoned reservation waits for another.
 	UnusedTimeout = 5 * time.Second
 
-	settledGeneration = 30 * time.Second
+	// Slots are scarce while at most scarceSlotCount and one in scarceSlotDivisor are free, and a version's
+	// idle sandboxes while it has at most scarceIdleCount.
+	scarceSlotCount, scarceSlotDivisor, scarceIdleCount = 8, 8, 2
+
+	// A reservation that arrives later than this after its claim takes a slot until it expires.
+	settledGeneration = ReservationTimeout
 	maxSettledCount   = 100_000
 )
 
@@ -46,13 +53,12 @@ type Config[S Sandbox] struct {
 	Capacity int
 	// Restore starts a sandbox. It runs in a goroutine of its own.
 	Restore func(ctx context.Context, version *wire.Version) (S, error)
-	// CanRestore reports whether the host has the memory for another sandbox. It must not block.
-	CanRestore func() bool
-	// IsCongested reports whether too many starts wait for CPU. It must not block. Claim ignores it,
-	// because moving an accepted invocation takes longer than starting it.
-	IsCongested func() bool
-	// OnChange is called, with the pool locked, when the counts of a version change other than in Reserve.
+	// The callbacks are called with the pool locked. OnChange follows a change of a version's counts.
 	OnChange func(manifest chunk.Hash)
+	// OnSettle, if set, follows the claim or cancellation of a credit, with or without a reservation.
+	OnSettle func(reservationID uint64)
+	// OnScarceSlotFreed, if set, follows an OnChange whose delay could cause a refusal or a needless restore.
+	OnScarceSlotFreed func()
 }
 
 // Counts describes all slots or those of one version. Restoring slots are also busy or idle.
@@ -83,9 +89,8 @@ type Pool[S Sandbox] struct {
 // group is the slots of one version.
 type group struct {
 	manifest chunk.Hash
-	function string
-	// generation is the highest under which the version has been used.
-	generation uint64
+	// version has the highest generation under which the manifest has been used.
+	version *wire.Version
 	// isRetired keeps the slots from becoming idle.
 	isRetired bool
 	counts    Counts
@@ -101,22 +106,20 @@ func New[S Sandbox](config Config[S]) *Pool[S] {
 	}
 }
 
-// Reserve takes an idle sandbox of version or starts a restore. A repeated ID takes no second slot,
-// even after its Claim or Cancel.
-func (p *Pool[S]) Reserve(reservationID uint64, version *wire.Version) bool {
+// Reserve takes an idle sandbox of version beyond promisedIdleCount, or starts a restore, if a slot is free. A
+// repeated ID takes no second slot, even after its Claim or Cancel.
+func (p *Pool[S]) Reserve(reservationID uint64, version *wire.Version, promisedIdleCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, isSettled := p.settled.Get(reservationID); isSettled || p.reservations[reservationID] != nil {
-		return true
+		return
 	}
-	slot := p.takeSlotLocked(version, !p.config.IsCongested())
-	if slot == nil {
-		return false
+	if slot := p.takeSlotLocked(version, promisedIdleCount); slot != nil {
+		p.setStateLocked(slot, stateReserved)
+		slot.expiresAt = time.Now().Add(ReservationTimeout)
+		p.reservations[reservationID] = slot
+		p.config.OnChange(slot.group.manifest)
 	}
-	p.setStateLocked(slot, stateReserved)
-	slot.expiresAt = time.Now().Add(ReservationTimeout)
-	p.reservations[reservationID] = slot
-	return true
 }
 
 // Cancel abandons a reservation that has not been claimed.
@@ -137,12 +140,13 @@ func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Slot[S] {
 	if slot != nil && slot.group.manifest == chunk.Hash(version.Manifest) && slot.state == stateReserved {
 		slot.group.observe(version)
 		p.setStateLocked(slot, stateRunning)
+		p.config.OnChange(slot.group.manifest)
 		return slot
 	}
 	if slot != nil {
 		p.makeIdleLocked(slot)
 	}
-	if slot = p.takeSlotLocked(version, true); slot != nil {
+	if slot = p.takeSlotLocked(version, 0); slot != nil {
 		p.setStateLocked(slot, stateRunning)
 		p.config.OnChange(slot.group.manifest)
 	}
@@ -158,6 +162,10 @@ func (p *Pool[S]) Free(slot *Slot[S], isReusable bool) {
 		p.makeIdleLocked(slot)
 	} else {
 		p.removeLocked(slot)
+	}
+	isLastIdle := isReusable && slot.group.counts.Idle <= scarceIdleCount
+	if p.config.OnScarceSlotFreed != nil && (isLastIdle || p.config.Capacity-p.counts.Busy() <= scarceSlotCount+p.config.Capacity/scarceSlotDivisor) {
+		p.config.OnScarceSlotFreed()
 	}
 }
 
@@ -178,7 +186,7 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 			}
 		}
 	}
-	for len(prewarmed) < count && len(p.slots) < p.config.Capacity && p.config.CanRestore() && !p.config.IsCongested() {
+	for len(prewarmed) < count && len(p.slots) < p.config.Capacity {
 		slot := p.startSlotLocked(version)
 		p.makeIdleLocked(slot)
 		prewarmed = append(prewarmed, slot)
@@ -254,6 +262,19 @@ func (p *Pool[S]) GetVersionCounts(manifest chunk.Hash) Counts {
 	return Counts{}
 }
 
+// CountRuns returns the number of running slots of each version that has any.
+func (p *Pool[S]) CountRuns() map[*wire.Version]int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	runCounts := map[*wire.Version]int{}
+	for _, group := range p.groups {
+		if group.counts.Running > 0 {
+			runCounts[group.version] = group.counts.Running
+		}
+	}
+	return runCounts
+}
+
 // ListVersions returns the versions that have a slot.
 func (p *Pool[S]) ListVersions() (manifests []chunk.Hash) {
 	p.mutex.Lock()
@@ -269,20 +290,23 @@ func (p *Pool[S]) settleLocked(reservationID uint64) *Slot[S] {
 	slot := p.reservations[reservationID]
 	delete(p.reservations, reservationID)
 	p.settled.Set(reservationID, struct{}{})
+	if p.config.OnSettle != nil {
+		p.config.OnSettle(reservationID)
+	}
 	return slot
 }
 
 // takeSlotLocked returns the most recently idle slot of version, a new slot, or nil.
-func (p *Pool[S]) takeSlotLocked(version *wire.Version, mayRestore bool) *Slot[S] {
+func (p *Pool[S]) takeSlotLocked(version *wire.Version, promisedIdleCount int) *Slot[S] {
 	if p.counts.Busy() >= p.config.Capacity {
 		return nil
 	}
-	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil && group.idle.Len() > 0 {
+	if len(p.slots) >= p.config.Capacity { // A restore could evict a promised sandbox.
+		promisedIdleCount = 0
+	}
+	if group := p.groups[chunk.Hash(version.Manifest)]; group != nil && group.idle.Len() > promisedIdleCount {
 		group.observe(version)
 		return group.idle.Back().Value.(*Slot[S])
-	}
-	if !mayRestore || !p.config.CanRestore() {
-		return nil
 	}
 	if len(p.slots) >= p.config.Capacity {
 		p.removeLocked(p.idle.Front().Value.(*Slot[S]))

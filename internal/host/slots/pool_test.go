@@ -30,8 +30,8 @@ func (s *fakeSandbox) WaitExit() { <-s.exited.Done() }
 
 type fixture struct {
 	*slots.Pool[*fakeSandbox]
-	isExhausted bool
-	isCongested bool
+	settledIDs  []uint64
+	urgentCount int
 	restoreErr  error
 	mutex       sync.Mutex
 	sandboxes   []*fakeSandbox
@@ -44,8 +44,8 @@ var versionA, versionB = newVersion(1), newVersion(2)
 func newFixture(capacity int) *fixture {
 	f := &fixture{}
 	f.Pool = slots.New(slots.Config[*fakeSandbox]{
-		Capacity: capacity, CanRestore: func() bool { return !f.isExhausted }, OnChange: func(chunk.Hash) {},
-		IsCongested: func() bool { return f.isCongested },
+		Capacity: capacity, OnChange: func(chunk.Hash) {},
+		OnSettle: func(id uint64) { f.settledIDs = append(f.settledIDs, id) }, OnScarceSlotFreed: func() { f.urgentCount++ },
 		Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
 			if f.restoreErr != nil {
 				return nil, f.restoreErr
@@ -81,9 +81,9 @@ func runWithPool(t *testing.T, capacity int, test func(*testing.T, *fixture)) {
 
 func TestReservationRestoresAtOnceAndExpires(t *testing.T) {
 	runWithPool(t, 1, func(t *testing.T, f *fixture) {
-		require.True(t, f.Reserve(1, versionA))
-		require.True(t, f.Reserve(1, versionA))
-		require.False(t, f.Reserve(2, versionA))
+		f.Reserve(1, versionA, 0)
+		f.Reserve(1, versionA, 0)
+		f.Reserve(2, versionA, 0)
 		require.Equal(t, 1, f.countAlive())
 
 		time.Sleep(slots.ReservationTimeout + 1)
@@ -98,7 +98,7 @@ func TestReservationRestoresAtOnceAndExpires(t *testing.T) {
 func TestReserveAfterItsClaimTakesNoSlot(t *testing.T) {
 	runWithPool(t, 2, func(t *testing.T, f *fixture) {
 		require.NotNil(t, f.Claim(1, versionA))
-		require.True(t, f.Reserve(1, versionA))
+		f.Reserve(1, versionA, 0)
 		require.Equal(t, 1, f.GetCounts().Busy())
 	})
 }
@@ -106,34 +106,44 @@ func TestReserveAfterItsClaimTakesNoSlot(t *testing.T) {
 func TestIdleSandboxIsReusedOrEvicted(t *testing.T) {
 	runWithPool(t, 1, func(t *testing.T, f *fixture) {
 		f.Free(f.Claim(1, versionA), true)
-		f.isExhausted = true
-		require.False(t, f.Reserve(2, versionB))
 		reused := f.Claim(3, versionA)
 		require.True(t, reused.IsUsed())
 		f.Free(reused, true)
 
-		f.isExhausted = false
 		require.False(t, f.Claim(4, versionB).IsUsed())
 		require.Equal(t, 1, f.countAlive())
 		require.Equal(t, []chunk.Hash{chunk.Hash(versionB.Manifest)}, f.ListVersions())
 	})
 }
 
-func TestCongestionRefusesOnlyNewRestores(t *testing.T) {
-	runWithPool(t, 2, func(t *testing.T, f *fixture) {
-		f.isCongested = true
-		require.False(t, f.Reserve(1, versionA))
-		accepted := f.Claim(1, versionA)
-		require.NotNil(t, accepted)
-		f.Free(accepted, true)
-		require.True(t, f.Reserve(2, versionA))
+func TestEveryCreditIsSettledAndOnlyScarceSlotsAreUrgent(t *testing.T) {
+	runWithPool(t, 100, func(t *testing.T, f *fixture) {
+		f.Reserve(1, versionA, 0)
+		f.Reserve(9, versionA, 0)
+		f.Cancel(9)
+		claimed := []*slots.Slot[*fakeSandbox]{f.Claim(1, versionA), f.Claim(2, versionA), f.Claim(3, versionA), f.Claim(4, versionA)}
+		require.Equal(t, []uint64{9, 1, 2, 3, 4}, f.settledIDs)
+		for _, slot := range claimed {
+			f.Free(slot, true)
+		}
+		require.Equal(t, 2, f.urgentCount)
+	})
+}
+
+func TestReservationLeavesPromisedIdleSandboxes(t *testing.T) {
+	runWithPool(t, 3, func(t *testing.T, f *fixture) {
+		f.Free(f.Claim(1, versionA), true)
+		f.Reserve(2, versionA, 1)
+		require.Equal(t, 2, f.countAlive())
+		f.Reserve(3, versionA, 0)
+		require.Equal(t, 2, f.countAlive())
 	})
 }
 
 func TestFailedRestoreFreesItsReservation(t *testing.T) {
 	runWithPool(t, 1, func(t *testing.T, f *fixture) {
 		f.restoreErr = errors.New("no manifest")
-		require.True(t, f.Reserve(1, versionA))
+		f.Reserve(1, versionA, 0)
 		synctest.Wait()
 		require.Zero(t, f.GetCounts())
 		_, err := f.Claim(1, versionA).WaitRestored(t.Context())
@@ -163,7 +173,7 @@ func TestOnlyIdleSandboxesAreFrozen(t *testing.T) {
 		}
 		running := f.Claim(1, versionA)
 		synctest.Wait()
-		f.Reserve(2, versionA)
+		f.Reserve(2, versionA, 0)
 		synctest.Wait()
 		f.Prewarm(versionB, 1, time.Hour)
 		require.Equal(t, []bool{false, false, true}, listFrozen())
@@ -207,7 +217,7 @@ func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 				id, version := rapid.Uint64Range(0, 20).Draw(t, "id"), newVersion(rapid.ByteRange(0, 2).Draw(t, "version"))
 				switch operation := rapid.IntRange(0, 8).Draw(t, "operation"); {
 				case operation == 0:
-					f.Reserve(id, version)
+					f.Reserve(id, version, 0)
 				case operation == 1:
 					f.Cancel(id)
 				case operation == 2:

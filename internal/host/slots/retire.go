@@ -13,7 +13,7 @@ func (p *Pool[S]) ListGenerations() map[uint64]string {
 	functions := map[uint64]string{}
 	for _, group := range p.groups {
 		if !group.isRetired {
-			functions[group.generation] = group.function
+			functions[group.version.Generation] = group.version.Function
 		}
 	}
 	return functions
@@ -25,7 +25,7 @@ func (p *Pool[S]) Retire(generations []uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, group := range p.groups {
-		if slices.Contains(generations, group.generation) {
+		if slices.Contains(generations, group.version.Generation) {
 			group.isRetired = true
 			for group.idle.Len() > 0 {
 				p.removeLocked(group.idle.Front().Value.(*Slot[S]))
@@ -36,7 +36,7 @@ func (p *Pool[S]) Retire(generations []uint64) {
 
 // observe records a use of the group. A rollback gives a retired version a higher generation.
 func (g *group) observe(version *wire.Version) {
-	if version.Generation > g.generation {
-		g.generation, g.isRetired = version.Generation, false
+	if version.Generation > g.version.Generation {
+		g.version, g.isRetired = version, false
 	}
 }

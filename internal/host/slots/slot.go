@@ -52,7 +52,7 @@ func (s *Slot[S]) IsUsed() bool { return s.isUsed }
 func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 	manifest := chunk.Hash(version.Manifest)
 	if p.groups[manifest] == nil {
-		p.groups[manifest] = &group{manifest: manifest, function: version.Function}
+		p.groups[manifest] = &group{manifest: manifest, version: version}
 	}
 	p.groups[manifest].observe(version)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -79,8 +79,6 @@ type Config struct {
 	FetchSample func(ctx context.Context, address string, version chunk.Hash) ([]manifest.Page, error)
 	// OnChange is called, with no lock held, when a version's State or Residency changes.
 	OnChange func(manifest chunk.Hash)
-	// OnCongestionChange is called, with no lock held, when a start or SampleCPU changes the result of GetStartCapacity.
-	OnCongestionChange func()
 	// StageSeconds has one label, the stage.
 	StageSeconds prometheus.ObserverVec
 	Logger       *slog.Logger
@@ -103,8 +101,6 @@ const (
 type Cache struct {
 	config       Config
 	goroutines   sync.WaitGroup
-	starts       *startQueue
-	cpu          cpuMonitor
 	memoryBudget atomic.Int64
 	plan         plan
 	stopStoring  context.CancelFunc
@@ -118,7 +114,7 @@ type Cache struct {
 // New returns a cache with no open version.
 func New(config Config) *Cache {
 	c := &Cache{
-		config: config, starts: newStartQueue(config.OnCongestionChange),
+		config:  config,
 		entries: map[chunk.Hash]*entry{}, stored: map[chunk.Hash]*storedVersion{},
 		plan: plan{items: map[chunk.Hash]*planItem{}, changed: make(chan struct{}, 1)},
 	}
@@ -132,8 +128,6 @@ func New(config Config) *Cache {
 // Restore starts a sandbox of version, which it opens if necessary.
 func (c *Cache) Restore(ctx context.Context, version *wire.Version) (*Sandbox, error) {
 	startedAt := time.Now()
-	position := c.starts.enter(startedAt)
-	defer func() { c.starts.leave(position, time.Now()) }()
 	e := c.acquireEntry(version, true)
 	e.usage.restoreCount.Add(1)
 	if err := e.waitFor(ctx, e.startable); err != nil {
@@ -155,25 +149,6 @@ func (c *Cache) Prefetch(ctx context.Context, version *wire.Version) error {
 	e := c.acquireEntry(version, false)
 	defer c.releaseEntry(e)
 	return e.waitFor(ctx, e.installed)
-}
-
-// IsCongested reports whether too many starts wait for CPU.
-func (c *Cache) IsCongested() bool { return c.starts.isFull(time.Now()) }
-
-// GetStartCapacity returns the number of further starts that the host has the CPU for, if that is limited.
-func (c *Cache) GetStartCapacity() (count int, isLimited bool) {
-	return c.starts.getCapacity(time.Now())
-}
-
-// SampleCPU must be called several times a second, by one goroutine. An idle host reads no file.
-func (c *Cache) SampleCPU(now time.Time) {
-	var times cpuTimes
-	if c.starts.isActive(now) {
-		times = readCPUTimes()
-		// An installer takes no time from a start.
-		times.idle += c.config.FileSystem.GetInstallerCPUTime().Seconds()
-	}
-	c.starts.setCPUSaturated(c.cpu.addSample(times, now), now)
 }
 
 // GetState returns the state of one version.

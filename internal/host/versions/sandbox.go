@@ -29,7 +29,7 @@ type Sandbox struct {
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.entry.volume.CountInvocation()
 	if !s.isUsed {
-		defer s.enterStartQueue(&invocation)()
+		s.measureStart(&invocation)
 	}
 	s.isUsed = true
 	s.entry.usage.runCount.Add(1)
@@ -39,20 +39,15 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	return s.Sandbox.Invoke(ctx, invocation)
 }
 
-// enterStartQueue counts the sandbox as starting until invocation is delivered or leave is called.
-func (s *Sandbox) enterStartQueue(invocation *runtimeapi.Invocation) (leave func()) {
-	starts, enteredAt, onDelivered := s.entry.cache.starts, time.Now(), invocation.OnDelivered
-	position := starts.enter(enteredAt)
-	leave = func() { starts.leave(position, time.Now()) }
+// measureStart records the time of the restore when invocation is delivered.
+func (s *Sandbox) measureStart(invocation *runtimeapi.Invocation) {
+	invokedAt, onDelivered := time.Now(), invocation.OnDelivered
 	invocation.OnDelivered = func(deliveredAt time.Time) {
-		starts.recordStart(s.launchTime+time.Since(enteredAt), time.Now())
-		s.entry.usage.starts.add(s.launchTime + time.Since(enteredAt))
-		leave()
+		s.entry.usage.starts.add(s.launchTime + time.Since(invokedAt))
 		if onDelivered != nil {
 			onDelivered(deliveredAt)
 		}
 	}
-	return leave
 }
 
 func (s *Sandbox) replaceMeter(meter *imagefs.StallMeter) {

@@ -73,8 +73,9 @@ type Host struct {
 	load      *wire.HostLoad
 	evictedAt time.Time
 	holdings  map[*Version]*holding
-	// pendingCount counts the placements that no report includes yet, and pendingRestoreCount those without an idle sandbox.
-	pendingCount, pendingRestoreCount int
+	// pendingCount counts the placements that have not started. newRestoreCount counts the restores that were placed
+	// since the last report: they begin at once, so a later report includes them while they are still pending.
+	pendingCount, newRestoreCount int
 	// placedWork sums the CPU seconds of recent placements. otherLoad is what it did not explain of the last report.
 	placedWork decayingSum
 	otherLoad  float64
@@ -202,6 +203,7 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 	if h.isEligible() != wasEligible || h.load.PlanBytes != previous.GetPlanBytes() {
 		h.handleEligibilityChange()
 	}
+	h.newRestoreCount = 0
 	h.otherLoad = max(0, float64(h.load.CpuLoad)-h.placedWork.getRate(cpuWindow, now)-float64(h.load.RestoringCount))
 	for _, state := range report.Versions {
 		v := h.cell.getVersionByKey(state.Key)
@@ -217,6 +219,18 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 	}
 	h.finishPrefetches(report.PrefetchResults)
 }
+
+// HasOpened reports whether a restore of v on the host would begin at once.
+func (h *Host) HasOpened(v *Version) bool { return v.getHolding(h).isOpen() }
+
+// HasIdleSandbox reports whether the next placement of v on the host would need no restore.
+func (h *Host) HasIdleSandbox(v *Version) bool { return v.getHolding(h).getFreeIdleCount() > 0 }
+
+// CountRestores returns those in progress, as reported and as placed since.
+func (h *Host) CountRestores() int { return int(h.load.GetRestoringCount()) + h.newRestoreCount }
+
+// GetPendingReuseCount returns the number of the host's idle sandboxes of v that placements count on.
+func (h *Host) GetPendingReuseCount(v *Version) int { return v.getHolding(h).pendingReuseCount }
 
 // ReleasePending ends a placement of ChooseHosts, which a report has included or which will not start.
 func (h *Host) ReleasePending(v *Version, isRestore bool) {
@@ -240,7 +254,7 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 	change(held)
 	busyChange, pendingChange := held.busyCount-before.busyCount, held.pendingCount-before.pendingCount
 	h.pendingCount += pendingChange
-	h.pendingRestoreCount += pendingChange - (held.pendingReuseCount - before.pendingReuseCount)
+	h.newRestoreCount += max(0, pendingChange-(held.pendingReuseCount-before.pendingReuseCount))
 	v.busyCount, v.pendingCount = v.busyCount+busyChange, v.pendingCount+pendingChange
 	v.idleCount += held.getFreeIdleCount() - before.getFreeIdleCount()
 	v.openCount += countIf(held.isOpen()) - countIf(before.isOpen())

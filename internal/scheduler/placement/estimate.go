@@ -82,7 +82,7 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 // predictLoad returns the threads that compete for the host's CPUs: those measured, and those placed since.
 func (h *Host) predictLoad(now time.Time) float64 {
 	predicted := h.otherLoad + h.placedWork.getRate(cpuWindow, now) + float64(h.load.GetRestoringCount())
-	return max(float64(h.load.GetCpuLoad()), predicted) + float64(h.pendingRestoreCount)
+	return max(float64(h.load.GetCpuLoad()), predicted) + float64(h.newRestoreCount)
 }
 
 // getSlowdown returns the factor by which load stretches a further thread's work.
@@ -134,8 +134,9 @@ func (h *Host) getHost() *Host { return h }
 
 // ChooseHosts yields, for one invocation of v after another, the host of the lowest cost among those that
 // isAllowed accepts, and whether it needs a restore there. Each is pending until ReleasePending. The sequence
-// ends when no host is allowed. isAllowed is asked again only about the host that was yielded last.
-func ChooseHosts[H Candidate](v *Version, hosts []H, isAllowed func(H) bool, now time.Time) iter.Seq2[H, bool] {
+// ends when no host is allowed, or at the first that isWorthwhile rejects, unless that is nil. isAllowed is asked
+// again only about the host that was yielded last.
+func ChooseHosts[H Candidate](v *Version, hosts []H, isAllowed, isWorthwhile func(H) bool, now time.Time) iter.Seq2[H, bool] {
 	type option struct {
 		host       H
 		cost, work float64
@@ -163,6 +164,9 @@ func ChooseHosts[H Candidate](v *Version, hosts []H, isAllowed func(H) bool, now
 				}
 			}
 			best, isRestore := options[bestIndex], false
+			if isWorthwhile != nil && !isWorthwhile(best.host) {
+				return
+			}
 			h := best.host.getHost()
 			// One invocation keeps at most one thread running for the whole window.
 			h.placedWork.add(min(best.work, cpuWindow.Seconds()), cpuWindow, now)

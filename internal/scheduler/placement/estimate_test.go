@@ -22,7 +22,7 @@ func TestHostsAreRankedByWhatTheyHold(t *testing.T) {
 	version := f.deploy(1)[0]
 	for index, state := range states {
 		f.hosts[index].report(version, state)
-		for h, isRestore := range ChooseHosts(f.cells[0].GetVersion(version), f.hosts, func(*testHost) bool { return true }, f.now) {
+		for h, isRestore := range ChooseHosts(f.cells[0].GetVersion(version), f.hosts, func(*testHost) bool { return true }, nil, f.now) {
 			require.True(t, index == 0 || h == f.hosts[index], "state %d", index)
 			require.Equal(t, state.IdleCount == 0, isRestore)
 			h.ReleasePending(f.cells[0].GetVersion(version), isRestore)
@@ -105,7 +105,7 @@ func BenchmarkChooseHosts(b *testing.B) {
 	for b.Loop() {
 		count := 0
 		f.now = f.now.Add(time.Millisecond)
-		for h, isRestore := range ChooseHosts(v, f.hosts, func(*testHost) bool { return true }, f.now) {
+		for h, isRestore := range ChooseHosts(v, f.hosts, func(*testHost) bool { return true }, nil, f.now) {
 			h.ReleasePending(v, isRestore)
 			if count++; count == batchSize {
 				break

@@ -158,7 +158,7 @@ func (f *fixture) countEntries() (count int) {
 // place chooses hosts of the first cell for count invocations, which stay pending.
 func (f *fixture) place(version *wire.Version, count int) map[*testHost]int {
 	counts := make(map[*testHost]int)
-	for h := range ChooseHosts(f.cells[0].GetVersion(version), f.hosts, func(h *testHost) bool { return h.getFreeSlots() > 0 }, f.now) {
+	for h := range ChooseHosts(f.cells[0].GetVersion(version), f.hosts, func(h *testHost) bool { return h.getFreeSlots() > 0 }, nil, f.now) {
 		counts[h]++
 		if count--; count == 0 {
 			break

@@ -147,7 +147,7 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 		for other, held := range h.holdings {
 			count -= held.idleCount * countIf(other != v)
 		}
-		return max(0, count) * countIf(h.canHold(request.Version) && !h.load.Exhausted)
+		return max(0, count) * countIf(h.canHold(request.Version) && !h.load.IsSuspended)
 	}
 	set, remaining := c.sets[f], int(request.SandboxCount)
 	var targets []*Host

@@ -4,191 +4,175 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Options tunes a Cell or a Fleet. The zero value is the production setting.
-type Options struct {
-	placement.Options
-	// DisableReserveAhead reserves a slot only when an invocation has arrived. It saves the restores
-	// that are left over when a burst ends, and adds up to two round trips and a restore to each start
-	// of the burst; see journal/reserving-ahead.md. Set it only to measure that difference.
-	DisableReserveAhead bool
-}
+const (
+	// ReportDelay is how long a host may hold back a report to a scheduler that grants its credits.
+	ReportDelay = 10 * time.Millisecond
+	// probeInterval is how old a host's last report may be before a credit for it is accompanied by a probe.
+	probeInterval = 5 * ReportDelay
+	// maxSilence bounds the adaptive timeouts of hosts and schedulers.
+	maxSilence = 500 * time.Millisecond
+)
 
 // Commander sends commands to one host, in order. Its methods must not call back into the Cell.
 type Commander interface {
-	Reserve(*wire.Reservation)
-	CancelReservation(reservationID uint64)
 	placement.Commander
+	// Send makes the host report within ReportDelay, even if commands is empty. It does not keep commands.
+	Send(commands *wire.HostCommands)
 }
 
-// Counters are a Cell's totals since it was created.
+// Counters are a Cell's totals of credits since it was created.
 type Counters struct {
-	Placed, Refused, Hedged, Unacknowledged, Rejected uint64
+	Granted, Refused, Returned, Expired uint64
 }
 
 // Cell is a scheduler's soft state for one cell, rebuilt from the hosts' reports.
 type Cell struct {
 	Counters Counters
 
-	name  string
-	hosts []*Host
-	// slots and freeSlots are the sums of Host.usableSlots and Host.freeSlots.
-	slots, freeSlots int
-	// congestedCount counts the hosts that report a start capacity, or that are exhausted while they restore.
-	congestedCount int
+	name      string
+	placement *placement.Cell
+	hosts     []*Host
+	// total is the sum of the hosts' capacity.
+	total capacity
 
-	placement    *placement.Cell
-	changed      bool
+	// credits holds those from firstCreditID on, in the order of their IDs and expiry. The first is unsettled.
+	credits       []credit
+	firstCreditID uint64
+	// queued holds the requests of accepted invocations that await a slot, oldest first.
+	queued []queuedRequest
+	shares shares
+
+	// isChanged is set while the last summary is out of date.
+	isChanged    bool
 	summarizedAt time.Time
+	// drained counts the slots that have become free.
+	drained decayingCount
+}
 
-	// unanswered holds the placements that await an acknowledgement, and queued the accepted
-	// invocations that await a slot. Both are in arrival order.
-	unanswered, queued []*placementRequest
-	hedger             Hedger
+// capacity is what a host or a cell has, less its unsettled credits.
+type capacity struct {
+	slots, freeSlots int
+	freeBytes        int64
+}
 
-	fairness fairness
-	drained  decayingCount
+func (c *capacity) add(other capacity, sign int) {
+	c.slots, c.freeSlots = c.slots+sign*other.slots, c.freeSlots+sign*other.freeSlots
+	c.freeBytes += int64(sign) * other.freeBytes
 }
 
 // Host is one host's session with a Cell.
 type Host struct {
 	*placement.Host
-	member    *wire.Member
-	commander Commander
-	draining  bool
+	member     *wire.Member
+	commander  Commander
+	isDraining bool
 
-	busyCount, restoringCount int
-	exhausted                 bool
-	// fault says why the host cannot start any sandbox.
-	fault string
-	// startCapacity is the number of further reservations that the host has the CPU for, or zero for any.
-	startCapacity int
-	// ackedAt is when the host last granted a reservation, unless it has rejected one since.
-	ackedAt, heardAt time.Time
-	// silent is set when an acknowledgement is overdue, and cleared by the next report.
-	silent bool
+	// load is nil before the first report, and after the session.
+	load       *wire.HostLoad
+	reportedAt time.Time
+	// isReportDue is set from a command until the next report.
+	isReportDue bool
+	health      peerhealth.Detector
 
-	unacknowledged map[uint64]*placementRequest
+	// These sum the unsettled credits.
+	creditCount int
+	creditBytes int64
 }
 
-func (h *Host) usedSlots() int { return h.busyCount + len(h.unacknowledged) }
-
-func (h *Host) usableSlots() int {
-	if h.draining || h.fault != "" {
-		return 0
+func (h *Host) getCapacity() capacity {
+	if h.load == nil || h.isDraining || h.load.Fault != "" {
+		return capacity{}
 	}
-	return int(h.member.Slots)
-}
-
-func (h *Host) freeSlots() int {
-	if h.exhausted {
-		return 0
+	slots := int(h.member.Slots)
+	if h.load.IsSuspended {
+		return capacity{slots: slots}
 	}
-	count := h.usableSlots() - h.usedSlots()
-	if h.startCapacity > 0 {
-		count = min(count, h.startCapacity-len(h.unacknowledged))
+	return capacity{
+		slots:     slots,
+		freeSlots: max(0, slots-int(h.load.BusyCount)-h.creditCount),
+		freeBytes: max(0, int64(h.load.FreeMemoryBytes)-h.creditBytes),
 	}
-	return max(0, count)
 }
 
-func (h *Host) isCongested() bool {
-	return !h.draining && (h.startCapacity > 0 || h.exhausted && h.restoringCount > 0)
-}
-
-// canStart reports whether the host has a free slot and the CPU features that a version needs.
-func (h *Host) canStart(v *wire.Version) bool {
-	return h.freeSlots() > 0 && placement.HasCPUFeatures(h.member.CpuFeatures, v)
-}
-
-// NewCell returns a cell without hosts.
-func NewCell(name string, planner *placement.Planner) *Cell {
-	c := &Cell{
-		name:      name,
-		placement: planner.GetCell(name),
-		hedger:    NewHedger(HedgeDelay),
-		fairness:  newFairness(),
-		drained:   decayingCount{window: time.Second},
-	}
-	c.placement.OnBusyChange = c.fairness.addBusy
+// NewCell returns a cell without hosts. firstCreditID must be random and leave room to count upwards, because
+// hosts tell the credits of different schedulers apart by their IDs alone.
+func NewCell(name string, hosts *placement.Cell, firstCreditID uint64) *Cell {
+	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares(), drained: decayingCount{window: time.Second}}
+	hosts.OnBusyChange = c.shares.addBusy
 	return c
 }
 
 // AddHost starts a session. The caller passes the host's first report to ApplyReport next.
 func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
 	h := &Host{
-		Host:           c.placement.AddHost(member, commander),
-		member:         member,
-		commander:      commander,
-		draining:       member.Draining,
-		exhausted:      true,
-		unacknowledged: make(map[uint64]*placementRequest),
+		Host: c.placement.AddHost(member, commander), member: member, commander: commander, isDraining: member.Draining,
+		health: peerhealth.Detector{MinTimeout: 3 * ReportDelay, MaxTimeout: maxSilence},
 	}
 	c.hosts = append(c.hosts, h)
-	c.slots += h.usableSlots()
-	c.changed = true
 	return h
 }
 
-// RemoveHost ends a session and moves the placements that were waiting for that host.
-func (c *Cell) RemoveHost(h *Host, now time.Time) {
-	c.SetDraining(h, true)
+// RemoveHost ends a session.
+func (c *Cell) RemoveHost(h *Host) {
+	c.updateHost(h, func() { h.load = nil })
 	c.hosts = slices.DeleteFunc(c.hosts, func(other *Host) bool { return other == h })
-	for _, p := range slices.Clone(c.unanswered) {
-		if h.unacknowledged[p.request.ReservationId] == p {
-			c.applyAck(h, &wire.ReservationAck{ReservationId: p.request.ReservationId}, now)
-		}
-	}
 	h.Remove()
 }
 
-// SetDraining stops or resumes placements on a host.
-func (c *Cell) SetDraining(h *Host, draining bool) {
-	if h.draining != draining {
-		c.updateHost(h, func() { h.draining = draining })
-		h.Host.SetDraining(draining)
+// SetDraining stops or resumes credits for a host.
+func (c *Cell) SetDraining(h *Host, isDraining bool) {
+	if h.isDraining != isDraining {
+		c.updateHost(h, func() { h.isDraining = isDraining })
+		h.SetDraining(isDraining)
 	}
 }
 
-// ApplyReport takes in a host's report, and gives the slots that it frees to queued invocations.
+// ApplyReport takes in a host's report, and gives the slots that it frees to queued requests.
 func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
+	if report.Load == nil {
+		report.Load = &wire.HostLoad{}
+	}
+	h.reportedAt, h.isReportDue = now, false
+	h.health.ObserveMessage(now)
+	freeSlots := c.total.freeSlots
+	for _, id := range report.SettledCreditIds {
+		c.settleCredit(id)
+	}
+	c.updateHost(h, func() { h.load = report.Load })
 	h.Host.ApplyReport(report, now)
-	h.heardAt, h.silent = now, false
-	if drainedCount := h.busyCount + len(report.Acks) - int(report.Load.GetBusyCount()); drainedCount > 0 {
+	for _, estimate := range report.MemoryEstimates {
+		c.shares.setMemoryEstimate(estimate.Function, int64(estimate.Bytes), now)
+	}
+	if drainedCount := c.total.freeSlots - freeSlots; drainedCount > 0 {
 		c.drained.add(float64(drainedCount), now)
 	}
-	c.updateHost(h, func() {
-		h.busyCount = int(report.Load.GetBusyCount())
-		h.restoringCount = int(report.Load.GetRestoringCount())
-		h.exhausted, h.fault = report.Load.GetExhausted(), report.Load.GetFault()
-		h.startCapacity = int(report.Load.GetStartCapacity())
-	})
-	for _, ack := range report.Acks {
-		c.applyAck(h, ack, now)
-	}
-	c.placeQueued(now)
+	c.serveQueued(now)
 }
 
-// updateHost runs change and keeps the cell's slot totals equal to the sums over its hosts.
+// updateHost runs change and keeps the cell's total equal to the sum over its hosts.
 func (c *Cell) updateHost(h *Host, change func()) {
-	c.slots -= h.usableSlots()
-	c.freeSlots -= h.freeSlots()
-	c.congestedCount -= countIf(h.isCongested())
+	c.total.add(h.getCapacity(), -1)
 	change()
-	c.congestedCount += countIf(h.isCongested())
-	c.fairness.isShortOfCPU = c.isShortOfCPU()
-	c.slots += h.usableSlots()
-	c.freeSlots += h.freeSlots()
-	c.changed = true
+	c.total.add(h.getCapacity(), 1)
+	c.isChanged = true
 }
 
-func (c *Cell) isShortOfCPU() bool { return 2*c.congestedCount > len(c.hosts) }
-
-func countIf(condition bool) int {
-	if condition {
-		return 1
+// expectReport is called for each credit. A reservation asks for a report anyway, and a host that has
+// reported lately needs no probe, so a busy host gets no message for a reuse.
+func (h *Host) expectReport(reservation *wire.Reservation, now time.Time) {
+	switch {
+	case reservation != nil:
+		h.commander.Send(&wire.HostCommands{Reservations: []*wire.Reservation{reservation}})
+	case !h.isReportDue && now.Sub(h.reportedAt) > probeInterval:
+		h.commander.Send(&wire.HostCommands{IsProbe: true})
+	default:
+		return
 	}
-	return 0
+	h.isReportDue = true
+	h.health.ExpectMessage(now)
 }

@@ -1,198 +1,296 @@
 package policy
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	// cellAffinityCap is how much fuller than the other sample a cell may be and still win by warmth.
-	cellAffinityCap = 0.25
-	// While the summaries show no free slot, a few requests are still sent on, because a slot may have
-	// been freed since. The rest are refused without a message.
-	fullFleetProbeRate  = 1000
-	fullFleetProbeBurst = 128
+	// FlushInterval is the least time between two writes of requests or of commands on one stream.
+	FlushInterval = time.Millisecond
+	// minFailoverDelay is the least silence after which a store turns to a cell's other scheduler.
+	minFailoverDelay = 14 * time.Millisecond
+	// requestTimeout ends the wait for a silent scheduler that has no replacement.
+	requestTimeout = 4 * QueueTimeout
 )
 
-// CellEstimate is what a placer believes about one cell: one scheduler's last summary, corrected by
-// the placer's own requests since. The zero value is a cell without hosts.
-type CellEstimate struct {
-	summary *wire.CellSummary
-	warmth  map[placement.VersionKey]wire.Warmth
-	// unansweredCount counts requests in flight, and placedCount placements newer than the summary.
-	unansweredCount, placedCount int
+// Options tunes schedulers and stores. The zero value is the production setting.
+type Options struct {
+	placement.Options
+	// DisableReserveAhead asks for a credit only when an invocation has arrived. It saves the restores that are
+	// left over when a burst ends, and adds a round trip to each start; see journal/credits.md. Set it only to
+	// measure that difference.
+	DisableReserveAhead bool
 }
 
-// ApplySummary takes in the next summary of a session.
-func (e *CellEstimate) ApplySummary(summary *wire.CellSummary) {
-	if e.warmth == nil {
-		e.warmth = make(map[placement.VersionKey]wire.Warmth)
-	}
-	for key, warmth := range summary.Warmth {
-		if warmth == wire.Warmth_WARMTH_COLD {
-			delete(e.warmth, key)
-		} else {
-			e.warmth[key] = warmth
-		}
-	}
-	e.summary, e.placedCount = summary, 0
+// FleetConfig configures a Fleet.
+type FleetConfig struct {
+	Options
+	Random *rand.Rand
+	// ScheduleTick replaces the time of the next call of Tick with an earlier one. It must not call back.
+	ScheduleTick func(at time.Time)
 }
 
-// RecordRequest counts a request that was sent to the cell.
-func (e *CellEstimate) RecordRequest() { e.unansweredCount++ }
-
-// RecordResponse counts the final response to a request.
-func (e *CellEstimate) RecordResponse(response *wire.PlaceResponse) {
-	e.unansweredCount--
-	e.placedCount += countIf(response.Placement != nil)
+// FleetCounters are a Fleet's totals since it was created.
+type FleetCounters struct {
+	// Pooled and Awaited count the invocations that got a credit at once and after a request.
+	Pooled, Awaited, Refused, FailedOver uint64
 }
 
-// Name returns the cell's name, or "" before the first summary.
-func (e *CellEstimate) Name() string { return e.summary.GetCell() }
-
-// HostCount returns the number of hosts that have a session with the scheduler.
-func (e *CellEstimate) HostCount() int { return int(e.summary.GetHostCount()) }
-
-func (e *CellEstimate) getFreeSlots() int {
-	return int(e.summary.GetFreeSlots()) - e.unansweredCount - e.placedCount
-}
-
-func (e *CellEstimate) getUtilization() float64 {
-	return 1 - float64(e.getFreeSlots())/float64(max(1, e.summary.GetSlots()))
-}
-
-func (e *CellEstimate) isLimited(function string) bool {
-	_, found := slices.BinarySearch(e.summary.GetLimitedFunctions(), function)
-	return found
-}
-
-func (e *CellEstimate) canRun(v *wire.Version) bool {
-	return slices.ContainsFunc(e.summary.GetCpuFeatures(), func(features uint64) bool { return placement.HasCPUFeatures(features, v) })
-}
-
-// getLoad returns the starts in progress on each host, plus the slot utilization.
-func (e *CellEstimate) getLoad() float64 {
-	return float64(int(e.summary.RestoringCount)+e.unansweredCount+e.placedCount)/float64(e.summary.HostCount) + e.getUtilization()
-}
-
-// Choice is a Fleet's decision: a cell to ask, or a refusal.
-type Choice struct {
-	Cell *CellEstimate
-
-	RefusalReason string
-	RetryAfter    time.Duration
-}
-
-// Fleet picks cells for one placer.
+// Fleet is one store's credits, and its view of the schedulers and cells.
 type Fleet struct {
-	options Options
-	random  *rand.Rand
-	// Functions that hold their share have their own probe limit, so they cannot use up the others'.
-	limitedProbes, otherProbes *rate.Limiter
-	candidates                 []candidate // reused between calls
+	Counters FleetCounters
+
+	config     FleetConfig
+	view       *membership.View
+	schedulers map[string]*SchedulerLink // by address
+	// choices lists the estimates of each cell, the active scheduler's first, and routes the one in use.
+	choices [][]*cellEstimate
+	routes  []*cellEstimate
+
+	pools         map[poolKey]*pool
+	lastRequestID uint64
+	// tickAt is zero unless a Tick is scheduled.
+	tickAt time.Time
+	// candidates is scratch space for chooseCell.
+	candidates []candidate
 }
 
-type candidate struct {
-	cell *CellEstimate
-	// weight is the cell's free slots.
-	weight int
-	warmth wire.Warmth
+// SchedulerLink is a Fleet's state of one scheduler, across reconnections.
+type SchedulerLink struct {
+	address string
+	// send is nil while the stream is down.
+	send     func(*wire.PlacerMessage)
+	cells    map[string]*cellEstimate
+	requests map[uint64]*request
+	// unacknowledgedCount counts the requests without any answer.
+	unacknowledgedCount int
+	health              peerhealth.Detector
+	// isSilent is set from a timeout until the scheduler's next message.
+	isSilent bool
 }
 
-// NewFleet returns a fleet whose samples come from random.
-func NewFleet(options Options, random *rand.Rand) *Fleet {
-	return &Fleet{
-		options:       options,
-		random:        random,
-		limitedProbes: rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
-		otherProbes:   rate.NewLimiter(fullFleetProbeRate, fullFleetProbeBurst),
-	}
+// request is an unanswered CreditRequest.
+type request struct {
+	message *wire.CreditRequest
+	cell    *cellEstimate
+	pool    *pool
+	sentAt  time.Time
+	// isAbandoned is set once the round has gone on without the answer.
+	isQueued, isAbandoned bool
 }
 
-// ChooseCell samples two of cells: one among those where the version is warmest, and one among all.
-// The warmer wins unless it is much fuller. A version that no cell holds is warmest in its home cell.
-func (f *Fleet) ChooseCell(cells []*CellEstimate, request *wire.PlaceRequest, now time.Time) Choice {
-	warmest := f.listCandidates(cells, request)
-	if len(f.candidates) == 0 {
-		return f.chooseInFullFleet(cells, request, now)
-	}
-	if warmest == wire.Warmth_WARMTH_COLD && !f.options.IgnoreCache {
-		warmest = wire.Warmth_WARMTH_CACHED
-		f.candidates[placement.FindHomeCell(request.Version.Function, len(f.candidates), func(index int) (string, int) {
-			return f.candidates[index].cell.Name(), f.candidates[index].cell.HostCount()
-		})].warmth = warmest
-	}
+func (r *request) getCount() int { return int(r.message.NeededCount + r.message.SpareCount) }
 
-	warm, other := f.sample(warmest), f.sample(wire.Warmth_WARMTH_COLD)
-	if warm.warmth == other.warmth && other.cell.getLoad() < warm.cell.getLoad() || warm.cell.getLoad() > other.cell.getLoad()+1 ||
-		warm.cell.getUtilization() > other.cell.getUtilization()+cellAffinityCap {
-		return Choice{Cell: other.cell}
-	}
-	return Choice{Cell: warm.cell}
+// NewFleet returns a fleet that refuses everything until a scheduler has sent a summary.
+func NewFleet(config FleetConfig) *Fleet {
+	return &Fleet{config: config, view: membership.NewView(nil), schedulers: map[string]*SchedulerLink{}, pools: map[poolKey]*pool{}}
 }
 
-// listCandidates sets f.candidates to the cells with a slot for request, and returns their highest warmth.
-func (f *Fleet) listCandidates(cells []*CellEstimate, request *wire.PlaceRequest) (warmest wire.Warmth) {
-	key := placement.KeyOf(request.Version.Manifest)
-	f.candidates = f.candidates[:0]
-	for _, cell := range cells {
-		next := candidate{cell: cell, weight: cell.getFreeSlots()}
-		if !request.Accepted && cell.isLimited(request.Version.Function) {
-			next.weight -= int(cell.summary.Headroom)
+// SetView returns the links to view's schedulers, by address. The caller must not keep the map.
+func (f *Fleet) SetView(view *membership.View, now time.Time) map[string]*SchedulerLink {
+	previous := f.schedulers
+	f.view, f.schedulers, f.choices = view, map[string]*SchedulerLink{}, nil
+	for _, member := range view.Schedulers() {
+		link := previous[member.Address]
+		if delete(previous, member.Address); link == nil {
+			link = &SchedulerLink{address: member.Address, cells: map[string]*cellEstimate{}, requests: map[uint64]*request{}}
 		}
-		if next.weight <= 0 || !cell.canRun(request.Version) {
-			continue
-		}
-		if !f.options.IgnoreCache {
-			next.warmth = cell.warmth[key]
-		}
-		warmest = max(warmest, next.warmth)
-		f.candidates = append(f.candidates, next)
+		f.schedulers[member.Address] = link
 	}
-	return warmest
+	for _, cell := range view.Cells() {
+		var estimates []*cellEstimate
+		for _, member := range view.SchedulersFor(cell.Name) {
+			estimates = append(estimates, f.schedulers[member.Address].getCell(cell.Name))
+		}
+		f.choices = append(f.choices, estimates)
+	}
+	f.updateRoutes()
+	for _, link := range previous {
+		f.Disconnect(link, now)
+	}
+	return f.schedulers
 }
 
-// sample draws a candidate of at least minWarmth, by weight.
-func (f *Fleet) sample(minWarmth wire.Warmth) candidate {
-	totalWeight := 0
-	for _, c := range f.candidates {
-		totalWeight += c.weight * countIf(c.warmth >= minWarmth)
+func (l *SchedulerLink) getCell(name string) *cellEstimate {
+	if l.cells[name] == nil {
+		l.cells[name] = &cellEstimate{name: name, scheduler: l, warmth: map[placement.VersionKey]wire.Warmth{}}
 	}
-	remaining := f.random.IntN(totalWeight)
-	return f.candidates[slices.IndexFunc(f.candidates, func(c candidate) bool {
-		remaining -= c.weight * countIf(c.warmth >= minWarmth)
-		return remaining < 0
-	})]
+	return l.cells[name]
 }
 
-func (f *Fleet) chooseInFullFleet(cells []*CellEstimate, request *wire.PlaceRequest, now time.Time) Choice {
-	reason := ReasonNoScheduler
-	f.candidates = f.candidates[:0]
-	for _, cell := range cells {
-		if cell.summary.GetSlots() == 0 {
-			continue
+// updateRoutes uses a cell's standby while the active scheduler is silent, or lacks many of the cell's hosts.
+func (f *Fleet) updateRoutes() {
+	f.routes = f.routes[:0]
+	for _, estimates := range f.choices {
+		var best *cellEstimate
+		for _, next := range estimates {
+			switch {
+			case next.summary.GetHostCount() == 0:
+			case best == nil,
+				best.scheduler.isSilent && !next.scheduler.isSilent,
+				!next.scheduler.isSilent && best.summary.HostCount*4 < next.summary.HostCount*3:
+				best = next
+			}
 		}
-		reason = ReasonCPUFeatures
-		if cell.canRun(request.Version) {
-			f.candidates = append(f.candidates, candidate{cell: cell, weight: int(cell.summary.Slots)})
+		if best != nil {
+			f.routes = append(f.routes, best)
 		}
 	}
-	if len(f.candidates) == 0 {
-		return Choice{RefusalReason: reason, RetryAfter: 4 * minRetryAfter}
+}
+
+// Connect starts a stream. send must not call back into the Fleet.
+func (f *Fleet) Connect(link *SchedulerLink, send func(*wire.PlacerMessage)) {
+	link.send, link.isSilent = send, false
+	link.health = peerhealth.Detector{MinTimeout: minFailoverDelay, MaxTimeout: maxSilence}
+}
+
+// Disconnect forgets what the stream said, and moves its unanswered requests elsewhere. Its credits stay valid.
+func (f *Fleet) Disconnect(link *SchedulerLink, now time.Time) {
+	requests := link.listRequests()
+	link.send, link.unacknowledgedCount = nil, 0
+	clear(link.requests)
+	for _, cell := range link.cells {
+		cell.summary, cell.requestedCount = nil, 0
+		clear(cell.warmth)
 	}
-	cell := f.sample(wire.Warmth_WARMTH_COLD).cell
-	probes := f.otherProbes
-	if cell.isLimited(request.Version.Function) {
-		probes = f.limitedProbes
+	f.updateRoutes()
+	for _, r := range requests {
+		f.failOver(r, now)
 	}
-	if request.Accepted || probes.AllowN(now, 1) {
-		return Choice{Cell: cell}
+}
+
+// listRequests returns them in the order in which they were sent.
+func (l *SchedulerLink) listRequests() (requests []*request) {
+	for _, id := range slices.Sorted(maps.Keys(l.requests)) {
+		requests = append(requests, l.requests[id])
 	}
-	return Choice{RefusalReason: ReasonNoSlot, RetryAfter: time.Duration(cell.summary.RetryAfterMs) * time.Millisecond}
+	return requests
+}
+
+// ApplyUpdate takes in a batch of the stream.
+func (f *Fleet) ApplyUpdate(link *SchedulerLink, update *wire.PlacerUpdate, now time.Time) {
+	if link.send == nil {
+		return
+	}
+	link.health.ObserveMessage(now)
+	areRoutesStale := link.isSilent
+	link.isSilent = false
+	var filledCells []*cellEstimate
+	for _, summary := range update.Summaries {
+		cell := link.getCell(summary.Cell)
+		if summary.IsNearlyFull && !cell.summary.GetIsNearlyFull() {
+			filledCells = append(filledCells, cell)
+		}
+		areRoutesStale = areRoutesStale || summary.HostCount != cell.summary.GetHostCount()
+		cell.applySummary(summary)
+	}
+	if areRoutesStale {
+		f.updateRoutes()
+	}
+	for _, answer := range update.Grants {
+		f.applyGrant(link, answer, now)
+	}
+	// Spare credits in a cell that fills up would be slots that other stores lack.
+	for _, cell := range filledCells {
+		for _, p := range f.pools {
+			f.returnPooled(p, func(pooled pooledCredit) bool { return pooled.Cell == cell.name })
+		}
+	}
+	if link.unacknowledgedCount > 0 {
+		f.expectAnswer(link, now)
+	}
+}
+
+func (f *Fleet) applyGrant(link *SchedulerLink, answer *wire.CreditGrant, now time.Time) {
+	r := link.requests[answer.RequestId]
+	if r == nil {
+		return
+	}
+	if !r.isQueued {
+		link.unacknowledgedCount--
+	}
+	if r.isQueued = answer.IsQueued; r.isQueued {
+		return
+	}
+	delete(link.requests, answer.RequestId)
+	r.cell.requestedCount, r.cell.grantedCount = r.cell.requestedCount-r.getCount(), r.cell.grantedCount+len(answer.Credits)
+	for _, granted := range answer.Credits {
+		granted.Cell, granted.Scheduler = r.cell.name, link.address
+	}
+	f.applyAnswer(r, answer, now)
+}
+
+func (f *Fleet) sendRequest(r *request, now time.Time) {
+	link := r.cell.scheduler
+	f.lastRequestID++
+	r.message.Id, r.message.Cell, r.sentAt = f.lastRequestID, r.cell.name, now
+	link.requests[f.lastRequestID] = r
+	link.unacknowledgedCount++
+	link.send(&wire.PlacerMessage{Requests: []*wire.CreditRequest{r.message}})
+	f.expectAnswer(link, now)
+}
+
+func (f *Fleet) expectAnswer(link *SchedulerLink, now time.Time) {
+	link.health.ExpectMessage(now)
+	if !link.isSilent {
+		f.scheduleTick(now.Add(link.health.GetTimeout(now) - link.health.GetSilence(now)))
+	}
+}
+
+// failOver makes r's pool ask again. A late answer still serves its waiters.
+func (f *Fleet) failOver(r *request, now time.Time) {
+	if !r.isAbandoned {
+		f.Counters.FailedOver++
+		r.isAbandoned, r.pool.isRoundVoid = true, true
+		f.endRequest(r.pool, now)
+	}
+}
+
+// ReturnCredit gives back a credit that will not be claimed. That of an unreachable scheduler expires.
+func (f *Fleet) ReturnCredit(returned *wire.Placement) {
+	if link := f.schedulers[returned.Scheduler]; link != nil && link.send != nil {
+		link.send(&wire.PlacerMessage{Returns: []*wire.CreditReturn{{Cell: returned.Cell, Id: returned.ReservationId}}})
+	}
+}
+
+func (f *Fleet) scheduleTick(at time.Time) {
+	if f.tickAt.IsZero() || at.Before(f.tickAt) {
+		f.tickAt = at
+		f.config.ScheduleTick(at)
+	}
+}
+
+// Tick passes over silent schedulers, and expires requests, credits and pools.
+func (f *Fleet) Tick(now time.Time) {
+	f.tickAt = time.Time{}
+	for _, address := range slices.Sorted(maps.Keys(f.schedulers)) {
+		link := f.schedulers[address]
+		if link.unacknowledgedCount > 0 && !link.isSilent {
+			if link.isSilent = link.health.IsSuspected(now); link.isSilent {
+				f.updateRoutes()
+			}
+			f.expectAnswer(link, now)
+		}
+		for _, r := range link.listRequests() {
+			isReplaced := link.isSilent && slices.ContainsFunc(f.routes, func(cell *cellEstimate) bool {
+				return cell.name == r.cell.name && !cell.scheduler.isSilent
+			})
+			if isReplaced {
+				f.failOver(r, now)
+			} else if !r.isAbandoned && now.Sub(r.sentAt) >= requestTimeout {
+				r.isAbandoned = true
+				r.pool.answerWaiters(len(r.pool.waiters), func() *wire.PlaceResponse { return nil })
+				f.endRequest(r.pool, now)
+			}
+		}
+	}
+	f.expirePools(now)
 }

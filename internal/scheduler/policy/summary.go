@@ -11,8 +11,8 @@ import (
 const (
 	// relaxedSummaryInterval applies while a stale summary cannot cause a refusal or a restore.
 	relaxedSummaryInterval = 20 * time.Millisecond
-	// nearlyFullUtilization is where free slots start to be summarized at every tick.
-	nearlyFullUtilization = 0.85
+	// A cell is nearly full unless minSurplusSlots and one slot in surplusDivisor are free and unreserved.
+	minSurplusSlots, surplusDivisor = 8, 8
 
 	// retryDrainFraction is the share of the slots that should have drained when a client retries.
 	retryDrainFraction = 0.1
@@ -20,57 +20,40 @@ const (
 	maxRetryAfter      = 2 * time.Second
 )
 
-// TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none
-// is due.
+// getSurplusSlots returns how many more slots may be taken before the cell is nearly full.
+func (c *Cell) getSurplusSlots() int {
+	return c.total.freeSlots - c.shares.unusedSlots - minSurplusSlots - c.total.slots/surplusDivisor
+}
+
+// TakeSummary returns a summary with the warmth that changed since the previous one, or nil if none is due.
 func (c *Cell) TakeSummary(now time.Time) *wire.CellSummary {
-	if !c.changed {
-		return nil
-	}
 	warmth := c.placement.TakeWarmthChanges()
-	if warmth == nil && !c.isNearlyFull() && now.Sub(c.summarizedAt) < relaxedSummaryInterval {
+	if warmth == nil && (!c.isChanged || c.getSurplusSlots() > 0 && now.Sub(c.summarizedAt) < relaxedSummaryInterval) {
 		return nil
 	}
-	c.changed, c.summarizedAt = false, now
-	return c.summarize(warmth, now)
+	c.isChanged, c.summarizedAt = false, now
+	return c.summarize(warmth)
 }
 
-// GetCompleteSummary returns the first summary of a placer session, to which those from TakeSummary
-// are deltas.
-func (c *Cell) GetCompleteSummary(now time.Time) *wire.CellSummary {
-	return c.summarize(c.placement.ListWarmth(), now)
-}
+// GetCompleteSummary returns the first summary of a store's stream, to which those from TakeSummary are deltas.
+func (c *Cell) GetCompleteSummary() *wire.CellSummary { return c.summarize(c.placement.ListWarmth()) }
 
-func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth, now time.Time) *wire.CellSummary {
+func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth) *wire.CellSummary {
 	summary := &wire.CellSummary{
-		Cell:         c.name,
-		HostCount:    uint32(len(c.hosts)),
-		Slots:        uint32(c.slots),
-		FreeSlots:    uint32(c.freeSlots),
-		RetryAfterMs: uint32(c.estimateRetryAfter(now).Milliseconds()),
-		Headroom:     uint32(c.fairness.getHeadroom(c.slots, now)),
-		Warmth:       warmth,
-	}
-	if c.isNearlyFull() {
-		summary.LimitedFunctions = c.fairness.listLimited(c.slots, now)
+		Cell: c.name, HostCount: uint32(len(c.hosts)), Slots: uint32(c.total.slots), FreeSlots: uint32(c.total.freeSlots),
+		IsNearlyFull: c.getSurplusSlots() <= 0, Warmth: warmth,
 	}
 	for _, h := range c.hosts {
-		summary.RestoringCount += uint32(h.restoringCount + len(h.unacknowledged))
-		if !h.draining && !slices.Contains(summary.CpuFeatures, h.member.CpuFeatures) {
+		summary.StartCount += uint32(h.CountRestores())
+		if h.getCapacity().slots > 0 && !slices.Contains(summary.CpuFeatures, h.member.CpuFeatures) {
 			summary.CpuFeatures = append(summary.CpuFeatures, h.member.CpuFeatures)
 		}
 	}
 	return summary
 }
 
-func (c *Cell) isNearlyFull() bool {
-	return 1-float64(c.freeSlots)/float64(max(1, c.slots)) >= nearlyFullUtilization
-}
-
 // estimateRetryAfter follows the rate at which slots have been freed.
 func (c *Cell) estimateRetryAfter(now time.Time) time.Duration {
-	seconds := retryDrainFraction * float64(c.slots) / max(c.drained.getRate(now), 0.01)
+	seconds := retryDrainFraction * float64(c.total.slots) / max(c.drained.getRate(now), 0.01)
 	return min(max(time.Duration(seconds*float64(time.Second)), minRetryAfter), maxRetryAfter)
 }
-
-// RemoveInactive forgets the functions that no request has named for a while. The caller runs it every few seconds.
-func (c *Cell) RemoveInactive(now time.Time) { c.fairness.removeInactive(now) }

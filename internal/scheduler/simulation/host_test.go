@@ -26,6 +26,7 @@ type host struct {
 	*world
 	restoringCount int
 	running        []*invocation
+	reservations   map[uint64]*sandbox
 	coreFreeAt     []time.Duration
 	// threadTime sums the times for which work has run or waited for a core, since cpuLoad was sampled.
 	threadTime, sampledAt time.Duration
@@ -76,15 +77,27 @@ func (h *host) crash() []*invocation {
 	return h.running
 }
 
-func (h *host) Reserve(reservation *wire.Reservation) {
+// Send starts the restore of each reservation. A cancelled one leaves an idle sandbox.
+func (h *host) Send(commands *wire.HostCommands) {
 	h.schedule(networkDelay, func() {
-		ack := &wire.ReservationAck{ReservationId: reservation.Id, Granted: h.start(h.invocations[reservation.Id])}
-		h.sendReport(reservation.Version, &wire.HostReport{Acks: []*wire.ReservationAck{ack}})
+		for _, id := range commands.CancelledReservationIds {
+			if reserved := h.reservations[id]; reserved != nil {
+				delete(h.reservations, id)
+				h.addIdle(reserved.version)
+				h.sendReport(reserved.version, &wire.HostReport{})
+			}
+		}
+		for _, reservation := range commands.Reservations {
+			if !h.isDead && !h.isFull() {
+				h.reservations[reservation.Id] = h.takeSandbox(reservation.Version)
+				h.sendReport(reservation.Version, &wire.HostReport{})
+			}
+		}
+		if commands.IsProbe {
+			h.deliverReport(&wire.HostReport{Load: h.getLoad()})
+		}
 	})
 }
-
-// CancelReservation is never called, because modelled hosts acknowledge before the hedge delay.
-func (h *host) CancelReservation(uint64) { panic("unexpected cancellation") }
 
 func (h *host) Prefetch(prefetch *wire.Prefetch) {
 	h.schedule(networkDelay, func() {
@@ -101,37 +114,69 @@ func (h *host) getHolding(version *wire.Version) *holding {
 	return h.holdings[version]
 }
 
+// sandbox is an idle, restoring or restored copy.
+type sandbox struct {
+	version                    *wire.Version
+	isReused, isReady, wasCold bool
+	onReady                    func()
+}
+
+func (h *host) isFull() bool { return len(h.running)+len(h.reservations) == h.slotsPerHost }
+
 // start runs an invocation, or returns false if every slot is busy.
-func (h *host) start(call *invocation) bool {
-	if h.isDead || len(h.running) == h.slotsPerHost {
+func (h *host) start(call *invocation, creditID uint64) bool {
+	taken := h.reservations[creditID]
+	delete(h.reservations, creditID)
+	defer h.sendReport(call.version, &wire.HostReport{SettledCreditIds: []uint64{creditID}})
+	if h.isDead || h.isFull() {
 		h.rejectedCount++
 		return false
 	}
-	held := h.getHolding(call.version)
-	h.running = append(h.running, call)
-	held.busyCount++
-	if held.idleCount > 0 {
-		h.removeIdle(slices.Index(h.idle, call.version))
-		h.runHandler(call, reusedHandlerCPUTime)
-		return true
+	if taken == nil {
+		taken = h.takeSandbox(call.version)
 	}
-	if len(h.running)+len(h.idle) > h.slotsPerHost {
+	h.running, call.wasCold = append(h.running, call), taken.wasCold
+	h.getHolding(call.version).busyCount++
+	switch {
+	case taken.isReused:
+		h.runHandler(call, reusedHandlerCPUTime)
+	case taken.isReady:
+		h.runHandler(call, firstHandlerCPUTime)
+	default:
+		taken.onReady = func() { h.runHandler(call, firstHandlerCPUTime) }
+	}
+	return true
+}
+
+func (h *host) takeSandbox(version *wire.Version) *sandbox {
+	held := h.getHolding(version)
+	if held.idleCount > 0 {
+		h.removeIdle(slices.Index(h.idle, version))
+		return &sandbox{version: version, isReused: true}
+	}
+	if len(h.running)+len(h.reservations)+len(h.idle) >= h.slotsPerHost {
 		h.sendReport(h.removeIdle(0), &wire.HostReport{})
 	}
-	call.wasCold = !held.cached
+	restored := &sandbox{version: version, wasCold: !held.cached, onReady: func() {}}
 	h.restoringCount++
 	held.usage.RestoreCount++
-	h.load(call.version, func() {
+	h.load(version, func() {
 		startedAt := h.elapsed
 		h.runThread(restoreTime, func() {
 			h.restoringCount--
 			held.usage.StartCount++
 			held.usage.StartUs += uint64((h.elapsed - startedAt).Microseconds())
-			h.sendReport(call.version, &wire.HostReport{})
-			h.runHandler(call, firstHandlerCPUTime)
+			h.sendReport(version, &wire.HostReport{})
+			restored.isReady = true
+			restored.onReady()
 		})
 	})
-	return true
+	return restored
+}
+
+func (h *host) addIdle(version *wire.Version) {
+	h.getHolding(version).idleCount++
+	h.idle = append(h.idle, version)
 }
 
 func (h *host) removeIdle(index int) *wire.Version {
@@ -153,8 +198,7 @@ func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 			held.usage.EndedCount++
 			held.usage.CpuUs += uint64((cpuTime + call.cpuTime).Microseconds())
 			if !call.version.Config.GetNoReuse() {
-				held.idleCount++
-				h.idle = append(h.idle, call.version)
+				h.addIdle(call.version)
 			}
 			h.sendReport(call.version, &wire.HostReport{})
 		})
@@ -214,7 +258,7 @@ func (h *host) getLoad() *wire.HostLoad {
 	}
 	return &wire.HostLoad{
 		BusyCount: uint32(len(h.running)), RestoringCount: uint32(h.restoringCount), CoreCount: uint32(len(h.coreFreeAt)),
-		CpuLoad: float32(h.cpuLoad), ResidencyBytes: residencyBytes, PlanBytes: h.planBytes,
+		CpuLoad: float32(h.cpuLoad), ResidencyBytes: residencyBytes, PlanBytes: h.planBytes, FreeMemoryBytes: 1 << 40,
 	}
 }
 
@@ -249,6 +293,10 @@ func (h *host) sendReport(version *wire.Version, report *wire.HostReport) {
 		StoredPermille:    uint32(1000 * weighByUse(held.storedFraction)),
 		InstalledPermille: uint32(1000 * weighByUse(held.installedFraction)),
 	}}
+	h.deliverReport(report)
+}
+
+func (h *host) deliverReport(report *wire.HostReport) {
 	h.schedule(networkDelay, func() {
 		if !h.isDead {
 			h.report(report)

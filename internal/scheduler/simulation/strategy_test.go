@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -31,30 +32,69 @@ type production struct {
 	planners []*placement.Planner
 }
 
+// placer is a store. One link stands for its streams to all schedulers.
 type placer struct {
-	fleet     *policy.Fleet
-	estimates []*policy.CellEstimate
+	fleet *policy.Fleet
+	link  *policy.SchedulerLink
 }
 
 func newProductionStrategy(options placement.Options) strategy {
 	return func(w *world) func(*invocation) {
 		p := &production{world: w, cells: make(map[string]*policy.Cell)}
-		for range placerCount {
-			p.placers = append(p.placers, &placer{fleet: policy.NewFleet(policy.Options{Options: options}, w.random)})
-		}
 		for index := range schedulerCount {
 			p.addPlanner(index, options)
 		}
-		for hosts := range slices.Chunk(w.hosts, cellSize) {
-			p.addCell(hosts)
+		var members []*wire.Member
+		for index := range w.hosts {
+			members = append(members, &wire.Member{
+				Name: fmt.Sprintf("cell-%d/%d", index/cellSize, index%cellSize), Role: wire.Role_ROLE_HOST, Epoch: uint64(index + 1),
+				Cell: fmt.Sprint("cell-", index/cellSize), Slots: uint32(w.slotsPerHost),
+			})
+		}
+		view := membership.NewView(append(members, &wire.Member{Role: wire.Role_ROLE_SCHEDULER, Epoch: uint64(len(members) + 1)}))
+		for range placerCount {
+			p.addPlacer(view, options)
+		}
+		for cellMembers := range slices.Chunk(members, cellSize) {
+			p.addCell(cellMembers)
 		}
 		w.deploy = func(states []*wire.FunctionState) {
 			for _, planner := range p.planners {
 				planner.UpdateFunctions(&wire.FunctionUpdate{IsComplete: true, Functions: states})
 			}
 		}
-		return func(call *invocation) { p.place(call, p.placers[w.random.IntN(placerCount)], nil) }
+		return p.place
 	}
+}
+
+func (p *production) addPlacer(view *membership.View, options placement.Options) {
+	added, timerCount := new(placer), 0
+	added.fleet = policy.NewFleet(policy.FleetConfig{Options: policy.Options{Options: options}, Random: p.random, ScheduleTick: func(at time.Time) {
+		timerCount++
+		timerIndex := timerCount
+		p.schedule(at.Sub(p.getTime()), func() {
+			if timerIndex == timerCount {
+				added.fleet.Tick(p.getTime())
+			}
+		})
+	}})
+	added.link = added.fleet.SetView(view, p.getTime())[""]
+	reply := func(grant *wire.CreditGrant) {
+		p.schedule(networkDelay, func() {
+			added.fleet.ApplyUpdate(added.link, &wire.PlacerUpdate{Grants: []*wire.CreditGrant{grant}}, p.getTime())
+		})
+	}
+	added.fleet.Connect(added.link, func(message *wire.PlacerMessage) {
+		p.schedule(networkDelay, func() {
+			for _, returned := range message.Returns {
+				p.cells[returned.Cell].ReturnCredit(returned.Id, p.getTime())
+			}
+			for _, request := range message.Requests {
+				p.cells[request.Cell].RequestCredits(request, reply, p.getTime())
+			}
+		})
+	})
+	p.placers = append(p.placers, added)
 }
 
 // addPlanner adds the planner of a scheduler that is active for every schedulerCount-th cell.
@@ -83,20 +123,18 @@ func (p *production) addPlanner(index int, options placement.Options) {
 	step()
 }
 
-func (p *production) addCell(hosts []*host) {
-	index := len(p.cells)
-	name := fmt.Sprintf("cell-%d", index)
-	cell := policy.NewCell(name, p.planners[index%schedulerCount])
+func (p *production) addCell(members []*wire.Member) {
+	index, name := len(p.cells), members[0].Cell
+	cell := policy.NewCell(name, p.planners[index%schedulerCount].GetCell(name), 1)
 	p.cells[name] = cell
-	for offset, h := range hosts {
-		session := cell.AddHost(&wire.Member{Name: fmt.Sprint(name, "/", offset), Slots: uint32(p.slotsPerHost)}, h)
+	for _, member := range members {
+		h := p.hosts[member.Epoch-1]
+		session := cell.AddHost(member, h)
+		h.reservations = make(map[uint64]*sandbox)
 		h.report = func(report *wire.HostReport) { cell.ApplyReport(session, report, p.getTime()) }
-		h.disconnect = func() { cell.RemoveHost(session, p.getTime()) }
+		h.disconnect = func() { cell.RemoveHost(session) }
 		h.report(&wire.HostReport{Load: h.getLoad()})
 		h.reportLoadChange()
-	}
-	for i := range p.placers {
-		p.placers[i].estimates = append(p.placers[i].estimates, new(policy.CellEstimate))
 	}
 	var tick func()
 	tick = func() {
@@ -107,7 +145,7 @@ func (p *production) addCell(hosts []*host) {
 		if summary := cell.TakeSummary(p.getTime()); summary != nil {
 			p.schedule(networkDelay, func() {
 				for _, each := range p.placers {
-					each.estimates[index].ApplySummary(summary)
+					each.fleet.ApplyUpdate(each.link, &wire.PlacerUpdate{Summaries: []*wire.CellSummary{summary}}, p.getTime())
 				}
 			})
 		}
@@ -116,29 +154,21 @@ func (p *production) addCell(hosts []*host) {
 	tick()
 }
 
-func (p *production) place(call *invocation, from *placer, refused []*policy.CellEstimate) {
-	estimates := from.estimates
-	if len(refused) > 0 {
-		estimates = slices.DeleteFunc(slices.Clone(estimates), func(e *policy.CellEstimate) bool { return slices.Contains(refused, e) })
-	}
-	request := &wire.PlaceRequest{Version: call.version, ReservationId: call.id, Accepted: call.isRerun}
-	choice := from.fleet.ChooseCell(estimates, request, p.getTime())
-	if choice.Cell == nil || len(refused) == maxProbes {
-		return
-	}
-	choice.Cell.RecordRequest()
-	reply := func(response *wire.PlaceResponse) {
-		if response.Queued {
-			return
+func (p *production) place(call *invocation) {
+	p.placeRequest(call, &wire.PlaceRequest{Version: call.version, Accepted: call.isRerun})
+}
+
+// placeRequest moves an invocation that its host rejects, as a coordinator does.
+func (p *production) placeRequest(call *invocation, request *wire.PlaceRequest) {
+	p.placers[p.random.IntN(placerCount)].fleet.Place(request, func(response *wire.PlaceResponse) {
+		if credit := response.GetPlacement(); credit != nil {
+			p.schedule(networkDelay, func() {
+				if !p.hosts[credit.HostEpoch-1].start(call, credit.ReservationId) {
+					p.placeRequest(call, &wire.PlaceRequest{Version: call.version, Accepted: true})
+				}
+			})
 		}
-		p.schedule(networkDelay, func() {
-			choice.Cell.RecordResponse(response)
-			if response.Placement == nil {
-				p.place(call, from, append(refused, choice.Cell))
-			}
-		})
-	}
-	p.schedule(networkDelay, func() { p.cells[choice.Cell.Name()].Place(request, reply, p.getTime()) })
+	}, p.getTime())
 }
 
 // newGreedyStrategy sends each version to its least loaded holder with a free slot, in a view that all
@@ -155,7 +185,7 @@ func newGreedyStrategy(w *world) func(*invocation) {
 	var probe func(call *invocation, target *host, probeCount int)
 	probe = func(call *invocation, target *host, probeCount int) {
 		w.schedule(2*networkDelay, func() {
-			if !target.start(call) && probeCount < maxProbes {
+			if !target.start(call, 0) && probeCount < maxProbes {
 				probe(call, drawHost(), probeCount+1)
 			}
 		})

@@ -116,7 +116,7 @@ func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32)
 
 func (f *fixture) startHost() {
 	pool := slots.New(slots.Config[*echoSandbox]{
-		Capacity: 10_000, CanRestore: func() bool { return true }, OnChange: func(chunk.Hash) {}, IsCongested: func() bool { return false },
+		Capacity: 10_000, OnChange: func(chunk.Hash) {},
 		Restore: func(context.Context, *wire.Version) (*echoSandbox, error) {
 			exited, exit := context.WithCancel(context.Background())
 			return &echoSandbox{f, exited, exit}, nil
@@ -159,7 +159,7 @@ func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 	done(&wire.PlaceResponse{Placement: &wire.Placement{Address: f.client.Address(), HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
 }
 
-func (*fixture) Cancel(*wire.Placement, uint64) {}
+func (*fixture) Cancel(*wire.Placement) {}
 
 func callLedger[Request, Response any](
 	f *fixture, shard uint32, method func(wire.LedgerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,

@@ -75,14 +75,14 @@ func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse
 			if l.isCurrent() {
 				done(response)
 			} else if placement := response.GetPlacement(); placement != nil {
-				l.CancelReservation(placement, placement.ReservationId)
+				l.CancelReservation(placement)
 			}
 		})
 	})
 }
 
-func (l *leader) CancelReservation(placement *wire.Placement, reservationID uint64) {
-	l.service.config.Placer.Cancel(placement, reservationID)
+func (l *leader) CancelReservation(placement *wire.Placement) {
+	l.service.config.Placer.Cancel(placement)
 }
 
 // A pool of tokens has one call in flight, however many invocations wait, so these calls have a goroutine each.

@@ -52,7 +52,7 @@ var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, M
 type Placer interface {
 	// Place calls done once, before it returns or on any goroutine, with nil if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
-	Cancel(placement *wire.Placement, reservationID uint64)
+	Cancel(placement *wire.Placement)
 }
 
 // Config configures a Service. Zero values of the fields after Placer select the defaults.

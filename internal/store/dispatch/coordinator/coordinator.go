@@ -50,7 +50,7 @@ type Environment interface {
 
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))
-	CancelReservation(placement *wire.Placement, reservationID uint64)
+	CancelReservation(placement *wire.Placement)
 	// Release first reads storedEventBytes of request.Event from storage, unless that is zero. It
 	// passes nil to done if the host did not answer.
 	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))

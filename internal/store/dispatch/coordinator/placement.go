@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/store/ledger"
@@ -16,8 +15,7 @@ const (
 
 // placement is one call to a scheduler.
 type placement struct {
-	reservationID uint64
-	isAnswered    bool
+	isAnswered bool
 	// response is nil if no scheduler answered.
 	response *wire.PlaceResponse
 	// done consumes the answer. While it is nil, the answer stays in invocation.placement.
@@ -30,19 +28,17 @@ func (call *placement) getSlot() *wire.LedgerSlot {
 		return nil
 	}
 	granted := call.response.Placement
-	return &wire.LedgerSlot{Address: granted.Address, HostEpoch: granted.HostEpoch, ReservationId: call.reservationID}
+	return &wire.LedgerSlot{Address: granted.Address, HostEpoch: granted.HostEpoch, ReservationId: granted.ReservationId}
 }
 
 func (c *Coordinator) startPlacement(inv *invocation, request *wire.PlaceRequest, done func(*placement)) {
-	call := &placement{reservationID: c.env.DrawRandom() | 1}
-	request.ReservationId = call.reservationID
+	call := &placement{}
 	inv.placement = call
 	inv.awaitPlacement(done)
 	c.env.Place(request, func(response *wire.PlaceResponse) {
 		if response != nil && response.Placement == nil {
 			c.lastFullTime = c.env.Now()
 		}
-		call.reservationID = cmp.Or(response.GetPlacement().GetReservationId(), call.reservationID)
 		call.isAnswered, call.response = true, response
 		inv.deliverPlacement(call)
 	})
@@ -74,13 +70,13 @@ func (c *Coordinator) abandonPlacement(inv *invocation) {
 
 func (c *Coordinator) cancelReservation(call *placement) {
 	if granted := call.response.GetPlacement(); granted != nil {
-		c.env.CancelReservation(granted, call.reservationID)
+		c.env.CancelReservation(granted)
 	}
 }
 
 // cancelUnusedSlot cancels a proposed reservation that the ledger did not record.
 func (c *Coordinator) cancelUnusedSlot(call *placement, outcome ledger.Outcome) {
-	if call != nil && outcome.Record.GetSlot().GetReservationId() != call.reservationID {
+	if call != nil && outcome.Record.GetSlot().GetReservationId() != call.response.GetPlacement().GetReservationId() {
 		c.cancelReservation(call)
 	}
 }

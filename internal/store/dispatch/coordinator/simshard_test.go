@@ -239,8 +239,8 @@ func (l *simLeader) findHost(address string) *simHost {
 	return l.world.hosts[index]
 }
 
-func (l *simLeader) CancelReservation(placement *wire.Placement, reservationID uint64) {
-	l.world.sendMessage(func() { delete(l.findHost(placement.Address).reservations, reservationID) })
+func (l *simLeader) CancelReservation(placement *wire.Placement) {
+	l.world.sendMessage(func() { delete(l.findHost(placement.Address).reservations, placement.ReservationId) })
 }
 
 func (l *simLeader) Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse)) {

@@ -159,14 +159,15 @@ func callRemote[T any](w *world, timeout time.Duration, serve func(reply func(*T
 // placeInvocation is the scheduler. A stale view makes it name a host without reserving a slot.
 func (w *world) placeInvocation(request *wire.PlaceRequest) *wire.PlaceResponse {
 	w.placeCount++
+	reservationID := uint64(w.placeCount)
 	hasOtherHost := len(request.ExcludedAddresses) < len(w.hosts)
 	for _, index := range w.random.Perm(len(w.hosts)) {
 		host := w.hosts[index]
 		if slices.Contains(request.AvoidEpochs, host.epoch) || hasOtherHost && slices.Contains(request.ExcludedAddresses, fmt.Sprint(index)) {
 			continue
 		}
-		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(request.ReservationId) {
-			return &wire.PlaceResponse{Placement: &wire.Placement{Address: fmt.Sprint(index), HostEpoch: host.epoch}}
+		if w.drawChance(w.faults.stalePlacement) || host.reserveSlot(reservationID) {
+			return &wire.PlaceResponse{Placement: &wire.Placement{Address: fmt.Sprint(index), HostEpoch: host.epoch, ReservationId: reservationID}}
 		}
 	}
 	return &wire.PlaceResponse{RetryAfterMs: 30, RefusalReason: "the fleet is full"}

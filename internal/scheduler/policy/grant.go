@@ -1,0 +1,230 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/scheduler/placement"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// CreditTimeout is how long a credit counts, and its reservation lasts, without a claim.
+	CreditTimeout = 2 * time.Second
+	// QueueTimeout is how long accepted invocations wait in one cell for a slot.
+	QueueTimeout = 250 * time.Millisecond
+	// spareDivisor is the reciprocal of the share of a cell's surplus that one request may take as spare credits.
+	spareDivisor = 4
+	// minConcurrentCount is more runs and credits than a client that calls in sequence can cause.
+	minConcurrentCount = 16
+)
+
+// The reasons for a refusal. Clients see them.
+const (
+	ReasonNoSlot      = "no free slot"
+	ReasonNoMemory    = "no host has the memory that the function uses"
+	ReasonNoCPU       = "every host is short of CPU"
+	ReasonFairShare   = "the remaining slots are kept for other functions"
+	ReasonCPUFeatures = "no host has the CPU features that the version needs"
+	ReasonNoScheduler = "no scheduler with a host is reachable"
+)
+
+// credit is the zero value once it is settled.
+type credit struct {
+	host      *Host
+	version   *placement.Version
+	bytes     int64
+	isRestore bool
+	expiresAt time.Time
+}
+
+type queuedRequest struct {
+	request   *wire.CreditRequest
+	reply     func(*wire.CreditGrant)
+	expiresAt time.Time
+}
+
+// grant is one try to answer a request.
+type grant struct {
+	*Cell
+	request  *wire.CreditRequest
+	function *function
+	// bytes is the memory of one credit, and cpuFactor scales the hosts' CPU limits.
+	bytes     int64
+	cpuFactor float64
+	now       time.Time
+	answer    *wire.CreditGrant
+}
+
+// RequestCredits calls reply with as many credits as the cell can give. If accepted invocations get none, it
+// calls reply with IsQueued, and again from a later method of the Cell.
+func (c *Cell) RequestCredits(request *wire.CreditRequest, reply func(*wire.CreditGrant), now time.Time) {
+	c.shares.recordRequest(request.Version.Function, now)
+	answer := c.grantCredits(request, now)
+	if len(answer.Credits) == 0 && request.Priority == wire.Priority_PRIORITY_ACCEPTED {
+		c.queued = append(c.queued, queuedRequest{request, reply, now.Add(QueueTimeout)})
+		answer = &wire.CreditGrant{RequestId: request.Id, IsQueued: true}
+	} else {
+		c.Counters.Refused += uint64(max(0, int(request.NeededCount)-len(answer.Credits)))
+	}
+	reply(answer)
+}
+
+// serveQueued runs whenever slots may have been freed, so a new arrival never sees a slot that a queued
+// invocation could take.
+func (c *Cell) serveQueued(now time.Time) {
+	c.queued = slices.DeleteFunc(c.queued, func(q queuedRequest) bool {
+		isExpired := !now.Before(q.expiresAt)
+		if c.total.freeSlots == 0 && !isExpired {
+			return false
+		}
+		answer := c.grantCredits(q.request, now)
+		if len(answer.Credits) == 0 && !isExpired {
+			return false
+		}
+		q.reply(answer)
+		return true
+	})
+}
+
+func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.CreditGrant {
+	f := c.shares.getFunction(request.Version.Function)
+	g := grant{
+		Cell: c, request: request, function: f, now: now, answer: &wire.CreditGrant{RequestId: request.Id},
+		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
+	}
+	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
+	isPreferred := func(h *Host) bool {
+		return !h.health.IsSuspected(now) && !slices.Contains(request.AvoidEpochs, h.member.Epoch) && !g.isExcluded(h)
+	}
+	g.addCredits(v, neededCount, isPreferred, nil)
+	// Neither a silent host nor one failure causes a refusal. An exclusion does, unless it leaves no host to wait for.
+	if len(g.answer.Credits) < neededCount {
+		hasOtherHost := slices.ContainsFunc(c.hosts, func(h *Host) bool { return g.isSuitable(h) && !g.isExcluded(h) })
+		g.addCredits(v, neededCount, func(h *Host) bool { return !hasOtherHost || !g.isExcluded(h) }, nil)
+	}
+	if len(g.answer.Credits) < neededCount {
+		g.answer.RefusalReason, g.answer.RetryAfterMs = g.explainRefusal(), uint32(c.estimateRetryAfter(now).Milliseconds())
+	} else {
+		// Part of each host's free memory is too small for a credit.
+		surplus := min(int64(c.getSurplusSlots()), c.total.freeBytes/g.bytes-int64(len(c.hosts))-minSurplusSlots)
+		mayRestore := request.SparesMayRestore || f.busyCount >= minConcurrentCount
+		g.addCredits(v, neededCount+int(min(int64(request.SpareCount), surplus/spareDivisor)), isPreferred, func(h *Host) bool {
+			// Only an invocation that has arrived opens the version on another host.
+			return h.HasIdleSandbox(v) || mayRestore && h.HasOpened(v)
+		})
+	}
+	c.Counters.Granted += uint64(len(g.answer.Credits))
+	c.shares.recordGrant(f, len(g.answer.Credits), now)
+	return g.answer
+}
+
+func (g *grant) isExcluded(h *Host) bool {
+	return slices.Contains(g.request.ExcludedAddresses, h.member.Address)
+}
+
+func (g *grant) isSuitable(h *Host) bool {
+	return h.getCapacity().slots > 0 && placement.HasCPUFeatures(h.member.CpuFeatures, g.request.Version)
+}
+
+// findShortage returns why h cannot take another credit, or "" if it can.
+func (g *grant) findShortage(h *Host) string {
+	free, queueLength, queueLimit := h.getCapacity(), int(h.load.GetCpuQueueLength()), int(h.load.GetCpuQueueLimit())
+	switch {
+	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.member.CpuFeatures, g.request.Version):
+		return ReasonNoSlot
+	// An estimate never keeps a function from an empty host.
+	case free.freeBytes < g.bytes && (free.freeSlots < free.slots || free.freeBytes == 0):
+		return ReasonNoMemory
+	// A short queue says nothing about how many starts the host could take at once.
+	case 2*queueLength > queueLimit && float64(queueLength+h.creditCount) >= g.cpuFactor*float64(queueLimit):
+		return ReasonNoCPU
+	}
+	return ""
+}
+
+func (g *grant) isWithinShare() bool {
+	return g.shares.mayTake(g.function, g.request, g.bytes, g.total, g.now)
+}
+
+// addCredits adds to the answer until it has count credits, or placement.ChooseHosts ends.
+func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwhile func(*Host) bool) {
+	if len(g.answer.Credits) >= count || g.total.freeSlots == 0 || !g.isWithinShare() {
+		return
+	}
+	for h, isRestore := range placement.ChooseHosts(v, g.hosts, func(h *Host) bool { return g.findShortage(h) == "" && isAllowed(h) }, isWorthwhile, g.now) {
+		id, next := g.firstCreditID+uint64(len(g.credits)), credit{h, v, g.bytes, isRestore, g.now.Add(CreditTimeout)}
+		g.credits = append(g.credits, next)
+		g.countCredit(next, 1)
+		var reservation *wire.Reservation
+		if isRestore {
+			reservation = &wire.Reservation{
+				Id: id, Version: g.request.Version, Peers: h.ListPeers(v), MemoryBytes: uint64(g.function.memoryBytes),
+				PromisedIdleCount: uint32(h.GetPendingReuseCount(v)),
+			}
+		}
+		h.expectReport(reservation, g.now)
+		g.answer.Credits = append(g.answer.Credits, &wire.Placement{Address: h.member.Address, HostEpoch: h.member.Epoch, ReservationId: id, Restores: isRestore})
+		if len(g.answer.Credits) == count || !g.isWithinShare() {
+			return
+		}
+	}
+}
+
+func (g *grant) explainRefusal() string {
+	reason := ReasonNoSlot
+	for _, h := range g.hosts {
+		switch shortage := g.findShortage(h); {
+		case shortage == "" && !g.isExcluded(h):
+			return ReasonFairShare
+		case shortage != "" && shortage != ReasonNoSlot:
+			reason = shortage
+		}
+	}
+	return reason
+}
+
+func (c *Cell) countCredit(counted credit, sign int) {
+	h := counted.host
+	c.updateHost(h, func() { h.creditCount, h.creditBytes = h.creditCount+sign, h.creditBytes+int64(sign)*counted.bytes })
+}
+
+// settleCredit returns the zero value if the credit is settled already, or is another scheduler's.
+func (c *Cell) settleCredit(id uint64) (settled credit) {
+	index := id - c.firstCreditID
+	if index >= uint64(len(c.credits)) || c.credits[index].host == nil {
+		return credit{}
+	}
+	settled, c.credits[index] = c.credits[index], credit{}
+	c.countCredit(settled, -1)
+	settled.host.ReleasePending(settled.version, settled.isRestore)
+	for len(c.credits) > 0 && c.credits[0].host == nil {
+		c.credits, c.firstCreditID = c.credits[1:], c.firstCreditID+1
+	}
+	return settled
+}
+
+// ReturnCredit takes back a credit that will not be claimed.
+func (c *Cell) ReturnCredit(id uint64, now time.Time) {
+	returned := c.settleCredit(id)
+	if returned.host == nil {
+		return
+	}
+	c.Counters.Returned++
+	if returned.isRestore {
+		returned.host.commander.Send(&wire.HostCommands{CancelledReservationIds: []uint64{id}})
+	}
+	c.serveQueued(now)
+}
+
+// Tick expires credits and queued requests. The caller repeats it every few milliseconds while NeedsTick is true.
+func (c *Cell) Tick(now time.Time) {
+	for len(c.credits) > 0 && !now.Before(c.credits[0].expiresAt) {
+		c.settleCredit(c.firstCreditID)
+		c.Counters.Expired++
+	}
+	c.serveQueued(now)
+}
+
+// NeedsTick reports whether a timeout is pending or the summary is out of date.
+func (c *Cell) NeedsTick() bool { return c.isChanged || len(c.credits) > 0 || len(c.queued) > 0 }

@@ -1,0 +1,175 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const (
+	// A function must leave free this fraction of what it uses: when it is alone, when functions compete, and
+	// when its runs wait for nested calls that need slots too.
+	loneDivisor, contendedDivisor, callerDivisor = 50, 20, 4
+	// minKeptSlots lets a few arrivals of other functions overlap.
+	minKeptSlots = 3
+	// contentionWindow is how long a function counts as competing after its last request.
+	contentionWindow = 5 * time.Second
+	// memoryEstimateLifetime is how long the cell remembers a function without requests.
+	memoryEstimateLifetime = 24 * time.Hour
+	// overcommitFactor divides the limit of an unmeasured function. Hosts hold back the runs whose whole
+	// limits do not fit, so it bounds only how many of those wait.
+	overcommitFactor = 3
+)
+
+// GetMemoryCharge returns the bytes that one run of version counts for. measuredBytes is zero for an unmeasured function.
+func GetMemoryCharge(version *wire.Version, measuredBytes int64) int64 {
+	if measuredBytes > 0 {
+		return measuredBytes
+	}
+	return int64(min(max(version.GetConfig().GetMemoryMb(), api.MinMemoryMB), api.DefaultMemoryMB)) << 20 / overcommitFactor
+}
+
+// shares keeps one function from starving the others, by the dynamic threshold of shared-memory switches
+// (Choudhury and Hahne): a function may take more only while it leaves free a fraction of what it uses. The
+// largest user stops first, smaller ones take what it leaves, and it gets nothing that becomes free until they
+// are served. Lasting overload therefore converges to max-min fairness, and nothing is preempted.
+type shares struct {
+	functions map[string]*function
+	// unusedSlots and unusedBytes sum the reservations that their functions do not use.
+	unusedSlots int
+	unusedBytes int64
+	// lastRequester and contendedUntil detect requests that interleave.
+	lastRequester  *function
+	contendedUntil time.Time
+	granted        decayingCount
+}
+
+// function is one function's use of a cell, over all of its versions.
+type function struct {
+	// busyCount counts runs and unsettled credits.
+	busyCount, reservedCount int
+	// memoryBytes is the last estimate that a host has reported, or zero.
+	memoryBytes int64
+	granted     decayingCount
+	// requestedAt is the time of the last request, and activeAt that of the last request or estimate.
+	requestedAt, activeAt time.Time
+}
+
+func newShares() shares {
+	return shares{functions: make(map[string]*function), granted: decayingCount{window: time.Second}}
+}
+
+func (s *shares) getFunction(name string) *function {
+	f := s.functions[name]
+	if f == nil {
+		f = &function{granted: decayingCount{window: s.granted.window}}
+		s.functions[name] = f
+	}
+	return f
+}
+
+// updateFunction runs change and keeps the sums of unused reservations up to date.
+func (s *shares) updateFunction(f *function, change func()) {
+	unusedCount := max(0, f.reservedCount-f.busyCount)
+	s.unusedSlots, s.unusedBytes = s.unusedSlots-unusedCount, s.unusedBytes-int64(unusedCount)*f.memoryBytes
+	change()
+	unusedCount = max(0, f.reservedCount-f.busyCount)
+	s.unusedSlots, s.unusedBytes = s.unusedSlots+unusedCount, s.unusedBytes+int64(unusedCount)*f.memoryBytes
+}
+
+func (s *shares) addBusy(name string, count int) {
+	f := s.getFunction(name)
+	s.updateFunction(f, func() { f.busyCount += count })
+}
+
+func (s *shares) setMemoryEstimate(name string, bytes int64, now time.Time) {
+	f := s.getFunction(name)
+	s.updateFunction(f, func() { f.memoryBytes, f.activeAt = bytes, now })
+}
+
+func (s *shares) recordRequest(name string, now time.Time) {
+	f := s.getFunction(name)
+	if s.lastRequester != f && now.Sub(f.requestedAt) < contentionWindow {
+		s.contendedUntil = now.Add(contentionWindow)
+	}
+	s.lastRequester, f.requestedAt, f.activeAt = f, now, now
+}
+
+func (s *shares) recordGrant(f *function, count int, now time.Time) {
+	f.granted.add(float64(count), now)
+	s.granted.add(float64(count), now)
+}
+
+// mayTake reports whether f may have one more credit, of the given bytes, out of free.
+func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, free capacity, now time.Time) bool {
+	usedCount := f.busyCount - f.reservedCount
+	if usedCount < 0 {
+		return true
+	}
+	var keptCount int
+	var keptShare float64
+	switch isCaller := len(request.Version.GetConfig().GetAllowInvoke()) > 0 && free.slots > 1; {
+	case isCaller && request.Priority == wire.Priority_PRIORITY_NESTED:
+		keptCount = 1
+	case isCaller:
+		keptCount, keptShare = usedCount/callerDivisor+1, 1.0/callerDivisor
+	case request.Priority != wire.Priority_PRIORITY_ARRIVAL:
+	case now.Before(s.contendedUntil):
+		keptCount, keptShare = usedCount/contendedDivisor, 1.0/contendedDivisor
+		// In a small cell the fraction rounds to nothing.
+		if 2*usedCount >= free.slots {
+			keptCount = max(keptCount, min(minKeptSlots, 1+free.slots/contendedDivisor))
+		}
+	default:
+		keptCount, keptShare = usedCount/loneDivisor, 1.0/loneDivisor
+	}
+	keptBytes := int64(keptShare*float64(usedCount)) * bytes
+	return free.freeSlots > s.unusedSlots+keptCount && max(0, free.freeBytes-bytes) >= s.unusedBytes+keptBytes
+}
+
+// getCPUFactor returns the multiple of a host's CPU limit up to which f gets credits: from 1 for a function
+// that gets all credits to 2 for one that gets few. Slots say nothing about who uses the CPU.
+func (s *shares) getCPUFactor(f *function, priority wire.Priority, now time.Time) float64 {
+	if priority != wire.Priority_PRIORITY_ARRIVAL || f.busyCount < f.reservedCount {
+		return math.Inf(1)
+	}
+	return 2 - (f.granted.getCount(now)+1)/(s.granted.getCount(now)+1)
+}
+
+// SetReservations gives the cell its part of each function's reserved concurrency, in proportion to its slots.
+func (c *Cell) SetReservations(reservedCounts map[string]uint32, cells []membership.Cell) {
+	var precedingSlots, ownSlots, totalSlots float64
+	for _, cell := range cells {
+		var slots float64
+		for _, host := range cell.Hosts {
+			if !host.Draining {
+				slots += float64(host.Slots)
+			}
+		}
+		if cell.Name == c.name {
+			precedingSlots, ownSlots = totalSlots, slots
+		}
+		totalSlots += slots
+	}
+	for name := range reservedCounts {
+		c.shares.getFunction(name)
+	}
+	for name, f := range c.shares.functions {
+		// Rounding the running sum makes the cells' parts add up exactly. The offset spreads small reservations.
+		rate, offset := float64(reservedCounts[name])/max(1, totalSlots), (float64(xxhash.Sum64String(name)%1024)+0.5)/1024
+		c.shares.updateFunction(f, func() { f.reservedCount = int((precedingSlots+ownSlots)*rate+offset) - int(precedingSlots*rate+offset) })
+	}
+}
+
+// RemoveInactive forgets the functions that have long been unused. The caller runs it every few seconds.
+func (c *Cell) RemoveInactive(now time.Time) {
+	maps.DeleteFunc(c.shares.functions, func(_ string, f *function) bool {
+		return f.busyCount == 0 && f.reservedCount == 0 && now.Sub(f.activeAt) > memoryEstimateLifetime
+	})
+}
