@@ -79,5 +79,5 @@ been freed, so it is renewed only if all 607 words continue its seed's sequence.
 - Ruby reseeds a generator whose `next` pointer is null, so clearing that word costs a copy nothing. Debian's build calls
   `getentropy`, not `getrandom`, which was the first guess.
 
-Java and .NET keep their default generators in a managed heap, seeded from the clock or `/dev/urandom`. They are not
-renewed, so every deploy that maps either virtual machine names them.
+Java and .NET keep their default generators in a managed heap, seeded from the clock or `/dev/urandom`. At first neither
+was renewed; see [refusing-random-state.md](refusing-random-state.md).

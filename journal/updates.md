@@ -38,3 +38,21 @@ Python function, three alternating runs, local cluster on 32 cores at a load ave
 The parser is our own, because dotenv parsers commonly expand `$NAME`, which changes a password silently, and quote the line in
 their errors. Of 29 variants of one file (line endings, spacing, quotes, scripts), none was misread, but an empty file was
 accepted. That is what a failed export from a secret store leaves, and a deploy would drop every secret, so it is now an error.
+
+## Controls without a build
+
+"Every update builds" failed when it mattered: with the database down, initialization failed, so no cap or URL could be changed.
+
+| Option | Verdict |
+| --- | --- |
+| Controls in a table of their own, outside the version | A second propagation path to the shards, and the acceptance would have to read two entries. |
+| A new manifest that differs only in its spec file | Keeps "one ID, one set of settings", but the version is cold, prewarmed sandboxes die, and five changes push the last good code out of the retained versions. |
+| The same manifest under a new generation (adopted) | The deploy's commit and propagation, with no new command. It skips the deploy queue, which failing deploys may fill. |
+
+Three things followed that the first sketch had missed:
+
+- Hosts retire sandboxes whose generation is older than the current one, so the catalog remembers the generation at which
+  the snapshot became current.
+- An update that builds named its base by manifest, and would have reverted a cap that changed meanwhile. It names the generation.
+- The first version let a rollback go to the previous snapshot. An existing test showed what that breaks: `update --url off`
+  and then `rollback` had reopened the URL, and would now have replaced the code. The catalog keeps the previous settings.

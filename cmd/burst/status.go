@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
-	"github.com/burst-runtime/burst/internal/clusterversion"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -42,13 +40,12 @@ func writeStatus(w io.Writer, status api.Status) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.Address, node.Cell, slots, formatNodeState(node))
 	}
-	// A gateway of cluster version 1 reports no state.
-	fmt.Fprintf(w, "\nState: %s\n", cmp.Or(status.State, "unknown"))
+	fmt.Fprintf(w, "\nState: %s\n", status.State)
 	for _, finding := range status.Findings {
 		fmt.Fprintf(w, "  %s: %s\n", finding.Severity, finding.Text)
 	}
 	fmt.Fprintf(w, "Fully replicated: %t\n", status.FullyReplicated)
-	fmt.Fprintf(w, "Cluster version: %d\n", max(status.ClusterVersion, clusterversion.Initial))
+	fmt.Fprintf(w, "Cluster version: %d\n", status.ClusterVersion)
 	fmt.Fprintf(w, "Unfinished invocations: %s\n", formatBacklog(status))
 	for _, description := range status.Problems {
 		if !slices.ContainsFunc(status.Findings, func(finding api.Finding) bool { return finding.Text == description }) {

@@ -13,8 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/api"
@@ -35,9 +33,7 @@ func (g *Gateway) listInvocations(w http.ResponseWriter, r *http.Request) error 
 	limit := int(request.Limit)
 	request.Limit++ // shows whether another page follows
 	lists, err := g.listOnEveryShard(r.Context(), request)
-	if status.Code(err) == codes.Unimplemented {
-		return problem.New(http.StatusConflict, "invocations are listed once every node has been upgraded")
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	var summaries []*wire.InvocationSummary

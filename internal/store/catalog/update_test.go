@@ -42,6 +42,6 @@ func TestControlsKeepTheSandboxesAndCannotBeReverted(t *testing.T) {
 
 	command := &wire.CatalogCommand_MarkPropagated{Function: functionName, Sequence: changed.sequence}
 	m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_MarkPropagated_{MarkPropagated: command}})
-	require.True(t, m.state.isOutdatedLocked(functionName, previous.Generation))
-	require.False(t, m.state.isOutdatedLocked(functionName, deployed.Generation))
+	require.True(t, m.isOutdatedLocked(functionName, previous.Generation))
+	require.False(t, m.isOutdatedLocked(functionName, deployed.Generation))
 }
