@@ -39,7 +39,18 @@ func forEachParallel(ctx context.Context, count, concurrency int, visit func(ctx
 	return group.Wait()
 }
 
+// LocalSource is a chunk.Source that can decode the chunks on its host without allocating their stored form.
+type LocalSource interface {
+	// DecodeLocal appends a chunk's contents to dst. After false, Get has the chunk or its error.
+	DecodeLocal(dst []byte, hash chunk.Hash) (_ []byte, found bool)
+}
+
 func readChunk(ctx context.Context, source chunk.Source, dst []byte, hash chunk.Hash) ([]byte, error) {
+	if local, isLocal := source.(LocalSource); isLocal {
+		if decoded, found := local.DecodeLocal(dst, hash); found {
+			return decoded, nil
+		}
+	}
 	stored, err := source.Get(ctx, hash)
 	if err != nil {
 		return nil, fmt.Errorf("get chunk %s: %w", hash, err)

@@ -70,7 +70,7 @@ func BenchmarkColdPages(b *testing.B) {
 			var totalNs, sum int64
 			initialCPU := getCPUTime()
 			for b.Loop() {
-				config := imagefs.VolumeConfig{Manifest: snapshot.Hash, Source: snapshot.Store, HasChunk: func(chunk.Hash) bool { return true }}
+				config := imagefs.VolumeConfig{Manifest: snapshot.Hash, Source: snapshot.Store, Disk: evictedDisk{}}
 				if !pattern.disableReadahead {
 					config.Subscribe = subscribeTo(snapshot.Store)
 				}

@@ -31,6 +31,22 @@ type sourceFunc func(context.Context, chunk.Hash) ([]byte, error)
 
 func (f sourceFunc) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) { return f(ctx, hash) }
 
+// evictedDisk lists every chunk, and has lost each by the time that it is read.
+type evictedDisk struct{}
+
+func (evictedDisk) Has(chunk.Hash) bool                       { return true }
+func (evictedDisk) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false }
+
+// fullDisk has every chunk of a store.
+type fullDisk struct{ store chunk.Source }
+
+func (fullDisk) Has(chunk.Hash) bool { return true }
+
+func (d fullDisk) GetInto(buffer []byte, hash chunk.Hash) ([]byte, bool) {
+	stored, err := d.store.Get(context.Background(), hash)
+	return append(buffer[:0], stored...), err == nil
+}
+
 // fixture is a mount and a snapshot. Tests read the mount only from child processes.
 type fixture struct {
 	*testing.T
@@ -83,7 +99,9 @@ func (f *fixture) openVolume(config imagefs.VolumeConfig) *imagefs.Volume {
 	if config.Source == nil {
 		config.Source = f
 	}
-	config.HasChunk = func(chunk.Hash) bool { return true }
+	if config.Subscribe == nil {
+		config.Disk = evictedDisk{}
+	}
 	if config.OnReadError == nil {
 		config.OnReadError = func(error) {}
 	}
@@ -192,6 +210,15 @@ func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
 	require.Zero(t, f.getFaultCount())
 	require.EqualValues(t, 2, f.fetchCount.Load(), "only the two roots precede the subscription")
 	require.EqualValues(t, 1, subscriptionCount.Load())
+}
+
+func TestVersionOnDiskNeedsNoFetch(t *testing.T) {
+	f := newFixture(t, 0)
+	volume := f.openVolume(imagefs.VolumeConfig{WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 3, 500, 2000)), Subscribe: subscribeTo(f), Disk: fullDisk{f.Store}})
+	require.NoError(t, volume.WaitInstalled(t.Context()))
+	f.readPages(volume, 3, 500, 700)
+	require.Equal(t, 1, f.getFaultCount())
+	require.Zero(t, f.fetchCount.Load())
 }
 
 func TestReadersRaceWithWorkingSet(t *testing.T) {

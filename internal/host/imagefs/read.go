@@ -42,7 +42,7 @@ func (v *Volume) isLocal(page manifest.Page) bool {
 	default:
 		return false
 	}
-	if _, isPending := v.findPack(page); isPending || v.config.HasChunk == nil {
+	if _, isPending := v.findPack(page); isPending || v.config.Disk == nil {
 		return false
 	}
 	chunkIndex, isData := v.manifest.FindChunk(page)
@@ -50,7 +50,7 @@ func (v *Volume) isLocal(page manifest.Page) bool {
 		return true
 	}
 	hash, isKnown := v.manifest.PeekChunkHash(chunkIndex)
-	return isKnown && v.config.HasChunk(hash)
+	return isKnown && v.config.Disk.Has(hash)
 }
 
 // readPage never waits for the notifier, which may itself be waiting for this page.

@@ -3,6 +3,7 @@ package imagefs
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,9 +21,11 @@ const (
 
 // prefetchSource is a chunk.Source that answers from a subscription, once for each time that the
 // subscription lists a chunk. Every other Get goes to the fault source, with retries until the timeout.
+// A chunk that is on the disk needs neither.
 type prefetchSource struct {
 	faultSource chunk.Source
 	subscribe   SubscribeFunc
+	disk        Disk // may be nil
 	timeout     time.Duration
 
 	mutex      sync.Mutex
@@ -38,12 +41,29 @@ type delivery struct {
 	expectedGetCount int
 }
 
-func newPrefetchSource(faultSource chunk.Source, subscribe SubscribeFunc, timeout time.Duration) *prefetchSource {
-	return &prefetchSource{faultSource: faultSource, subscribe: subscribe, timeout: timeout, deliveries: map[chunk.Hash]*delivery{}}
+func newPrefetchSource(faultSource chunk.Source, subscribe SubscribeFunc, disk Disk, timeout time.Duration) *prefetchSource {
+	return &prefetchSource{faultSource: faultSource, subscribe: subscribe, disk: disk, timeout: timeout, deliveries: map[chunk.Hash]*delivery{}}
+}
+
+func (s *prefetchSource) isOnDisk(hash chunk.Hash) bool { return s.disk != nil && s.disk.Has(hash) }
+
+// DecodeLocal implements manifest.LocalSource. It leaves a subscribed chunk to Get, which releases its delivery.
+func (s *prefetchSource) DecodeLocal(dst []byte, hash chunk.Hash) ([]byte, bool) {
+	if s.disk == nil || s.findDelivery(hash) != nil {
+		return nil, false
+	}
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
+	stored, found := s.disk.GetInto(*buffer, hash)
+	if !found {
+		return nil, false
+	}
+	decoded, err := chunk.Decode(dst, stored)
+	return decoded, err == nil
 }
 
 func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash) {
-	if s.subscribe == nil || len(hashes) == 0 {
+	if hashes = slices.DeleteFunc(slices.Clone(hashes), s.isOnDisk); s.subscribe == nil || len(hashes) == 0 {
 		return
 	}
 	var distinct []chunk.Hash
@@ -110,7 +130,7 @@ func (s *prefetchSource) expediteDelivery(ctx context.Context, hash chunk.Hash) 
 
 // expediteFetch is expediteDelivery for a chunk that a Get may be waiting for already.
 func (s *prefetchSource) expediteFetch(ctx context.Context, hash chunk.Hash) {
-	if s.subscribe != nil {
+	if s.subscribe != nil && !s.isOnDisk(hash) {
 		ctx, cancel := context.WithTimeout(ctx, s.timeout)
 		defer cancel()
 		_, _ = s.faultSource.Get(ctx, hash)

@@ -16,15 +16,24 @@ import (
 // order, and one call at a time.
 type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
 
+// Disk holds the chunks that need no other host. *cache.Cache implements it.
+type Disk interface {
+	Has(hash chunk.Hash) bool
+	GetInto(buffer []byte, hash chunk.Hash) (stored []byte, found bool)
+}
+
 // VolumeConfig names a version and says where its chunks come from.
 type VolumeConfig struct {
 	Manifest chunk.Hash
 	// WorkingSets are installed in this order. One that is missing or invalid is skipped.
 	WorkingSets []chunk.Hash
+	// FirstFile, if set, is the path of a file that the caller reads through Open before WaitStartable. Its pages of
+	// the working sets stay in memory until then.
+	FirstFile string
 	// Source serves faults.
 	Source chunk.Source
-	// HasChunk, if set, predicts that Source will not wait for the network.
-	HasChunk func(chunk.Hash) bool
+	// Disk, if set, is read before Source and Subscribe.
+	Disk Disk
 	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
@@ -64,7 +73,7 @@ type Volume struct {
 	mutex sync.Mutex
 	// pendingPages maps each working-set page that is not installed yet to its pack.
 	pendingPages map[manifest.Page]blockKey
-	// startPacks holds the first packs until WaitStartable, for reads through Open.
+	// startPacks holds the packs of config.FirstFile until WaitStartable.
 	startPacks []*block
 	// ranges is keyed by the first page of a chunk-sized range.
 	ranges map[manifest.Page]rangeState
@@ -85,7 +94,7 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 	}
 	v := &Volume{
 		fileSystem: f, config: config, name: rand.Text(),
-		source:  newPrefetchSource(config.Source, config.SubscribeShared, f.fetchTimeout),
+		source:  newPrefetchSource(config.Source, config.SubscribeShared, config.Disk, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
 		ranges: map[manifest.Page]rangeState{},
 	}

@@ -140,7 +140,8 @@ func (v *Volume) installPack(key blockKey, isStart bool) error {
 	pages := key.set.GetPackPages(key.index)
 	v.storePages(pages, *pack.data)
 	v.fileSystem.metrics.workingSetPages.Add(float64(len(pages)))
-	if !isStart {
+	firstFile, hasFirstFile := v.manifest.FindPath(v.config.FirstFile)
+	if !isStart || !hasFirstFile || !slices.ContainsFunc(pages, func(page manifest.Page) bool { return page.Node == firstFile }) {
 		v.blocks.release(pack)
 		return nil
 	}

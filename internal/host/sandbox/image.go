@@ -94,8 +94,12 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	if size := image.entry.Size(); size > launcher.MaxProgramBytes {
 		return nil, fmt.Errorf("restore program has %d bytes, and the limit is %d", size, launcher.MaxProgramBytes)
 	}
-	image.allowlist, err = network.ParseAllowlist(image.metadata.AllowEgress)
-	return image, err
+	if image.allowlist, err = network.ParseAllowlist(image.metadata.AllowEgress); err != nil {
+		return nil, err
+	}
+	// The mounts need no page, so they are built while the working set arrives. A restore repeats a failed attempt.
+	go func() { _, _ = image.getMounts(context.Background()) }()
+	return image, nil
 }
 
 // Restore starts a copy. It returns before the copy runs, so that an event can

@@ -27,7 +27,7 @@ func (m *Manager) createMounts(ctx context.Context, image *Image, entry *launche
 	return mounts, nil
 }
 
-// getMounts returns the image's mounts, which its first restore creates.
+// getMounts returns the image's mounts, and creates them if necessary.
 func (i *Image) getMounts(ctx context.Context) (*launcher.Mounts, error) {
 	select {
 	case i.mountsLock <- struct{}{}:

@@ -54,6 +54,7 @@ type Delivery interface {
 
 // Disk is the cache that Delivery fills. *cache.Cache implements it.
 type Disk interface {
+	imagefs.Disk
 	SizeBytes() int64
 	GetPinCapacityBytes() int64
 	UnpinAll()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
 	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -92,7 +93,8 @@ func (e *entry) open() (err error) {
 		SubscribeShared: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
 			return config.Delivery.SubscribeShared(ctx, e.manifest, hashes, deliver)
 		},
-		HasChunk:    config.Delivery.HasChunk,
+		Disk:        config.Disk,
+		FirstFile:   checkpoint.DescriptionFile,
 		OnReadError: e.fail,
 		OnScan:      e.handleScan,
 	})

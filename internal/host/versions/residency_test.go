@@ -65,6 +65,11 @@ func (d *fakeDelivery) HasChunk(hash chunk.Hash) bool {
 	return found
 }
 
+func (d *fakeDelivery) Has(hash chunk.Hash) bool { return d.HasChunk(hash) }
+
+// GetInto leaves every read to Get.
+func (*fakeDelivery) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false }
+
 func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
 	for index, hash := range hashes {
 		stored, err := d.Get(ctx, hash)
