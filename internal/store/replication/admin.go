@@ -77,7 +77,7 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 		case r == nil:
 			return status.Errorf(codes.NotFound, "group %d does not exist", request.Group)
 		case request.AllowsStale:
-		case r.leadership == nil:
+		case !r.isServing():
 			return router.NotLeaderError(request.Group)
 		default:
 			group = r.leadership.group

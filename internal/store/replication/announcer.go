@@ -88,7 +88,7 @@ func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 		}
 	}
 	for _, r := range e.orderedReplicas {
-		if r.leadership != nil {
+		if r.isServing() {
 			announcement.Terms[r.groupID] = r.leadership.group.term
 		}
 	}

@@ -31,54 +31,96 @@ const (
 	maxSoleStartCount = 1024
 )
 
-// discoverDirectory returns the directory with which the store starts. saved is the one on its disk, and has
-// version zero if the disk is empty.
+// discovery finds the directory with which a store starts.
 //
-// The stores of saved are asked by each replica's recovery poll. Any other store that is listed or that calls,
-// as every store of the cluster does, may know a later membership, and must answer here first.
-func (n *Node) discoverDirectory(ctx context.Context, saved *wire.StoreDirectory) (*wire.StoreDirectory, error) {
-	config, name := n.config, n.config.Endpoint.Name()
-	directory, logTime := saved, time.Now()
-	for round := 0; ; round++ {
-		targets := n.listQueryTargets(directory)
-		answers, silentNames := queryDirectories(ctx, config.Endpoint, targets, directory)
-		for _, answer := range answers {
-			if isContinuation(directory, answer) {
-				directory = answer
-			} else if !isSameCluster(directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
-				return nil, newForkError(name, answer.Entries)
-			}
-		}
-		// An empty disk is safe with any directory, as its replicas have nothing to offer.
-		hasJoined := saved.Version == 0 && directory.Version > 0
-		isTrusted := config.TrustDisk && saved.Version > 0 && round >= callerRoundCount
-		hasEvidence := len(directory.Entries) > 1 || len(targets) > 0 || round >= callerRoundCount
-		switch isConfirmed := hasEvidence && len(silentNames) == 0; {
-		case hasJoined:
-			return directory, nil
-		case directory.Version > 0 && (isConfirmed || isTrusted):
-			return recordSoleStart(directory, name), nil
-		case isConfirmed && slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }):
-			if hasDamagedDatabase(config) {
-				return nil, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
-					"restore a backup, or delete that directory to bootstrap an empty cluster", getDamagedPath(config))
-			}
-			return recordSoleStart(makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0), name), nil
+// The stores of the saved directory are asked by each replica's recovery poll. Any other store that is listed or that
+// calls, as every store of the cluster does, may know a later membership, and must answer here first.
+type discovery struct {
+	node *Node
+	// directory is the newest one seen. It starts as the one on the disk, which has version zero if that is empty.
+	directory  *wire.StoreDirectory
+	isEmpty    bool
+	roundCount int
+	// silentNames holds the stores that the last round waited for.
+	silentNames []string
+}
+
+// startDiscovery lets other stores know if the disk is empty. A saved directory is not theirs to adopt before it is confirmed.
+func (n *Node) startDiscovery(db *database) *discovery {
+	saved := readDirectory(db)
+	if saved.Version == 0 {
+		n.directory.Store(saved)
+	}
+	return &discovery{node: n, directory: saved, isEmpty: saved.Version == 0}
+}
+
+func (d *discovery) run(ctx context.Context) error {
+	config := d.node.config
+	for logTime := time.Now(); ; {
+		targets := d.node.listQueryTargets(d.directory)
+		if isDone, err := d.evaluateRound(targets, queryDirectories(ctx, config.Endpoint, targets, d.directory)); isDone || err != nil {
+			return err
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			if saved.Version == 0 {
+			if d.isEmpty {
 				config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
-					"to bootstrap one, all listed stores must run", "silent", silentNames)
+					"to bootstrap one, all listed stores must run", "silent", d.silentNames)
 			} else {
 				config.Logger.Warn("--stores lists stores that this store's disk does not know, so the disk may be outdated: start them, "+
-					"or remove them from --stores if they never joined", "silent", silentNames)
+					"or remove them from --stores if they never joined", "silent", d.silentNames)
 			}
 		}
 		if !clock.Sleep(ctx, discoveryInterval) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
+}
+
+// evaluateRound takes the answer of each target, or nil, and reports whether the store may start with directory.
+func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool, err error) {
+	config, name := d.node.config, d.node.config.Endpoint.Name()
+	for _, answer := range answers {
+		if isContinuation(d.directory, answer) {
+			d.directory = answer
+		} else if answer.GetVersion() > 0 && !isSameCluster(d.directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
+			return false, newForkError(name, answer.Entries)
+		}
+	}
+	d.silentNames = nil
+	for i, target := range targets {
+		if answers[i] == nil && findEntry(d.directory, getStoreID(target.Name)) == nil {
+			d.silentNames = append(d.silentNames, target.Name)
+		}
+	}
+	d.roundCount++
+	hasWaited := d.roundCount > callerRoundCount
+	isConfirmed := len(d.silentNames) == 0 && (len(d.directory.Entries) > 1 || len(targets) > 0 || hasWaited)
+	switch {
+	case d.isEmpty && d.directory.Version > 0:
+		return true, nil // Any directory is safe with replicas that have nothing to offer.
+	case d.isEmpty && isConfirmed && slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }):
+		if hasDamagedDatabase(config) {
+			return false, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
+				"restore a backup, or delete that directory to bootstrap an empty cluster", getDamagedPath(config))
+		}
+		d.directory = makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0)
+	case d.isEmpty || !isConfirmed && (!config.TrustDisk || !hasWaited):
+		return false, nil
+	}
+	d.directory = recordSoleStart(d.directory, name)
+	return true, nil
+}
+
+// finish saves the directory and returns the engine that runs under it.
+func (d *discovery) finish(ctx context.Context, db *database) *engine {
+	if d.isEmpty {
+		initializeDatabase(db, d.directory, getStoreID(d.node.config.Endpoint.Name()), nil)
+	} else {
+		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
+	}
+	d.node.directory.Store(d.directory)
+	return newEngine(ctx, d.node, db, d.isEmpty)
 }
 
 // listQueryTargets returns the other stores that are listed or have called, unless all are in directory. Those
@@ -97,9 +139,8 @@ func (n *Node) listQueryTargets(directory *wire.StoreDirectory) []*wire.Store {
 	return stores
 }
 
-// queryDirectories returns the directories that stores have, and the names of the stores that neither answered
-// nor are in known. It returns early with a continuation of known.
-func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, known *wire.StoreDirectory) (found []*wire.StoreDirectory, silentNames []string) {
+// queryDirectories returns the answer of each store, or nil. It returns early with a continuation of known.
+func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, known *wire.StoreDirectory) []*wire.StoreDirectory {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	answers := make([]*wire.StoreDirectory, len(stores))
@@ -114,14 +155,7 @@ func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores 
 		})
 	}
 	queries.Wait()
-	for i, answer := range answers {
-		if answer.GetVersion() > 0 {
-			found = append(found, answer)
-		} else if answer == nil && findEntry(known, getStoreID(stores[i].Name)) == nil {
-			silentNames = append(silentNames, stores[i].Name)
-		}
-	}
-	return found, silentNames
+	return answers
 }
 
 // isSameCluster reports whether later belongs to the history that includes earlier. Every history includes the

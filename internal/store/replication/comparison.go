@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -18,6 +16,8 @@ import (
 
 // maxMissingRecordCount bounds the memory of a comparison. A replica with more missing records is kept.
 const maxMissingRecordCount = 1 << 18
+
+const verificationTicks = 25
 
 // checksumSamples holds a state's checksum at the last index that is a multiple of 1, 16, 256 and 4096.
 // Replicas apply at different moments, but at any rate of commits they share one of these indexes.
@@ -105,6 +105,7 @@ func (r *replica) isOutvoted(storeID uint64) bool {
 
 // comparison resolves conflicts between the checksums of a group's replicas:
 //
+//   - A state that was loaded from the disk serves no request before it has been compared with the others.
 //   - A replica that is outvoted does not campaign, and as a leader hands over to a rival.
 //   - A leader also hands over to a rival that is not outvoted and has all of its records.
 //   - A follower discards its state if the leader is not outvoted and has all of its records.
@@ -117,10 +118,14 @@ type comparison struct {
 	nextTicks map[uint64]int
 	// agreements holds the stores whose checksum was equal the last time that there was a common index.
 	agreements map[uint64]bool
+	// keptRivals holds the stores that were found to lack records of this replica.
+	keptRivals map[uint64]bool
+	// isVerified is set once the state may serve requests.
+	isVerified bool
 }
 
 func newComparison() comparison {
-	return comparison{nextTicks: map[uint64]int{}, agreements: map[uint64]bool{}}
+	return comparison{nextTicks: map[uint64]int{}, agreements: map[uint64]bool{}, keptRivals: map[uint64]bool{}}
 }
 
 func (r *replica) updateAgreements() {
@@ -131,9 +136,26 @@ func (r *replica) updateAgreements() {
 	}
 }
 
+// canVerify reports whether the other voters have shown that this state lacks no record that they have. A healthy
+// one whose checksum is at another index is awaited, but by a leader for verificationTicks only.
+func (r *replica) canVerify() bool {
+	c, others := &r.comparison, subtract(r.replicas.GetVoters(), []uint64{r.engine.storeID})
+	isOverdue := r.leadership != nil && r.engine.tickCount-r.leadership.startTick > verificationTicks
+	hasEvidence := len(others) == 0 && r.leadership != nil
+	for _, id := range others {
+		if c.agreements[id] || c.keptRivals[id] || r.isOutvoted(id) {
+			hasEvidence = true
+		} else if haveConflict(r.listChecksums(), r.getReportedChecksums(id)) || r.engine.isHealthy(id) && !isOverdue {
+			return false
+		}
+	}
+	return hasEvidence && !r.isOutvoted(r.engine.storeID)
+}
+
 func (r *replica) resolveConflicts() {
 	e, c := r.engine, &r.comparison
 	r.updateAgreements()
+	r.serveIfVerified()
 	for _, id := range subtract(r.replicas.GetVoters(), []uint64{e.storeID}) {
 		isLeaderInvolved := r.leadership != nil || id == r.softState.Lead
 		if !isLeaderInvolved || !haveConflict(r.listChecksums(), r.getReportedChecksums(id)) || r.isOutvoted(id) {
@@ -151,7 +173,7 @@ func (r *replica) startComparison(rival *peer) {
 	e, c, term, address := r.engine, &r.comparison, r.getTerm(), rival.address
 	c.isRunning = true
 	e.spawn(func() {
-		isContained, err := r.applier.isContainedIn(e.ctx, e.config.Endpoint.Conn(address, transport.ClassBulk))
+		isContained, err := e.network.isContainedAt(e, r.applier, address)
 		e.postEvent(func() {
 			r.processReady()
 			c.isRunning, c.nextTicks[rival.id] = false, e.tickCount+repollIntervalTicks
@@ -159,6 +181,7 @@ func (r *replica) startComparison(rival *peer) {
 			case err != nil || r.getTerm() != term:
 				r.logger.Warn("the comparison of records was interrupted", "store", rival.name, "error", err)
 			case !isContained:
+				c.keptRivals[rival.id] = true
 				c.nextTicks[rival.id] = e.tickCount + int(e.config.ScrubInterval/tickInterval)
 				r.logger.Error("this replica has records that another one lacks; keeping both", "store", rival.name)
 			case r.leadership != nil:
@@ -172,24 +195,35 @@ func (r *replica) startComparison(rival *peer) {
 	})
 }
 
-// isContainedIn reports whether the replica on the store of conn has every record of this one.
+func (*peerService) isContainedAt(e *engine, a *applier, address string) (bool, error) {
+	ctx, cancel := context.WithCancel(e.ctx)
+	defer cancel()
+	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
+	defer timeout.Stop()
+	var stream wire.StoreAdmin_ExportGroupClient
+	receive := func() (_ *wire.SnapshotPart, err error) {
+		if timeout.Reset(snapshotPartTimeout); stream == nil {
+			client := wire.NewStoreAdminClient(e.config.Endpoint.Conn(address, transport.ClassBulk))
+			if stream, err = client.ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true}); err != nil {
+				return nil, err
+			}
+		}
+		return stream.Recv()
+	}
+	return a.isContainedIn(receive, func() bool { return clock.Sleep(ctx, tickInterval) })
+}
+
+// isContainedIn reports whether the state that receive exports has every record of this one. sleep pauses
+// while the applier runs, and returns false to give up.
 //
 // The two states are at different indexes, this one at the lower. A record that the other lacks may have been
 // changed in between, so it counts only if it is still here once this replica has reached the other's index.
-func (a *applier) isContainedIn(ctx context.Context, conn grpc.ClientConnInterface) (bool, error) {
+func (a *applier) isContainedIn(receive func() (*wire.SnapshotPart, error), sleep func() bool) (bool, error) {
 	a.save()
 	view, state := a.db.NewSnapshot(), &wire.AppliedState{}
 	defer view.Close()
 	readMessage(view, makeGroupKey(kindApplied, a.groupID), state)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
-	defer timeout.Stop()
-	stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true})
-	if err != nil {
-		return false, err
-	}
-	first, err := stream.Recv()
+	first, err := receive()
 	if err != nil {
 		return false, err
 	}
@@ -198,16 +232,13 @@ func (a *applier) isContainedIn(ctx context.Context, conn grpc.ClientConnInterfa
 		return false, fmt.Errorf("the other replica is at index %d, before %d", otherIndex, state.Index)
 	}
 	prefix := makeRecordPrefix(a.groupID, state.Generation)
-	missing, err := listMissingRecords(&recordReader{source: view, prefix: prefix}, func() (*wire.SnapshotPart, error) {
-		timeout.Reset(snapshotPartTimeout)
-		return stream.Recv()
-	})
+	missing, err := listMissingRecords(&recordReader{source: view, prefix: prefix}, receive)
 	if err != nil || len(missing) > maxMissingRecordCount {
 		return false, err
 	}
 	for a.state.Load().Index < otherIndex {
-		if !clock.Sleep(ctx, tickInterval) {
-			return false, ctx.Err()
+		if !sleep() {
+			return false, fmt.Errorf("this replica has not reached index %d", otherIndex)
 		}
 	}
 	a.save()

@@ -24,7 +24,16 @@ const (
 	handshakeTimeout = 2 * time.Second
 )
 
-// peerService accepts the streams of other stores, and implements wire.StorePeerServer.
+// peerNetwork holds the engine's calls that block on other stores. The simulation has its own.
+type peerNetwork interface {
+	// dial attaches links to a store until ctx ends, which does not end the link that is attached by then.
+	dial(ctx context.Context, e *engine, p *peer, address string)
+	sendSnapshot(e *engine, p *peer, address string, header *wire.SnapshotHeader) error
+	// isContainedAt runs applier.isContainedIn on the replica at address.
+	isContainedAt(e *engine, a *applier, address string) (bool, error)
+}
+
+// peerService accepts the streams of other stores, and implements wire.StorePeerServer and peerNetwork.
 type peerService struct {
 	wire.UnimplementedStorePeerServer
 	mismatchLog rate.Sometimes
@@ -101,7 +110,8 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 		if e.config.DropFrame != nil && e.config.DropFrame(link.hello.Sender.Name) {
 			droppedDirectories = frame.Directories
 		} else {
-			e.postEvent(func() { e.receiveFrame(link, frame) })
+			// A heartbeat alone can wait for the next tick.
+			e.events.putAndSignalIf(func() { e.receiveFrame(link, frame) }, len(frame.Messages)+len(frame.Directories) > 0)
 		}
 		return nil
 	}
@@ -119,7 +129,6 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 	}
 }
 
-// dial opens streams to a store until ctx ends, which does not end the stream that is open by then.
 func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address string) {
 	endpoint, delays := e.config.Endpoint, retry.NewBackoff(minRedialDelay, maxRedialDelay)
 	for {

@@ -139,7 +139,8 @@ func (e *engine) reconcileDirectory() {
 		return
 	}
 	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.isJoining, e.report)
-	for _, p := range e.peers {
+	for _, id := range slices.Sorted(maps.Keys(e.peers)) {
+		p := e.peers[id]
 		if changed != nil {
 			break
 		}

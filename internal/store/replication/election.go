@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -94,7 +93,7 @@ func (r *replica) observeRoleChange(previousTerm uint64) {
 		*e = election{}
 	case r.getTerm() != previousTerm:
 		timeoutTicks := voteTimeoutTicks << min(e.roundCount, maxVoteBackoff)
-		e.waitTicks = timeoutTicks + rankDelayTicks*r.getRank(raft.None) + rand.IntN(timeoutTicks/2)
+		e.waitTicks = timeoutTicks + rankDelayTicks*r.getRank(raft.None) + r.engine.random.IntN(timeoutTicks/2)
 		e.roundCount++
 	}
 }

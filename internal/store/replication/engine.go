@@ -19,8 +19,6 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// reportIntervalTicks is the period of reports to peers and of reconciliation.
 	reportIntervalTicks = 4
-	// eventQueueLength bounds the events that wait for the loop. A full queue blocks their senders.
-	eventQueueLength = 1024
 	// diskStallTicks is how long a write may be pending before the store counts as failed.
 	diskStallTicks      = 50
 	minQuorumCheckTicks = 50
@@ -43,10 +41,13 @@ type engine struct {
 	writer              *logWriter
 	replicas            map[uint32]*replica
 	orderedReplicas     []*replica
-	events              chan func()
-	// completions holds the reports of the writer and the appliers, which signal it only if the loop waits for one.
-	completions *mailbox[func()]
-	peerService *peerService
+	// events is bounded by Raft's flow control. Those that nobody waits for are queued without a signal.
+	events  *mailbox[func()]
+	network peerNetwork
+	// spawn runs a function in the background. Run waits for it.
+	spawn func(func())
+	// random is used on the event loop only.
+	random *rand.Rand
 	// indexingMutex limits the building of key filters to one core.
 	indexingMutex sync.Mutex
 
@@ -79,9 +80,9 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, RunId: rand.Uint64() | 1},
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
-		events:              make(chan func(), eventQueueLength),
-		completions:         newMailbox[func()](),
-		peerService:         n.peers,
+		events:              newMailbox[func()](),
+		network:             n.peers,
+		random:              rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		directory:           directory,
 		peers:               map[uint64]*peer{},
 		report:              &wire.StoreReport{},
@@ -91,16 +92,14 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	}
 	readMessage(db, shutdownKey, e.lastShutdown)
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
+	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
 	// A store that has been removed may still be draining in the directory that a peer gave it.
 	e.isJoining = wasEmpty && !isActive(findEntry(directory, e.storeID))
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
 	e.writer.complete = func(writes []*logWrite) {
-		e.completions.putWithoutSignal(func() { e.finishWrites(writes) })
-		if slices.ContainsFunc(writes, func(write *logWrite) bool { return write.isAwaited }) {
-			notify(e.completions.signal)
-		}
+		e.events.putAndSignalIf(func() { e.finishWrites(writes) }, slices.ContainsFunc(writes, func(write *logWrite) bool { return write.isAwaited }))
 	}
 	e.rounds.timer = time.NewTimer(0)
 	for _, groupID := range listGroupIDs(directory.Identity.ShardCount) {
@@ -130,9 +129,6 @@ func (e *engine) run() error {
 	if err := e.tasks.Wait(); err != nil || e.isDiskStalled() {
 		return err
 	}
-	for _, r := range e.orderedReplicas {
-		r.applier.save()
-	}
 	e.recordShutdown()
 	return nil
 }
@@ -144,9 +140,7 @@ func (e *engine) runLoop() {
 		e.iterate(isTickDue)
 		isTickDue = false
 		select {
-		case event := <-e.events:
-			event()
-		case <-e.completions.signal:
+		case <-e.events.signal:
 		case <-e.rounds.timer.C:
 		case <-ticker.C:
 			isTickDue = true
@@ -159,20 +153,18 @@ func (e *engine) runLoop() {
 // iterate handles all that has arrived, and hands the resulting work to the other goroutines.
 func (e *engine) iterate(isTickDue bool) {
 	// Events come first, so that a message which has arrived is never counted as silence.
-	for range len(e.events) {
-		(<-e.events)()
+	for _, event := range e.events.drain() {
+		event()
 	}
-	// A report that arrives before a replica sets isApplyAwaited sends no signal, so the queue is checked last.
-	for isFirst := true; isFirst || e.completions.countItems() > 0; isFirst = false {
-		for _, completion := range e.completions.drain() {
-			completion()
-		}
-		if isFirst && isTickDue {
-			e.tick()
-		}
-		e.processReplicas()
-		e.startRoundIfDue()
-		e.processReplicas()
+	if isTickDue {
+		e.tick()
+	}
+	e.processReplicas()
+	e.startRoundIfDue()
+	e.processReplicas()
+	// An applier that finished before its replica set isApplyAwaited has sent no signal.
+	if e.events.countItems() > 0 {
+		notify(e.events.signal)
 	}
 	for _, p := range e.peers {
 		p.link.flush()
@@ -229,9 +221,9 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
 				Group:             r.groupID,
 				Term:              r.getTerm(),
-				IsLeader:          r.leadership != nil,
+				IsLeader:          r.isServing(),
 				IsRecovered:       r.isRecovered(),
-				IsFullyReplicated: r.leadership != nil && r.reconcile(),
+				IsFullyReplicated: r.isServing() && r.reconcile(),
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),
 				SourceStoreId:     cmp.Or(r.applier.state.Load().SourceStoreId, e.storeID),
@@ -241,20 +233,11 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 	return report
 }
 
-func (e *engine) spawn(function func()) {
-	e.tasks.Go(func() error { function(); return nil })
-}
-
 // fail stops the store, whose Run then returns err.
 func (e *engine) fail(err error) { e.tasks.Go(func() error { return err }) }
 
-// postEvent queues event for the loop. It must not be called from the loop.
-func (e *engine) postEvent(event func()) {
-	select {
-	case e.events <- event:
-	case <-e.ctx.Done():
-	}
-}
+// postEvent queues event for the loop. It never blocks.
+func (e *engine) postEvent(event func()) { e.events.put(event) }
 
 // call runs function on the loop and returns its error. After errStopped, function may still be running.
 func (e *engine) call(function func() error) error {

@@ -15,7 +15,9 @@ const maxPipelinedEntries = 6
 
 // leadership is the event loop's half of a Group.
 type leadership struct {
-	group *Group
+	group     *Group
+	startTick int
+	isServing bool
 	// proposed holds the batches that are in the log but not committed, in log order.
 	proposed []*commandBatch
 	// confirming waits for the one ReadIndex in flight.
@@ -34,11 +36,21 @@ type confirmedRead struct {
 	confirmation confirmation
 }
 
-// beginLeadership starts serving. The first entry of the term is applied.
+// beginLeadership is called once the first entry of the term is applied.
 func (r *replica) beginLeadership() {
+	group := &Group{replica: r, term: r.getTerm(), records: r.applier.records.Load(), cancel: func() {}}
+	r.leadership = &leadership{group: group, startTick: r.engine.tickCount}
+	r.serveIfVerified()
+}
+
+// serveIfVerified announces the leadership and passes it to the state machine, once the state is verified.
+func (r *replica) serveIfVerified() {
+	if r.comparison.isVerified = r.comparison.isVerified || r.canVerify(); !r.comparison.isVerified || r.leadership == nil || r.leadership.isServing {
+		return
+	}
 	ctx, cancel := context.WithCancel(r.engine.ctx)
-	group := &Group{replica: r, term: r.getTerm(), records: r.applier.records.Load(), cancel: cancel}
-	r.leadership = &leadership{group: group}
+	group := r.leadership.group
+	r.leadership.isServing, group.cancel = true, cancel
 	previousDone, done := r.leadDone, make(chan struct{})
 	r.leadDone = done
 	r.engine.spawn(func() {
@@ -52,6 +64,8 @@ func (r *replica) beginLeadership() {
 	r.engine.metrics.leaderships.Inc()
 	r.engine.needsAnnouncement = true
 }
+
+func (r *replica) isServing() bool { return r.leadership != nil && r.leadership.isServing }
 
 func (r *replica) endLeadership() {
 	l := r.leadership

@@ -21,6 +21,12 @@ func (m *mailbox[T]) put(items ...T) {
 	notify(m.signal)
 }
 
+func (m *mailbox[T]) putAndSignalIf(item T, isAwaited bool) {
+	if m.putWithoutSignal(item); isAwaited {
+		notify(m.signal)
+	}
+}
+
 // putWithoutSignal adds items without waking the consumer.
 func (m *mailbox[T]) putWithoutSignal(items ...T) {
 	m.mutex.Lock()

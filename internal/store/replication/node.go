@@ -11,7 +11,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -93,24 +92,13 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, db.close()) }()
 
-	saved := readDirectory(db)
-	isEmpty := saved.Version == 0
-	if isEmpty {
-		n.directory.Store(saved)
-	}
-	directory, err := n.discoverDirectory(ctx, saved)
-	switch {
-	case ctx.Err() != nil:
+	discovery := n.startDiscovery(db)
+	if err := discovery.run(ctx); ctx.Err() != nil {
 		return nil
-	case err != nil:
+	} else if err != nil {
 		return err
-	case isEmpty:
-		initializeDatabase(db, directory, getStoreID(n.config.Endpoint.Name()), nil)
-	default:
-		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
 	}
-	n.directory.Store(directory)
-	e := newEngine(ctx, n, db, isEmpty)
+	e := discovery.finish(ctx, db)
 	if n.config.FileSystem == vfs.Default { // A file system in memory gains nothing from spares.
 		e.spawn(func() {
 			if err := spareLogs.prepare(e.ctx, spareLogs.PathJoin(config.DataDirectory, databaseName)); err != nil && e.ctx.Err() == nil {

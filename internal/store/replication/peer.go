@@ -81,7 +81,7 @@ func (p *peer) startDialing() {
 	if e, address := p.engine, p.address; p.cancelDial == nil {
 		var ctx context.Context
 		ctx, p.cancelDial = context.WithCancel(e.ctx)
-		e.spawn(func() { e.peerService.dial(ctx, e, p, address) })
+		e.spawn(func() { e.network.dial(ctx, e, p, address) })
 	}
 }
 

@@ -91,8 +91,8 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 		})
 	}
 	r.applier.complete = func(jobs []applyJob) {
-		if e.completions.putWithoutSignal(func() { r.finishApply(jobs) }); r.isApplyAwaited.Load() {
-			notify(e.completions.signal)
+		if e.events.putWithoutSignal(func() { r.finishApply(jobs) }); r.isApplyAwaited.Load() {
+			notify(e.events.signal)
 		}
 	}
 	return r
@@ -222,9 +222,7 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 		}
 		r.pendingApplyCount++
 		// Nobody waits for a follower's state, so it applies a whole tick's entries in one batch.
-		if r.applier.queue.putWithoutSignal(job); r.softState.RaftState != raft.StateFollower || len(job.batches) > 0 {
-			notify(r.applier.queue.signal)
-		}
+		r.applier.queue.putAndSignalIf(job, r.softState.RaftState != raft.StateFollower || len(job.batches) > 0)
 	case raftpb.MsgSnap:
 		r.startSnapshotTransfer(message.GetTo())
 	case raftpb.MsgApp:

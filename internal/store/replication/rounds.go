@@ -34,7 +34,7 @@ func (p *roundPacer) observeCommit(duration time.Duration) {
 // requestRound tells the event loop that a group has queued a request. Any goroutine may call it.
 func (e *engine) requestRound() {
 	if !e.rounds.isScheduled.Load() {
-		notify(e.completions.signal)
+		notify(e.events.signal)
 	}
 }
 

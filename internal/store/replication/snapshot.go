@@ -112,10 +112,9 @@ func (r *replica) startSnapshotTransfer(followerID uint64) {
 	address := follower.address
 	e.spawn(func() {
 		outcome := raft.SnapshotFinish
-		if err := follower.sendSnapshot(address, r.groupID, term); err != nil {
+		if err := e.network.sendSnapshot(e, follower, address, &wire.SnapshotHeader{Group: r.groupID, Hello: e.makeHello(follower.name), LeaderTerm: term}); err != nil {
 			r.logger.Warn("snapshot transfer failed", "store", follower.name, "error", err)
 			outcome = raft.SnapshotFailure
-			clock.Sleep(e.ctx, snapshotRetryDelay)
 		}
 		e.postEvent(func() {
 			if r.raw != nil && r.getTerm() == term {
@@ -125,9 +124,12 @@ func (r *replica) startSnapshotTransfer(followerID uint64) {
 	})
 }
 
-// sendSnapshot may be called from any goroutine.
-func (p *peer) sendSnapshot(address string, groupID uint32, term uint64) error {
-	e := p.engine
+func (*peerService) sendSnapshot(e *engine, p *peer, address string, header *wire.SnapshotHeader) (err error) {
+	defer func() {
+		if err != nil {
+			clock.Sleep(e.ctx, snapshotRetryDelay) // Raft asks again at once.
+		}
+	}()
 	if err := p.snapshotSlots.Acquire(e.ctx, 1); err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (p *peer) sendSnapshot(address string, groupID uint32, term uint64) error {
 	if err != nil {
 		return err
 	}
-	err = e.exportState(&wire.SnapshotHeader{Group: groupID, Hello: e.makeHello(p.name), LeaderTerm: term}, func(part *wire.SnapshotPart) error {
+	err = e.exportState(header, func(part *wire.SnapshotPart) error {
 		timeout.Reset(snapshotPartTimeout)
 		if err := e.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
 			return err

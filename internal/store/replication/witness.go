@@ -28,6 +28,7 @@ func (e *engine) recordShutdown() {
 	var writes []*logWrite
 	record := &wire.ShutdownRecord{RunId: e.hello.RunId, DirectoryVersion: e.directory.Version, Witnesses: map[uint32]uint64{}}
 	for _, r := range e.orderedReplicas {
+		r.applier.save()
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
 			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
