@@ -900,7 +900,8 @@ type PeerHello struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Sender       *Store                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	ReceiverName string                 `protobuf:"bytes,2,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`
-	Identity     *ClusterIdentity       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The sender's, which identifies its cluster.
+	Directory *StoreDirectory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Random for each start of the sender.
 	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -951,9 +952,9 @@ func (x *PeerHello) GetReceiverName() string {
 	return ""
 }
 
-func (x *PeerHello) GetIdentity() *ClusterIdentity {
+func (x *PeerHello) GetDirectory() *StoreDirectory {
 	if x != nil {
-		return x.Identity
+		return x.Directory
 	}
 	return nil
 }
@@ -2142,11 +2143,11 @@ const file_replication_proto_rawDesc = "" +
 	"\bmessages\x18\x03 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x127\n" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x17.burst.v1.PeerHeartbeatR\n" +
-	"heartbeats\"\xa7\x01\n" +
+	"heartbeats\"\xa8\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
-	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x125\n" +
-	"\bidentity\x18\x03 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12\x15\n" +
+	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x126\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x12\x15\n" +
 	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\x01\n" +
 	"\x0eShutdownRecord\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
@@ -2326,7 +2327,7 @@ var file_replication_proto_depIdxs = []int32{
 	20, // 13: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
 	16, // 14: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
 	36, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	6,  // 16: burst.v1.PeerHello.identity:type_name -> burst.v1.ClusterIdentity
+	4,  // 16: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
 	35, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
 	18, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
 	17, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat

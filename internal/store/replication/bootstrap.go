@@ -83,7 +83,7 @@ func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDi
 	for _, answer := range answers {
 		if isContinuation(d.directory, answer) {
 			d.directory = answer
-		} else if answer.GetVersion() > 0 && !isSameCluster(d.directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
+		} else if len(answer.GetEntries()) > 1 && !areCompatible(d.directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
 			return false, newForkError(name, answer.Entries)
 		}
 	}
@@ -171,6 +171,10 @@ func isSameCluster(earlier, later *wire.StoreDirectory) bool {
 	return proto.Equal(identity, later.Identity)
 }
 
+// areCompatible reports whether two stores belong to one history. They can differ in their identities: a new store
+// keeps the directory of a sole store until that has admitted it, and the sole store may restart meanwhile.
+func areCompatible(a, b *wire.StoreDirectory) bool { return isSameCluster(a, b) || isSameCluster(b, a) }
+
 func isContinuation(earlier, later *wire.StoreDirectory) bool {
 	return later.GetVersion() > earlier.Version && isSameCluster(earlier, later)
 }
@@ -248,6 +252,7 @@ func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID ui
 			}
 		}
 		writeMessage(batch, directoryKey, directory)
+		mustSucceed(batch.Set(joiningKey, []byte{1}, nil))
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -51,28 +50,29 @@ func (s *peerService) GetDirectory(context.Context, *wire.Empty) (*wire.StoreDir
 func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 	e := s.node.engine.Load()
 	name := s.node.config.Endpoint.Name()
-	isAddressed := hello.GetReceiverName() == name && hello.GetSender() != nil && hello.Sender.Name != name
+	isAddressed := hello.GetReceiverName() == name && hello.GetSender() != nil && hello.Directory.GetIdentity() != nil && hello.Sender.Name != name
 	if e == nil {
 		if isAddressed {
 			s.node.callers.Store(hello.Sender.Name, hello.Sender)
 		}
 		return nil, errStopped
 	}
-	if isAddressed && proto.Equal(hello.Identity, e.hello.Identity) {
+	directory := e.published.Load()
+	if isAddressed && areCompatible(directory, hello.Directory) {
 		return e, nil
 	}
-	if isAddressed && len(s.node.directory.Load().Entries) == 1 {
-		caller := &wire.StoreEntry{Name: hello.Sender.Name, Address: hello.Sender.Address, State: wire.StoreState_STORE_STATE_ACTIVE}
-		e.postEvent(func() { e.fail(newForkError(name, []*wire.StoreEntry{caller})) })
+	if isAddressed && len(directory.Entries) == 1 && len(hello.Directory.Entries) > 1 {
+		e.postEvent(func() { e.fail(newForkError(name, hello.Directory.Entries)) })
 	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
-		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetIdentity(), name, e.hello.Identity)
+		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetDirectory().GetIdentity(), name, directory.Identity)
 	s.mismatchLog.Do(func() { e.config.Logger.Error("rejected a store", "error", err) })
 	return nil, err
 }
 
 func (e *engine) makeHello(receiverName string) *wire.PeerHello {
-	return &wire.PeerHello{Sender: e.hello.Sender, ReceiverName: receiverName, Identity: e.hello.Identity, RunId: e.hello.RunId}
+	sender := &wire.Store{Name: e.config.Endpoint.Name(), Address: e.config.Endpoint.Address()}
+	return &wire.PeerHello{Sender: sender, ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID}
 }
 
 // serveStream runs one side of a stream. The side that has dialed has sent its hello, and the other answers it.

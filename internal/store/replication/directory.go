@@ -112,6 +112,10 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 	e.directory = directory
 	e.published.Store(directory)
 	for _, p := range e.peers {
+		if p.link != nil && !areCompatible(directory, p.link.hello.Directory) {
+			p.link.stream.Close()
+			p.link = nil
+		}
 		p.link.sendDirectory(directory)
 	}
 	for _, entry := range directory.Entries {
@@ -127,9 +131,18 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 	if len(directory.Entries) > 1 && len(e.config.Stores) == 1 && e.config.Stores[0].Name == e.config.Endpoint.Name() {
 		e.config.Logger.Warn("add the other stores to --stores before the next start; without them, this store cannot recognize an old disk while they are down")
 	}
-	e.isJoining = e.isJoining && !isActive(findEntry(directory, e.storeID))
+	e.endJoiningIfActive()
 	e.queueWrite(&logWrite{key: directoryKey, value: mustMarshal(directory)})
 	e.needsAnnouncement = true
+}
+
+// endJoiningIfActive waits for the active state, because a store that has been removed may still be draining in
+// the directory that a peer gave it.
+func (e *engine) endJoiningIfActive() {
+	if e.isJoining && isActive(findEntry(e.directory, e.storeID)) {
+		e.isJoining = false
+		e.queueWrite(&logWrite{key: joiningKey})
+	}
 }
 
 // reconcileDirectory lets the leader of the directory group propose the next change of membership.

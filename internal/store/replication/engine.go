@@ -27,15 +27,16 @@ const (
 // engine is the event loop of a running store. Other goroutines use only its immutable fields,
 // postEvent and call.
 type engine struct {
-	ctx                 context.Context
-	tasks               *errgroup.Group
-	config              Config
-	db                  *database
-	metrics             *metrics
-	announcer           *announcer
-	published           *atomic.Pointer[wire.StoreDirectory]
-	storeID             uint64
-	hello               *wire.PeerHello
+	ctx       context.Context
+	tasks     *errgroup.Group
+	config    Config
+	db        *database
+	metrics   *metrics
+	announcer *announcer
+	published *atomic.Pointer[wire.StoreDirectory]
+	storeID   uint64
+	// runID is random for each start.
+	runID               uint64
 	lastShutdown        *wire.ShutdownRecord
 	failureTimeoutTicks int
 	writer              *logWriter
@@ -77,7 +78,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		announcer:           n.announcer,
 		published:           &n.directory,
 		storeID:             getStoreID(endpoint.Name()),
-		hello:               &wire.PeerHello{Sender: &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()}, Identity: directory.Identity, RunId: rand.Uint64() | 1},
+		runID:               rand.Uint64() | 1,
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              newMailbox[func()](),
@@ -94,8 +95,9 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
-	// A store that has been removed may still be draining in the directory that a peer gave it.
-	e.isJoining = wasEmpty && !isActive(findEntry(directory, e.storeID))
+	mark, _ := readValue(db, joiningKey)
+	e.isJoining = len(mark) > 0
+	e.endJoiningIfActive()
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
 	e.writer.complete = func(writes []*logWrite) {

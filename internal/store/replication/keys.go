@@ -11,6 +11,7 @@ const (
 	kindDirectory = 'd' // -> wire.StoreDirectory
 	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
+	kindJoining   = 'j' // -> one byte from a start with an empty disk until the store is active, then nothing
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
 	kindRecord    = 's' // group, generation, state machine key -> value
@@ -19,6 +20,7 @@ const (
 
 var (
 	directoryKey = []byte{kindDirectory}
+	joiningKey   = []byte{kindJoining}
 	shutdownKey  = []byte{kindShutdown}
 	formatKey    = []byte{kindFormat}
 )

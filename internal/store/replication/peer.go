@@ -227,7 +227,9 @@ func (e *engine) receiveFrame(link *peerLink, frame *receivedFrame) {
 	p.detector.ExpectMessage(e.getTickTime())
 	p.stopDialing()
 	for _, directory := range frame.Directories {
-		e.adoptDirectory(directory)
+		if isContinuation(e.directory, directory) {
+			e.adoptDirectory(directory)
+		}
 	}
 	for _, heartbeat := range frame.Heartbeats {
 		p.heartbeat, p.report = heartbeat, cmp.Or(heartbeat.Report, p.report)

@@ -15,7 +15,10 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-var simulationCount = flag.Uint64("simulation-count", 24, "number of seeds that TestSimulation runs")
+var (
+	firstSimulationSeed = flag.Uint64("simulation-seed", 0, "first seed of TestSimulation")
+	simulationCount     = flag.Uint64("simulation-count", 24, "number of seeds that TestSimulation runs")
+)
 
 const (
 	simulatedFaultCount = 20
@@ -264,7 +267,7 @@ func (s *simulation) copyDisk(store *simulatedStore) {
 
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	for seed := range *simulationCount {
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &simulation{world: newWorld(t, seed)}

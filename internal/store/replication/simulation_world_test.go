@@ -205,8 +205,8 @@ func (w *world) dial(ctx context.Context, e *engine, p *peer, address string) {
 	isClosed, isPreferred := new(bool), e.storeID < p.id
 	forward := &simulatedStream{sender: caller, receiver: callee, receiverEngine: callee.engine, isClosed: isClosed}
 	backward := &simulatedStream{sender: callee, receiver: caller, receiverEngine: e, isClosed: isClosed}
-	forward.receiverLink = newPeerLink(backward, callee.engine.metrics, e.hello, isPreferred)
-	backward.receiverLink = newPeerLink(forward, e.metrics, callee.engine.hello, isPreferred)
+	forward.receiverLink = newPeerLink(backward, callee.engine.metrics, e.makeHello(p.name), isPreferred)
+	backward.receiverLink = newPeerLink(forward, e.metrics, callee.engine.makeHello(caller.endpoint.Name()), isPreferred)
 	for _, stream := range []*simulatedStream{forward, backward} {
 		stream.receiverEngine.postEvent(func() { stream.receiverEngine.attachLink(stream.receiverLink) })
 		w.streams = append(w.streams, stream)

@@ -26,7 +26,7 @@ func (p *peer) listLastRunIDs() []uint64 { return p.runIDs[max(len(p.runIDs)-2, 
 // that was heard last.
 func (e *engine) recordShutdown() {
 	var writes []*logWrite
-	record := &wire.ShutdownRecord{RunId: e.hello.RunId, DirectoryVersion: e.directory.Version, Witnesses: map[uint32]uint64{}}
+	record := &wire.ShutdownRecord{RunId: e.runID, DirectoryVersion: e.directory.Version, Witnesses: map[uint32]uint64{}}
 	for _, r := range e.orderedReplicas {
 		r.applier.save()
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
@@ -56,7 +56,7 @@ func (r *replica) isDiskProven(silentID uint64) bool {
 			return false
 		}
 	}
-	return slices.Equal(e.peers[witnessID].heartbeat.GetReceiverRunIds(), []uint64{e.lastShutdown.RunId, e.hello.RunId})
+	return slices.Equal(e.peers[witnessID].heartbeat.GetReceiverRunIds(), []uint64{e.lastShutdown.RunId, e.runID})
 }
 
 // isDirectorySettled reports whether this store has applied every change of the directory that it has
