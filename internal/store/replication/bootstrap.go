@@ -45,12 +45,10 @@ type discovery struct {
 	silentNames []string
 }
 
-// startDiscovery lets other stores know if the disk is empty. A saved directory is not theirs to adopt before it is confirmed.
+// startDiscovery publishes the saved directory at once, because stores that wait for each other must all answer.
 func (n *Node) startDiscovery(db *database) *discovery {
 	saved := readDirectory(db)
-	if saved.Version == 0 {
-		n.directory.Store(saved)
-	}
+	n.directory.Store(saved)
 	return &discovery{node: n, directory: saved, isEmpty: saved.Version == 0}
 }
 

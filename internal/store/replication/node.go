@@ -26,7 +26,7 @@ type Node struct {
 	metrics   *metrics
 	announcer *announcer
 	peers     *peerService
-	// directory is nil until discovery has confirmed the saved one, and has version zero while the disk is empty.
+	// directory is nil until the disk is read, and has version zero while that is empty.
 	directory atomic.Pointer[wire.StoreDirectory]
 	// callers holds, by name, the *wire.Store of each store that has called this one before it ran.
 	callers sync.Map
