@@ -568,7 +568,7 @@ type VersionUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Restores that have begun.
 	RestoreCount uint64 `protobuf:"varint,1,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	// Restores that have reached the handler, and the time that they took once the version was open.
+	// Restores that have reached the handler, and the time of their launch plus their sandbox's CPU time until then.
 	StartCount uint64 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	StartUs    uint64 `protobuf:"varint,3,opt,name=start_us,json=startUs,proto3" json:"start_us,omitempty"`
 	// Invocations that have begun, and the time for which they have waited for pages.

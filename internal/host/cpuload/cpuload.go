@@ -12,8 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minSampleInterval is ten of the kernel's accounting ticks.
-const minSampleInterval = 100 * time.Millisecond
+const (
+	// minSampleInterval is ten of the kernel's accounting ticks.
+	minSampleInterval = 100 * time.Millisecond
+	minSaturatedShare = 0.8
+)
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
@@ -63,8 +66,8 @@ func (m *Monitor) refreshLocked(maxAge time.Duration) {
 	}
 }
 
-// computeLoad has only the machine's total of waiting threads. Threads wait for CPUs that are busy, so it divides
-// them by the use of CPUs, and discounts them as far as the allowed ones were idle.
+// computeLoad has only the machine's total of waiting threads. That is one instant, usually just after a
+// start, so it counts only as far as the allowed CPUs were busy beyond minSaturatedShare, and is divided by the use of CPUs.
 func computeLoad(previous, current sample) float64 {
 	ownTime, ownBusy := current.ownTotal-previous.ownTotal, current.ownBusy-previous.ownBusy
 	if previous.ownTotal == 0 || ownTime <= 0 || ownBusy <= 0 {
@@ -73,7 +76,7 @@ func computeLoad(previous, current sample) float64 {
 	elapsed := ownTime / float64(current.ownCount)
 	ownUse, machineUse := ownBusy/elapsed, max(ownBusy, current.machineBusy-previous.machineBusy)/elapsed
 	waitingCount := max(0, float64(current.runnableCount)-machineUse)
-	return ownUse + waitingCount*(ownUse/machineUse)*(ownBusy/ownTime)
+	return ownUse + waitingCount*(ownUse/machineUse)*max(0, ownBusy/ownTime-minSaturatedShare)/(1-minSaturatedShare)
 }
 
 func readSample() (s sample) {

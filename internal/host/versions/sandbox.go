@@ -3,6 +3,7 @@ package versions
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/host/imagefs"
@@ -17,7 +18,7 @@ type Sandbox struct {
 	isUsed bool
 	// launchTime is the duration of the restore, from the time that the version was open.
 	launchTime      time.Duration
-	recordedCPUTime time.Duration
+	recordedCPUTime atomic.Int64
 
 	stallMutex sync.Mutex
 	// meter measures the invocation in progress, and earlierStall is the total of the others.
@@ -41,9 +42,9 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 
 // measureStart records the time of the restore when invocation is delivered.
 func (s *Sandbox) measureStart(invocation *runtimeapi.Invocation) {
-	invokedAt, onDelivered := time.Now(), invocation.OnDelivered
+	onDelivered := invocation.OnDelivered
 	invocation.OnDelivered = func(deliveredAt time.Time) {
-		s.entry.usage.starts.add(s.launchTime + time.Since(invokedAt))
+		s.entry.usage.starts.add(s.launchTime + s.takeCPUTime())
 		if onDelivered != nil {
 			onDelivered(deliveredAt)
 		}

@@ -40,10 +40,15 @@ func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
 	return totals
 }
 
-// recordRun counts an invocation that has ended. The CPU time of a sandbox that has exited is unknown.
+// recordRun counts an invocation that has ended.
 func (s *Sandbox) recordRun() {
-	if total := s.GetCPUTime(); total > s.recordedCPUTime {
-		s.entry.usage.cpu.add(total - s.recordedCPUTime)
-		s.recordedCPUTime = total
+	if cpuTime := s.takeCPUTime(); cpuTime > 0 {
+		s.entry.usage.cpu.add(cpuTime)
 	}
+}
+
+// takeCPUTime returns the sandbox's CPU time since the previous call, or zero once it has exited.
+func (s *Sandbox) takeCPUTime() time.Duration {
+	total := s.GetCPUTime()
+	return max(0, total-time.Duration(s.recordedCPUTime.Swap(int64(total))))
 }

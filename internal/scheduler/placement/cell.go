@@ -76,9 +76,10 @@ type Host struct {
 	// pendingCount counts the placements that have not started. newRestoreCount counts the restores that were placed
 	// since the last report: they begin at once, so a later report includes them while they are still pending.
 	pendingCount, newRestoreCount int
-	// placedWork sums the CPU seconds of recent placements. otherLoad is what it did not explain of the last report.
-	placedWork decayingSum
-	otherLoad  float64
+	// placedWork sums the CPU seconds of recent placements. unexplainedLoad is the rest of the last reported
+	// load, and loadLag what its moving average has yet to follow.
+	placedWork, loadLag decayingSum
+	unexplainedLoad     float64
 
 	sets []*replicaSet
 	storagePlan
@@ -107,6 +108,8 @@ type holding struct {
 	usage                             *wire.VersionUsage
 	// runCount outlasts the closing of the version, as do the chunks that those runs have fetched.
 	runCount int
+	// unsettledRuns counts the runs whose stall is probably not reported in full.
+	unsettledRuns decayingSum
 	// pendingReuseCount of the pendingCount placements take an idle sandbox.
 	pendingCount, pendingReuseCount, prefetchingCount int
 }
@@ -204,7 +207,7 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 		h.handleEligibilityChange()
 	}
 	h.newRestoreCount = 0
-	h.otherLoad = max(0, float64(h.load.CpuLoad)-h.placedWork.getRate(cpuWindow, now)-float64(h.load.RestoringCount))
+	h.recordLoad(now)
 	for _, state := range report.Versions {
 		v := h.cell.getVersionByKey(state.Key)
 		h.updateHolding(v, func(held *holding) {

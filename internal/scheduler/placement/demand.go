@@ -17,7 +17,7 @@ const (
 	// DemandRefreshInterval is how often a planner reports all of its demand.
 	DemandRefreshInterval = time.Second
 	// significantChange is the share by which a demand, or a set's size, must be off before anything is done.
-	significantChange = 0.15
+	significantChange = 0.1
 	// settlingTime follows a function's peak before that is recorded, so that the storage plans do not change
 	// in mid-surge. It is also the window of the long-term average.
 	settlingTime = 30 * time.Second

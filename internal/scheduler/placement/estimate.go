@@ -21,6 +21,8 @@ const (
 
 	// cpuWindow is the time over which hosts measure their CPU load.
 	cpuWindow = 100 * time.Millisecond
+	// reportWindow smooths what hosts report. One sample of CPU load is mostly noise, and a run is reported before its stall.
+	reportWindow = 500 * time.Millisecond
 )
 
 // costs are what hosts have measured of a function, in seconds on a host with a free core.
@@ -63,14 +65,16 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 		return max(0, float64(get(usage))-float64(get(previous)))
 	}
 	const secondsPerMicrosecond = 1e-6
-	// Start time and stall are wall times, so they include the wait for a CPU.
-	scale := secondsPerMicrosecond / h.getSlowdown(float64(h.load.CpuLoad)-1)
-	f.costs.start.add(scale*subtract((*wire.VersionUsage).GetStartUs), subtract((*wire.VersionUsage).GetStartCount))
+	f.costs.start.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStartUs), subtract((*wire.VersionUsage).GetStartCount))
 	f.costs.cpu.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetCpuUs), subtract((*wire.VersionUsage).GetEndedCount))
+
+	runCount, settledCount := subtract((*wire.VersionUsage).GetRunCount), held.unsettledRuns.sum
+	held.unsettledRuns.add(runCount, reportWindow, now)
+	settledCount += runCount - held.unsettledRuns.sum
 	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
 	remote, local := held.getExposure()
-	exposure, runCount := remote+local, subtract((*wire.VersionUsage).GetRunCount)
-	f.costs.stall.add(exposure*scale*subtract((*wire.VersionUsage).GetStallUs), exposure*exposure*runCount)
+	exposure, stall := remote+local, secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
+	f.costs.stall.add(exposure*stall/h.getSlowdown(now), exposure*exposure*settledCount)
 
 	p := h.cell.planner
 	h.cell.remoteStall.add(runCount*remote*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
@@ -79,15 +83,21 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 	}
 }
 
-// predictLoad returns the threads that compete for the host's CPUs: those measured, and those placed since.
-func (h *Host) predictLoad(now time.Time) float64 {
-	predicted := h.otherLoad + h.placedWork.getRate(cpuWindow, now) + float64(h.load.GetRestoringCount())
-	return max(float64(h.load.GetCpuLoad()), predicted) + float64(h.newRestoreCount)
+// recordLoad compares the reported CPU load with the work that was placed. The difference is other processes,
+// long handlers and the error of the costs.
+func (h *Host) recordLoad(now time.Time) {
+	unexplained := float64(h.load.CpuLoad) - h.placedWork.getRate(cpuWindow, now)
+	h.loadLag.add(unexplained-h.unexplainedLoad, reportWindow, now)
+	h.unexplainedLoad = unexplained
 }
 
-// getSlowdown returns the factor by which load stretches a further thread's work.
-func (h *Host) getSlowdown(load float64) float64 {
-	return max(1, (load+1)/float64(max(1, h.load.GetCoreCount())))
+// getSlowdown returns the factor by which the host's load stretches further work. Placements count at once, and
+// not only when the host has measured them, so a batch does not go to the one host that last looked idle.
+func (h *Host) getSlowdown(now time.Time) float64 {
+	load := max(0, h.unexplainedLoad-h.loadLag.getSum(reportWindow, now)) + h.placedWork.getRate(cpuWindow, now) + float64(h.CountRestores())
+	coreCount := float64(max(1, h.load.GetCoreCount()))
+	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
+	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount)
 }
 
 func (h *Host) getFreeSlots() int {
@@ -123,7 +133,7 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += 2*costs.opening + stall
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
-	slowdown := h.getSlowdown(h.predictLoad(now))
+	slowdown := h.getSlowdown(now)
 	return (cost + work) * slowdown * slowdown, work
 }
 

@@ -57,6 +57,7 @@ func TestOnlyACPUBoundHandlerLeavesItsIdleSandboxOnABusyHost(t *testing.T) {
 		state.IdleCount, state.Usage = 1, &wire.VersionUsage{EndedCount: 100, CpuUs: 100 * uint64(cpuTime.Microseconds())}
 		f.hosts[0].report(version, state)
 		f.hosts[1].report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+		f.now = f.now.Add(time.Second)
 		require.Contains(t, f.place(version, 1), f.hosts[expectedIndex], "a handler of %s", cpuTime)
 	}
 }
@@ -78,12 +79,17 @@ func TestStallIsLearnedFromHostsThatLackTheVersion(t *testing.T) {
 	for _, h := range f.hosts {
 		h.report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: 1, StallUs: 20_000}})
 	}
-	require.InDelta(t, 0.02, getStall(), 0.001)
+	require.Greater(t, getStall(), 0.2, "the runs may still be waiting")
+	f.now = f.now.Add(time.Minute)
+	for _, h := range f.hosts {
+		h.report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, Usage: &wire.VersionUsage{RunCount: 1, StallUs: 20_000}})
+	}
+	require.InDelta(t, 0.02, getStall(), 0.003)
 	state := newFilledReport()
 	f.hosts[0].report(version, state)
 	state.Usage = &wire.VersionUsage{RunCount: 10_000, StallUs: 10_000_000}
 	f.hosts[0].report(version, state)
-	require.InDelta(t, 0.02, getStall(), 0.001)
+	require.InDelta(t, 0.02, getStall(), 0.003)
 }
 
 func TestHostThatLacksAVersionIsToldOfPeers(t *testing.T) {

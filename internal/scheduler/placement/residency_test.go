@@ -28,8 +28,11 @@ func TestSetsFollowSignificantDemandAndShareTheCell(t *testing.T) {
 func TestFunctionThatDoesNotStallGetsFewerHosts(t *testing.T) {
 	f := newFixture(1, 60, 10)
 	versions := f.deploy(2)
-	for _, h := range f.hosts {
-		h.report(versions[1], &wire.VersionReport{Usage: &wire.VersionUsage{RunCount: 1}})
+	for range 2 {
+		for _, h := range f.hosts {
+			h.report(versions[1], &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, Usage: &wire.VersionUsage{RunCount: 1}})
+		}
+		f.now = f.now.Add(time.Minute)
 	}
 	f.setDemands(versions, 6, 6)
 	require.Less(t, 4*len(f.listHosts(versions[1], resident)), len(f.listHosts(versions[0], resident)))

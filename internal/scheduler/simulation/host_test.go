@@ -161,11 +161,10 @@ func (h *host) takeSandbox(version *wire.Version) *sandbox {
 	h.restoringCount++
 	held.usage.RestoreCount++
 	h.load(version, func() {
-		startedAt := h.elapsed
 		h.runThread(restoreTime, func() {
 			h.restoringCount--
 			held.usage.StartCount++
-			held.usage.StartUs += uint64((h.elapsed - startedAt).Microseconds())
+			held.usage.StartUs += uint64(restoreTime.Microseconds())
 			h.sendReport(version, &wire.HostReport{})
 			restored.isReady = true
 			restored.onReady()
