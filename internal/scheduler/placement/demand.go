@@ -9,9 +9,9 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// A function's demand is a number of sandboxes: those restored within demandWindow, or the average of the busy
-// ones, whichever is more. Restores show a surge at once, while a short batch in reused sandboxes counts for
-// little. Each planner measures it in its active cells and tells the others, so no cost grows with the cells.
+// A function's demand is a number of sandboxes: those restored within demandWindow, plus the average of the busy
+// ones over it. A sandbox that keeps running counts as one from its start, while a short batch in reused sandboxes
+// counts for little. Each planner measures it in its active cells and tells the others, so no cost grows with the cells.
 const (
 	demandWindow = time.Second
 	// DemandRefreshInterval is how often a planner reports all of its demand.
@@ -29,9 +29,9 @@ const (
 type functionDemand struct {
 	isTracked bool
 	// busyCount, averageBusy, restores and local cover this planner's active cells.
-	busyCount          int
-	averageBusy, local float64
-	restores           decayingSum
+	busyCount, previousBusyCount int
+	averageBusy, local           float64
+	restores                     decayingSum
 	// reported is the value of local that the other planners have, and remote the sum of theirs.
 	reported, remote float64
 
@@ -77,15 +77,17 @@ func (p *Planner) addDemand(f *function, busyChange int, restoreCount float64, n
 // updateDemand sets every hostShare, and reports whether the cells need planning.
 func (p *Planner) updateDemand(now time.Time) (isChanged bool) {
 	t := &p.demand
-	// After an idle time, the present count of busy sandboxes says nothing about that time.
-	elapsed := now.Sub(t.updatedAt).Seconds()
-	busyWeight, longTermWeight := 1-math.Exp(-min(elapsed, 10*StepInterval.Seconds())/demandWindow.Seconds()), 1-math.Exp(-elapsed/settlingTime.Seconds())
+	getWeight := func(window time.Duration) float64 {
+		return 1 - math.Exp(-now.Sub(t.updatedAt).Seconds()/window.Seconds())
+	}
+	busyWeight, longTermWeight := getWeight(demandWindow), getWeight(settlingTime)
 	t.updatedAt = now
 	fleetTotal := 0.0
 	t.tracked = slices.DeleteFunc(t.tracked, func(f *function) bool {
-		f.averageBusy += busyWeight * (float64(f.busyCount) - f.averageBusy)
+		// A change causes a step, so the previous values have held for almost all of the time since.
+		f.averageBusy += busyWeight * (float64(f.previousBusyCount) - f.averageBusy)
 		f.longTermAverage += longTermWeight * (f.total - f.longTermAverage)
-		f.local = max(f.averageBusy, f.restores.getSum(demandWindow, now))
+		f.local, f.previousBusyCount = f.averageBusy+f.restores.getSum(demandWindow, now), f.busyCount
 		f.total = f.local + max(0, f.remote)
 		fleetTotal += f.total
 		if f.total > f.peak && f.total > negligibleDemand && f.isHistoryStale(f.total) {
@@ -149,7 +151,7 @@ func (p *Planner) TakeDemandReport(now time.Time) *wire.DemandReport {
 		if report.IsComplete {
 			hadDemand, f.reported = hadDemand || f.reported > 0, 0
 		}
-		if f.local > negligibleDemand && report.IsComplete || math.Abs(f.local-f.reported) > 1+significantChange*f.reported {
+		if f.local > negligibleDemand && report.IsComplete || math.Abs(f.local-f.reported) > 1+2*significantChange*f.reported {
 			report.Demands[f.name], f.reported = float32(f.local), f.local
 		}
 	}

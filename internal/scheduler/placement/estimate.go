@@ -18,6 +18,8 @@ const (
 	localFaultShare = 0.1
 	// halvingRunCount is the number of runs whose faults halve those of the next on the same host.
 	halvingRunCount = 16
+	// reservedHostFactor is the delay that opening a version causes to the sets of a host, in first runs.
+	reservedHostFactor = 4
 
 	// cpuWindow is the time over which hosts measure their CPU load.
 	cpuWindow = 100 * time.Millisecond
@@ -130,7 +132,7 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += costs.opening
 	default:
 		// No plan needs these pages here, so their bytes and memory count as much as the wait for them.
-		cost += 2*costs.opening + stall
+		cost += costs.opening + (costs.opening+stall)*(1+reservedHostFactor*h.getReservedShare())
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
 	slowdown := h.getSlowdown(now)

@@ -17,8 +17,8 @@ const (
 	idlePrice = 0.02
 	// displacementPrice applies where another version must leave the host, and may have to return.
 	displacementPrice = 1
-	// contentionPrice applies for each run on a host that waits for a remote fault, which fills slow down.
-	contentionPrice = 10
+	// contentionPrice applies for the share of the time in which hosts wait for remote faults, which fills slow down.
+	contentionPrice = 15
 
 	// holdTime is how long a set keeps the hosts that its demand no longer needs, unless others do.
 	holdTime = 5 * time.Minute
@@ -79,10 +79,10 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 	})
 	// Every set gets its minimum before any takes the spare hosts.
 	for _, set := range sets {
-		work += set.grow(set.getMinHostCount(), now, func(*Host) bool { return true })
+		work += set.grow(set.discountQuota(2, significantChange), now, func(*Host) bool { return true })
 	}
 	for _, set := range sets {
-		work += set.grow(int(math.Round(set.quota)), now, func(h *Host) bool { return h.getReservedShare() < significantChange })
+		work += set.grow(set.discountQuota(0.5, 0), now, func(h *Host) bool { return h.getReservedShare() < significantChange })
 		set.shrink(now)
 		set.commandFills(now)
 		work += len(set.replicas)
@@ -90,14 +90,11 @@ func (c *Cell) planResidency(now time.Time) (work int) {
 	return work + len(c.planner.demand.hot) + len(sets)
 }
 
-// getMinHostCount returns the size below which the set takes hosts whatever else they serve. It allows for the
-// error of the measured demand, so that sets do not take hosts from each other by chance.
-func (s *replicaSet) getMinHostCount() int {
-	if s.quota == 0 {
-		return 0
-	}
-	tolerance := max(significantChange, 1-s.function.getSignificantDemand()/max(1, s.function.total))
-	return max(1, int(math.Round(s.quota*(1-tolerance))))
+// discountQuota subtracts deviationCount standard deviations of the measured demand, and at least minShare, so
+// that sets do not take hosts by chance and lose them to each other again.
+func (s *replicaSet) discountQuota(deviationCount, minShare float64) (hostCount int) {
+	share := max(minShare, deviationCount/math.Sqrt(max(1, s.function.total)))
+	return max(countIf(s.quota > 0), int(math.Round(s.quota*(1-share))))
 }
 
 // hasSurplus reports whether the set keeps its quota, to the nearest host, with one host fewer.
@@ -233,7 +230,7 @@ func (s *replicaSet) commandFills(now time.Time) {
 	}
 	c, descriptor := s.cell, s.function.version
 	v, costs := c.GetVersion(descriptor), c.planner.getCosts(s.function, descriptor)
-	price := contentionPrice * c.remoteStall.getRate(cpuWindow, now) / float64(len(c.hosts))
+	price := contentionPrice * min(1, c.remoteStall.getRate(cpuWindow, now)/float64(len(c.hosts)))
 	for _, r := range s.replicas {
 		h, held := r.host, v.getHolding(r.host)
 		if r.openedKey != v.key {

@@ -20,7 +20,7 @@ func TestSetsFollowSignificantDemandAndShareTheCell(t *testing.T) {
 	require.Empty(t, f.listHosts(versions[0], resident))
 	f.setDemands(versions, 6)
 	require.InDelta(t, 15, len(f.listHosts(versions[0], resident)), 5)
-	f.setDemands(versions, 400, 200)
+	f.setDemands(versions, 4000, 2000)
 	require.Len(t, f.listHosts(versions[0], resident), 40)
 	require.Len(t, f.listHosts(versions[1], resident), 20)
 }
@@ -71,7 +71,7 @@ func TestNoiseInDemandCausesNoFill(t *testing.T) {
 func TestSetOutlastsADipAndThenEnds(t *testing.T) {
 	f := newFixture(1, 10, 10)
 	versions := f.deploy(1)
-	f.setDemands(versions, 100)
+	f.setDemands(versions, 200)
 	f.setDemands(versions)
 	f.advance(holdTime / 2)
 	require.Len(t, f.listHosts(versions[0], resident), 10)
@@ -83,7 +83,7 @@ func TestSetOutlastsADipAndThenEnds(t *testing.T) {
 func TestSurgeDisplacesAFinishedOneFromSmallHosts(t *testing.T) {
 	f := newFixture(1, 10, 1)
 	versions := f.deploy(2)
-	f.setDemands(versions, 100)
+	f.setDemands(versions, 200)
 	f.finishFills()
 	f.setDemands(versions, 0, 6)
 	require.Empty(t, f.listHosts(versions[1], resident))
@@ -103,6 +103,7 @@ func TestSetTakesHostsThatHaveTheVersionAndReplacesALostOne(t *testing.T) {
 	require.Subset(t, f.hosts[30:], members)
 	members[0].Remove()
 	members[1].SetDraining(true)
+	f.SetFleet([]CellSize{{Name: "cell-0", HostCount: 59, IsActive: true}})
 	f.advance(StepInterval)
 	require.Len(t, f.listHosts(versions[0], resident), len(members))
 	require.Empty(t, members[1].plan)
@@ -125,7 +126,7 @@ func TestFillsPauseOnFullHostsWhileRemoteFaultsWait(t *testing.T) {
 func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 	f := newFixture(1, 4, 10)
 	versions := f.deploy(1)
-	f.setDemands(versions, 100)
+	f.setDemands(versions, 200)
 	f.finishFills()
 	next, doneCount := newVersion(versions[0].Function, 1), 0
 	require.Equal(t, 4, f.Preseed(next, func() { doneCount++ }, f.now))
@@ -144,7 +145,7 @@ func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 func TestAbandonedDeployLeavesThePlans(t *testing.T) {
 	f := newFixture(1, 4, 10)
 	versions := f.deploy(1)
-	f.setDemands(versions, 100)
+	f.setDemands(versions, 200)
 	next := newVersion(versions[0].Function, 1)
 	f.Preseed(next, func() {}, f.now)
 	f.advance(2 * settlingTime)

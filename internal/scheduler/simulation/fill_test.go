@@ -31,7 +31,7 @@ const (
 	// faultRoundCount is the number of times that an invocation with remote faults queues for a core.
 	faultRoundCount = 4
 	// fillInterference is how much longer a remote fault takes while every host fills.
-	fillInterference = 3
+	fillInterference = 0.6
 )
 
 // weighByUse returns the share of faults that the first fraction of a version's ranked bytes serves.
