@@ -211,6 +211,20 @@ func TestUnwritableDiskOnlyBoundsTheCache(t *testing.T) {
 	require.Zero(t, c.queue.byteCount)
 }
 
+// Copying pinned chunks forward frees nothing, so a disk smaller than the pins would be rewritten without end.
+func TestFailedWriteFreesSpaceEvenFromPinnedChunks(t *testing.T) {
+	directory := t.TempDir()
+	c := openCache(t, directory, testCapacity)
+	pinned, read := chunktest.GenerateSet(1, 64, testChunkSize), chunktest.GenerateSet(2, 1, testChunkSize)
+	putAndWrite(t, c, pinned, ClassFilled)
+	pinAll(t, c, pinned)
+	require.NoError(t, os.Remove(filepath.Join(directory, "probation")))
+	c.Put(read.Hashes[0], read.Stored[0], ClassRead)
+	_, err := c.writeBatch()
+	require.Error(t, err)
+	require.Less(t, countHits(t, c, pinned), 64)
+}
+
 func TestClearEmptiesQueueAndDisk(t *testing.T) {
 	directory := t.TempDir()
 	c := openCache(t, directory, testCapacity)

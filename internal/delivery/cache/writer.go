@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -78,7 +79,7 @@ func (c *Cache) writeBatch() (isEmpty bool, err error) {
 		if err := log.AppendBatch(entries[class]); err != nil {
 			// On a full disk, the space that the cache already has is the space that it can use.
 			remaining := slices.DeleteFunc(entries[class], func(entry chunklog.Entry) bool { return log.Has(entry.Hash) })
-			if err = errors.Join(err, c.evictSegment()); log.AppendBatch(remaining) != nil {
+			if err = errors.Join(err, c.evictSegment(true)); log.AppendBatch(remaining) != nil {
 				return false, err
 			}
 		}
@@ -90,7 +91,7 @@ func (c *Cache) writeBatch() (isEmpty bool, err error) {
 // evictFor evicts segments until byteCount more bytes fit the capacity. It requires diskMu.
 func (c *Cache) evictFor(byteCount int64) error {
 	for c.SizeBytes()+byteCount > c.config.CapacityBytes {
-		if err := c.evictSegment(); err != nil {
+		if err := c.evictSegment(false); err != nil {
 			return err
 		}
 	}
@@ -115,7 +116,7 @@ func (c *Cache) selectVictim() (victim segmentName, found bool) {
 }
 
 // evictSegment deletes one segment, and queues its chunks that are pinned or have credit. It requires diskMu.
-func (c *Cache) evictSegment() error {
+func (c *Cache) evictSegment(isDiskFull bool) error {
 	victim, found := c.selectVictim()
 	keptGeneration := c.pins.oldestGeneration
 	switch {
@@ -123,6 +124,8 @@ func (c *Cache) evictSegment() error {
 		victim, c.pins.released = c.pins.released[0], c.pins.released[1:]
 	case !found:
 		return nil
+	case victim.class == ClassFilled && isDiskFull: // The pinned chunks may not fit.
+		keptGeneration = math.MaxUint32
 	case victim.class == ClassFilled: // Two generations together may not fit.
 		keptGeneration = c.pins.generation
 	}
