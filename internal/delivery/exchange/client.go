@@ -18,8 +18,6 @@ type Listener interface {
 	HandleReplies(peer *Peer, replies []*wire.ChunkReply)
 	// HandleSilence reports that the peer missed a probe. Its requests, for hashes, stay open.
 	HandleSilence(peer *Peer, hashes []chunk.Hash)
-	// HandleRecovery reports that a silent peer, whose requests for hashes are open, has answered.
-	HandleRecovery(peer *Peer, hashes []chunk.Hash)
 }
 
 // ClientConfig configures a Client.
@@ -73,28 +71,20 @@ func (c *Client) GetPeer(address string) *Peer {
 	return peer
 }
 
-// HasPeer reports whether the client has a peer at address.
-func (c *Client) HasPeer(address string) bool {
-	c.peersMu.Lock()
-	defer c.peersMu.Unlock()
-	return c.peers[address] != nil
-}
-
 // RemoveUnusedPeers stops the peers that have no request and that GetPeer has not returned since the
-// previous call. It returns their addresses.
-func (c *Client) RemoveUnusedPeers() []string {
+// previous call. It returns their number.
+func (c *Client) RemoveUnusedPeers() (removedCount int) {
 	c.peersMu.Lock()
 	defer c.peersMu.Unlock()
-	var addresses []string
 	for address, peer := range c.peers {
 		if !peer.wasUsed && !peer.hasRequests() {
 			peer.stop()
 			delete(c.peers, address)
-			addresses = append(addresses, address)
+			removedCount++
 		}
 		peer.wasUsed = false
 	}
-	return addresses
+	return removedCount
 }
 
 // Close stops every peer. Open requests end with CHUNK_STATUS_UNAVAILABLE.

@@ -63,7 +63,6 @@ func TestMalformedRequestEndsTheConnection(t *testing.T) {
 type recorder chan []*wire.ChunkReply
 
 func (r recorder) HandleReplies(_ *Peer, replies []*wire.ChunkReply) { r <- replies }
-func (r recorder) HandleRecovery(*Peer, []chunk.Hash)                {}
 func (r recorder) HandleSilence(*Peer, []chunk.Hash)                 {}
 
 func startClient(t *testing.T) (*Client, recorder, prometheus.Counter) {
@@ -102,12 +101,12 @@ func TestHealthFollowsTheServer(t *testing.T) {
 	waitForHealth(Silent)
 	server.SetIsolated(false)
 	waitForHealth(Healthy)
-	require.Empty(t, client.RemoveUnusedPeers())
+	require.Zero(t, client.RemoveUnusedPeers())
 
 	server.Close()
 	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE, (<-messages)[0].Status)
 	require.False(t, peer.Send(Query{}))
-	require.Equal(t, []string{server.Address()}, client.RemoveUnusedPeers())
+	require.Equal(t, 1, client.RemoveUnusedPeers())
 }
 
 func TestTimeoutFollowsCongestion(t *testing.T) {

@@ -155,16 +155,6 @@ func (p *Peer) RepeatAsFault(hash chunk.Hash) {
 	p.fault.addLocked(repeated)
 }
 
-// ClearFill moves a fill request ahead of the others, unless the window has released it already.
-func (p *Peer) ClearFill(hash chunk.Hash) {
-	p.client.mu.Lock()
-	defer p.client.mu.Unlock()
-	if queued := p.bulk.queries[hash]; queued != nil && !queued.isReleased {
-		queued.IsFill = false
-		p.bulk.addLocked(queued.Query)
-	}
-}
-
 // Cancel ends an open request without a reply.
 func (p *Peer) Cancel(hash chunk.Hash) {
 	p.client.mu.Lock()
@@ -239,11 +229,8 @@ func (p *Peer) verifyReplies(replies []*wire.ChunkReply) error {
 }
 
 func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip transport.RoundTrip) {
-	now, listener, other := time.Now(), p.client.config.Listener, &p.bulk
+	now, other := time.Now(), &p.bulk
 	p.client.mu.Lock()
-	if p.loadHealth() == Silent {
-		defer listener.HandleRecovery(p, p.listHashesLocked())
-	}
 	p.observeReplyLocked(now, !from.isBulk && len(message.Replies) == 0)
 	if from.isBulk {
 		other = &p.fault
@@ -269,7 +256,7 @@ func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip t
 	}
 	p.client.flushAndUnlock()
 	if len(replies) > 0 {
-		listener.HandleReplies(p, replies)
+		p.client.config.Listener.HandleReplies(p, replies)
 	}
 }
 

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -27,13 +24,9 @@ func OpenIntent(ctx context.Context, groups router.GroupCaller, name string) (In
 	return Intent{ID: opened.Id, groups: groups}, nil
 }
 
-// Renew restarts the hour of a backup's intent, and fails if the intent has ended. It does nothing below
-// cluster version 2.
+// Renew restarts the hour of a backup's intent, and fails if the intent has ended.
 func (i Intent) Renew(ctx context.Context) error {
 	_, err := membership.CallCatalog(ctx, i.groups, catalogTimeout, wire.CatalogClient.RenewIntent, &wire.DeployIntent{Id: i.ID})
-	if status.Code(err) == codes.Unimplemented {
-		return nil
-	}
 	return err
 }
 

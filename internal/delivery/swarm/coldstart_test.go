@@ -93,7 +93,7 @@ func (f *fleet) closeExtraConnections() (closedCount int) {
 	for _, host := range f.hosts {
 		for range 2 { // The first pass only clears the marks of use.
 			host.connectNeighbors()
-			closedCount += host.disconnectUnused()
+			closedCount += host.fetcher.hosts.RemoveUnusedPeers() + host.fetcher.stores.RemoveUnusedPeers()
 		}
 	}
 	time.Sleep(300 * time.Millisecond)

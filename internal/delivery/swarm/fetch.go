@@ -109,18 +109,3 @@ func (c *fetch) removeAttempt(peer *exchange.Peer) (removed attempt, found bool)
 	c.attempts = slices.Delete(c.attempts, index, index+1)
 	return removed, true
 }
-
-// withdrawHedges cancels the requests to parents that were opened after the working one to peer, and
-// returns those parents to the route.
-func (c *fetch) withdrawHedges(peer *exchange.Peer, now time.Time) {
-	index := c.findAttempt(peer)
-	if index < 0 || c.attempts[index].level >= c.level || !c.attempts[index].isWorking(now) {
-		return
-	}
-	for last := len(c.attempts) - 1; last > index && c.attempts[last].level != tree.OriginLevel; last-- {
-		hedge := c.attempts[last]
-		hedge.peer.Cancel(c.hash)
-		c.attempts = c.attempts[:last]
-		c.route = append([]tree.Source{{Address: hedge.peer.Address(), Level: hedge.level}}, c.route...)
-	}
-}

@@ -109,11 +109,9 @@ func (f *fetcher) joinUnflushed(version, hash chunk.Hash, joining waiter) bool {
 		current.level = min(current.level, joining.level)
 	}
 	current.waiters = append(current.waiters, joining)
-	for _, open := range current.attempts {
-		if current.isBulk && !joining.isBulk {
+	if current.isBulk && !joining.isBulk {
+		for _, open := range current.attempts {
 			open.peer.RepeatAsFault(hash)
-		} else if current.isFill && !joining.isFill {
-			open.peer.ClearFill(hash)
 		}
 	}
 	current.isBulk, current.isFill = current.isBulk && joining.isBulk, current.isFill && joining.isFill
@@ -213,16 +211,6 @@ func (f *fetcher) HandleSilence(_ *exchange.Peer, hashes []chunk.Hash) {
 	f.metrics.silentPeers.Inc()
 	for _, hash := range hashes {
 		f.updateFetch(hash, f.advanceLocked)
-	}
-	f.flush()
-}
-
-// HandleRecovery implements exchange.Listener. It withdraws the hedges against a source that was only
-// slow. Otherwise the rest of its stripe would also be sent by a root, whose link is already in use.
-func (f *fetcher) HandleRecovery(peer *exchange.Peer, hashes []chunk.Hash) {
-	now := time.Now()
-	for _, hash := range hashes {
-		f.updateFetch(hash, func(current *fetch) { current.withdrawHedges(peer, now) })
 	}
 	f.flush()
 }

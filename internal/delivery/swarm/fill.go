@@ -210,8 +210,7 @@ func waitUntilDue(ctx context.Context, getDelay func() time.Duration) {
 // listBatches divides the indexes from start until end by owner. The order is random, so that hosts which fill
 // one version together do not all ask one owner.
 func (n *Node) listBatches(hashes []chunk.Hash, start, end int) (batches [][]int) {
-	plan := n.fetcher.getTopology().plan
-	for _, share := range groupBySource(start, end, func(index int) []tree.Source { return plan.GetStripe(hashes[index]).TreeRoute }) {
+	for _, share := range n.groupBySource(hashes, nil, start, end) {
 		batches = slices.AppendSeq(batches, slices.Chunk(share, len(share)/max(len(share)/fillBatchCount, 1)+1))
 	}
 	rand.Shuffle(len(batches), func(a, b int) { batches[a], batches[b] = batches[b], batches[a] })

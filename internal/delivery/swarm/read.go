@@ -100,14 +100,8 @@ func (n *Node) subscribe(ctx context.Context, version chunk.Hash, hashes []chunk
 		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
 		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), flow: n.subscriptionCount.Add(1)},
 	}
-	switch plan := n.fetcher.getTopology().plan; {
-	case current.mode.isDirect:
-		current.getRoute = func(index int) []tree.Source { return plan.GetStripe(hashes[index]).DirectRoute }
-	case isShared:
-		routes := plan.ListBalancedRoutes(hashes)
-		current.getRoute = func(index int) []tree.Source { return routes[index] }
-	default:
-		current.getRoute = func(index int) []tree.Source { return plan.GetStripe(hashes[index]).TreeRoute }
+	if isShared && !current.mode.isDirect {
+		current.routes = n.fetcher.getTopology().plan.ListBalancedRoutes(hashes)
 	}
 	for current.nextIndex < len(hashes) || current.pendingCount > 0 {
 		step := current.receiveChunk
@@ -137,9 +131,10 @@ type subscription struct {
 	version  chunk.Hash
 	hashes   []chunk.Hash
 	deliver  func(index int, stored []byte)
-	getRoute func(index int) []tree.Source
 	mode     mode
 	arrivals chan arrival
+	// routes is nil unless they differ from those of the stripes.
+	routes [][]tree.Source
 	// nextIndex is the first index that has not been requested, and pendingCount of those before it are awaited.
 	nextIndex, pendingCount int
 }
@@ -156,7 +151,7 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 	}
 	var cachedIndexes []int
 	end := min(len(s.hashes), s.nextIndex+maxSubscribedCount-s.pendingCount)
-	for _, share := range groupBySource(s.nextIndex, end, s.getRoute) {
+	for _, share := range s.node.groupBySource(s.hashes, s.routes, s.nextIndex, end) {
 		cachedIndexes = append(cachedIndexes, s.joinFetches(ctx, share)...)
 	}
 	s.nextIndex = end
@@ -171,12 +166,12 @@ func (s *subscription) requestChunks(ctx context.Context) error {
 
 // groupBySource divides the indexes from start until end by the first host of their routes, in the order of each
 // host's first chunk. Its requests are then queued together, and so share a message whenever the window releases them.
-func groupBySource(start, end int, getRoute func(index int) []tree.Source) (shares [][]int) {
-	positions := map[string]int{}
+func (n *Node) groupBySource(hashes []chunk.Hash, routes [][]tree.Source, start, end int) (shares [][]int) {
+	plan, positions := n.fetcher.getTopology().plan, map[string]int{}
 	for index := start; index < end; index++ {
-		var source string
-		if route := getRoute(index); len(route) > 0 {
-			source = route[0].Address
+		source := plan.GetStripe(hashes[index]).Owner
+		if routes != nil && len(routes[index]) > 0 {
+			source = routes[index][0].Address
 		}
 		position, found := positions[source]
 		if !found {
@@ -192,7 +187,9 @@ func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
 	defer s.node.fetcher.flush()
 	cachedIndexes := slices.DeleteFunc(indexes, func(index int) bool {
 		joining := newLocalWaiter(ctx, s.mode, index, s.arrivals)
-		joining.route = s.getRoute(index)
+		if s.routes != nil {
+			joining.route = s.routes[index]
+		}
 		return s.node.fetcher.joinUnflushed(s.version, s.hashes[index], joining)
 	})
 	s.pendingCount += len(indexes) - len(cachedIndexes)

@@ -3,12 +3,10 @@ package swarm
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/membership"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -95,7 +93,8 @@ func (n *Node) followMembers(ctx context.Context) {
 				changed = n.updateTopology()
 			}
 			n.connectNeighbors()
-			n.disconnectUnused()
+			n.fetcher.hosts.RemoveUnusedPeers()
+			n.fetcher.stores.RemoveUnusedPeers()
 		case <-ctx.Done():
 			return
 		}
@@ -122,16 +121,4 @@ func (n *Node) connectNeighbors() {
 			n.fetcher.stores.GetPeer(store.Address)
 		}
 	}
-}
-
-// disconnectUnused returns the number of connections that it closed.
-func (n *Node) disconnectUnused() (closedCount int) {
-	for _, address := range slices.Concat(n.fetcher.hosts.RemoveUnusedPeers(), n.fetcher.stores.RemoveUnusedPeers()) {
-		// A node that is both a host and a store has one connection for the two exchanges.
-		if !n.fetcher.hosts.HasPeer(address) && !n.fetcher.stores.HasPeer(address) {
-			n.config.Endpoint.DisconnectClass(address, transport.ClassFault)
-			closedCount++
-		}
-	}
-	return closedCount
 }
