@@ -18,7 +18,7 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 	// restoreTimeout ends a run whose sandbox never starts, so that it moves to another host.
 	restoreTimeout = time.Minute
-	// maxPageStall bounds the extension of a timeout, because the faults of other copies count too.
+	// maxPageStall bounds the extension of a timeout, so that a run on a host that pages this slowly moves to another.
 	maxPageStall = time.Minute
 	// A handler can watch its deadline, which no stall moves. Its error after that deadline is the
 	// platform's if stalls took one lateErrorStallDivisor-th of the timeout or more.

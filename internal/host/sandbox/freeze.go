@@ -28,7 +28,7 @@ type freezer struct {
 }
 
 // Freeze stops every thread and subprocess of a restored copy, freezeDelay from now or when it next
-// asks for an event, until Thaw or Invoke. It does not block.
+// asks for an event, until the next Invoke. It does not block.
 func (s *Sandbox) Freeze() {
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
@@ -62,8 +62,8 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 	}
 }
 
-// Thaw undoes Freeze and does not wait. A call ahead of Invoke takes the threads' wake-ups off the event's path.
-func (s *Sandbox) Thaw() {
+// thaw undoes Freeze and does not wait.
+func (s *Sandbox) thaw() {
 	s.freezer.mu.Lock()
 	defer s.freezer.mu.Unlock()
 	if s.freezer.cancel != nil {

@@ -181,7 +181,7 @@ func (s *Sandbox) WaitReady(ctx context.Context) error { return s.session.WaitRe
 // result that is not Reusable, the sandbox has been killed.
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.forgetOwnOOMKill()
-	s.Thaw()
+	s.thaw()
 	s.processBacklog(ctx)
 	if s.image != nil && s.attachDelay.Load() == 0 {
 		invocation.StallTime = s.addAttachDelay(invocation.StallTime)
