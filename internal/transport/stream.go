@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,7 @@ const (
 
 // RunStreamOptions is for both ends of the streams between a store and a host. Admission and the host's slots bound
 // what they carry, so the limit is a backstop. A deferred message is an answer or an acknowledgement that delays no caller.
-var RunStreamOptions = StreamOptions{MaxPendingBytes: 256 << 20, MaxDeferral: 50 * time.Millisecond}
+var RunStreamOptions = StreamOptions{MaxPendingBytes: 256 << 20, FlushInterval: BatchInterval, MaxDeferral: 50 * time.Millisecond}
 
 // StreamOptions configures the sending side of a Stream.
 type StreamOptions struct {
@@ -30,8 +31,7 @@ type StreamOptions struct {
 	// MaxPendingBytes bounds the messages that wait for a write. The default is 4 MiB. A single message
 	// may exceed it, up to the 8 MiB of a frame.
 	MaxPendingBytes int
-	// FlushInterval is the least time between two writes. A message after a longer silence is written at once,
-	// so this costs latency only at rates at which it saves writes.
+	// FlushInterval is the time between two writes while Send or Flush is called more often than that.
 	FlushInterval time.Duration
 	// MaxDeferral is how long a message of SendDeferred waits for another one.
 	MaxDeferral time.Duration
@@ -51,8 +51,9 @@ type Stream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	// wakeup has a value if pending should be written.
-	wakeup   chan struct{}
-	deferral *time.Timer
+	wakeup     chan struct{}
+	flushCount atomic.Int64
+	deferral   *time.Timer
 
 	mu      sync.Mutex // guards the fields below
 	pending []byte     // starts with room for a frame's header
@@ -182,6 +183,7 @@ func (s *Stream) Flush() {
 	if s == nil {
 		return
 	}
+	s.flushCount.Add(1)
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
@@ -190,7 +192,7 @@ func (s *Stream) Flush() {
 
 func (s *Stream) writeFrames(pacer *pacer) {
 	defer s.Close()
-	spare := make([]byte, frameHeaderSize)
+	spare, moderator := make([]byte, frameHeaderSize), Moderator{Interval: s.options.FlushInterval, MinEventCount: 1}
 	for {
 		select {
 		case <-s.wakeup:
@@ -206,7 +208,7 @@ func (s *Stream) writeFrames(pacer *pacer) {
 			s.mu.Lock()
 			s.writingSince = time.Time{}
 			s.mu.Unlock()
-			time.Sleep(s.options.FlushInterval - time.Since(startTime))
+			moderator.Pause(startTime, int(s.flushCount.Swap(0)))
 		}
 		// A large buffer is not kept, because a node can have thousands of streams.
 		if spare = frame[:frameHeaderSize]; cap(spare) > maxSpareBytes {

@@ -102,7 +102,7 @@ func (c *Client) listAddresses() map[string]struct{} {
 func (c *Client) connect(ctx context.Context, key connectionKey, streams *sync.WaitGroup) *connection {
 	ctx, cancel := context.WithCancel(ctx)
 	conn := &connection{close: cancel, calls: map[uint64]openCall{}}
-	options := transport.StreamOptions{Class: key.class}
+	options := transport.StreamOptions{Class: key.class, FlushInterval: transport.BatchInterval}
 	if key.class == transport.ClassControl { // A large event may take any time.
 		conn.stallTimeout = c.stallTimeout
 	}

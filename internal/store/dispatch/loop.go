@@ -50,8 +50,8 @@ func (l *loop) enqueue(queue *[]func(), task func()) {
 // runSoon runs task in this round, after the current one.
 func (l *loop) runSoon(task func()) { l.deferred = append(l.deferred, task) }
 
-// run starts a round at most once in roundInterval, and at once after a longer idle time.
-func (l *loop) run(ctx context.Context, roundInterval time.Duration, endRound func()) {
+func (l *loop) run(ctx context.Context, endRound func()) {
+	moderator := transport.Moderator{Interval: transport.BatchInterval / 2, MinEventCount: 4}
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	for {
@@ -73,9 +73,7 @@ func (l *loop) run(ctx context.Context, roundInterval time.Duration, endRound fu
 		if next := l.getNextTimer(); next != nil {
 			alarm.Reset(time.Until(next.dueTime))
 		}
-		if taskCount > 0 {
-			time.Sleep(roundInterval - time.Since(startTime))
-		}
+		moderator.Pause(startTime, taskCount)
 	}
 }
 

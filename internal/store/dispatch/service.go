@@ -42,11 +42,8 @@ const (
 	DefaultMaxAttempts = 6
 )
 
-// A busy loop starts a round once in roundInterval, so that all its messages and log entries are batches.
-const roundInterval = 500 * time.Microsecond
-
 // gatewayStreamOptions has room for a small result for each of thousands of waiting calls.
-var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, MaxDeferral: time.Second}
+var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, FlushInterval: transport.BatchInterval, MaxDeferral: time.Second}
 
 // Placer reserves slots. No method blocks.
 type Placer interface {
@@ -166,7 +163,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	s.ctx = ctx
 	s.loop.post(s.sweepLinks)
-	s.loop.run(ctx, roundInterval, func() {
+	s.loop.run(ctx, func() {
 		s.requestLargeResults()
 		for l := range s.listLeaders {
 			l.flushToGroup()
