@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// targetDelay is a third of a gateway's decision timeout, which leaves room for the tail and the network.
-	targetDelay = 12 * time.Millisecond
+	// targetDelay is half of a gateway's decision timeout, which leaves room for the tail and the network.
+	targetDelay = 18 * time.Millisecond
 	// The limit is adjusted after each interval, and lowered from the slowIntervalCount-th slow one in succession,
 	// so that a single stall refuses nothing.
-	interval          = 4 * targetDelay
+	interval          = 3 * targetDelay
 	slowIntervalCount = 2
 	growthFactor      = 1.25
 	shareFactor       = 2
@@ -78,7 +78,7 @@ func New(linkBitsPerSecond int64) *Budget {
 func (b *Budget) GetLimit() int { return int(b.limitBytes) }
 
 // GetMaxLargeBytes bounds the limit of large payloads, which fill a link before any delay has been measured.
-func (b *Budget) GetMaxLargeBytes() int { return int(b.linkBytesPerSecond * 2 * targetDelay.Seconds()) }
+func (b *Budget) GetMaxLargeBytes() int { return int(b.linkBytesPerSecond * 1.5 * targetDelay.Seconds()) }
 
 // Reserve returns nil if a payload of function does not fit. Only earlier reservations count, so an idle store
 // admits any size. A nested call has twice the limit and no share, because its caller already holds a slot.
