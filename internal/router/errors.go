@@ -16,14 +16,12 @@ var errNoLeader = errors.New("no leader is announced")
 // NotLeaderError returns the error with which a store rejects a call for a group that it does not
 // lead. Its gRPC code is Unavailable.
 func NotLeaderError(groupID uint32) error {
-	// Gateways of cluster version 1 recognize the error by this message.
 	plain := status.Newf(codes.Unavailable, "this store is not the leader of group %d", groupID)
 	detailed, _ := plain.WithDetails(&wire.NotLeader{Group: groupID}) // fails only for code OK
 	return detailed.Err()
 }
 
-// IsNotLeader reports whether err is or wraps a NotLeaderError, also after it has crossed gRPC. A store of
-// cluster version 1 sends no detail, so its rejection counts as a call whose outcome is unknown.
+// IsNotLeader reports whether err is or wraps a NotLeaderError, also after it has crossed gRPC.
 func IsNotLeader(err error) bool {
 	return slices.ContainsFunc(status.Convert(err).Details(), func(detail any) bool {
 		_, isNotLeader := detail.(*wire.NotLeader)

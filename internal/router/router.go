@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -147,19 +148,19 @@ func (r *Router) CallBulk(ctx context.Context, groupID uint32, call func(context
 
 func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) error {
 	lastErr := errNoLeader
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delays := retry.NewBackoff(minRetryDelay, maxRetryDelay); ; {
 		current := r.table.Load()
-		var retry <-chan time.Time
+		var retryDue <-chan time.Time
 		if leader := current.routes[groupID]; leader != nil {
 			var isFinal bool
 			if isFinal, lastErr = r.callLeader(ctx, leader, class, call); isFinal {
 				return lastErr
 			}
-			retry = time.After(delay)
+			retryDue = time.After(delays.NextBackOff())
 		}
 		select {
 		case <-current.replaced:
-		case <-retry:
+		case <-retryDue:
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {

@@ -24,9 +24,6 @@ const (
 	maxFrameSize    = 8 << 20
 )
 
-// ErrNoFrames reports a node that speaks only gRPC.
-var ErrNoFrames = errors.New("the node does not support " + frameProtocol)
-
 var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // FrameConn carries length-prefixed protobuf messages over mutual TLS. Unlike a gRPC stream it has no
@@ -48,7 +45,7 @@ func (e *Endpoint) RegisterFrames(service string, serve func(*FrameConn)) {
 	e.frameServices[service] = serve
 }
 
-// DialFrames opens a new connection to a service at address. It returns ErrNoFrames if that node speaks only gRPC.
+// DialFrames opens a new connection to a service at address.
 func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*FrameConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectParameters.MinConnectTimeout)
 	defer cancel()
@@ -70,9 +67,6 @@ func (e *Endpoint) openFrames(raw net.Conn, service string) (*FrameConn, error) 
 	secure := tls.Client(records, e.frameTLSConfig)
 	if err := secure.Handshake(); err != nil {
 		return nil, err
-	}
-	if secure.ConnectionState().NegotiatedProtocol != frameProtocol {
-		return nil, ErrNoFrames
 	}
 	conn, err := e.newFrameConn(&plaintextConn{Conn: secure, records: records})
 	if err != nil {

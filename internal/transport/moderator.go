@@ -2,30 +2,23 @@ package transport
 
 import "time"
 
-// BatchInterval is the spacing of batches on the invocation path while they are worth waiting for. Each hop then
-// takes half of it on average. journal/store-loop.md has the measurements.
-const BatchInterval = 2 * time.Millisecond
+// BatchInterval is the FlushInterval of the invocation path. Longer ones add latency and save no CPU time; see
+// journal/store-loop.md.
+const BatchInterval = time.Millisecond
 
-// rateWindow is the time over which a Moderator averages the rate of events.
+// rateWindow is the time over which a moderator averages the rate of messages.
 const rateWindow = 50 * time.Millisecond
 
-// Moderator spaces the batches of a busy worker, as interrupt moderation does in a network card. It pauses only
-// while the pause is expected to gather events, so it costs no latency at low load. One goroutine may use it.
-type Moderator struct {
-	Interval time.Duration
-	// MinEventCount is the number of events that an Interval must have on average.
-	MinEventCount float64
-
-	eventsPerSecond float64
-	lastTime        time.Time
+// moderator spaces the writes of a busy stream, as interrupt moderation does in a network card.
+type moderator struct {
+	messagesPerSecond float64
+	lastTime          time.Time
 }
 
-// Pause follows a batch of eventCount events that began at startTime.
-func (m *Moderator) Pause(startTime time.Time, eventCount int) {
-	elapsed := startTime.Sub(m.lastTime)
-	m.eventsPerSecond = (m.eventsPerSecond*rateWindow.Seconds() + float64(eventCount)) / (rateWindow.Seconds() + elapsed.Seconds())
-	m.lastTime = startTime
-	if m.eventsPerSecond*m.Interval.Seconds() >= m.MinEventCount {
-		time.Sleep(m.Interval - time.Since(startTime))
-	}
+// isPauseWorthwhile counts a write, and reports whether a pause of interval is expected to gather a message.
+func (m *moderator) isPauseWorthwhile(now time.Time, messageCount int64, interval time.Duration) bool {
+	window := rateWindow.Seconds()
+	m.messagesPerSecond = (m.messagesPerSecond*window + float64(messageCount)) / (window + now.Sub(m.lastTime).Seconds())
+	m.lastTime = now
+	return m.messagesPerSecond*interval.Seconds() >= 1
 }

@@ -2,26 +2,21 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestModeratorPausesOnlyAtHighRates(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := Moderator{Interval: time.Millisecond, MinEventCount: 1}
-		runBatches := func(gap time.Duration, eventCount int) (lastPause time.Duration) {
-			for range 100 {
-				time.Sleep(gap)
-				startTime := time.Now()
-				m.Pause(startTime, eventCount)
-				lastPause = time.Since(startTime)
-			}
-			return lastPause
+func TestPauseIsWorthwhileOnlyAtHighRates(t *testing.T) {
+	m, now := moderator{}, time.Unix(1e9, 0)
+	countWrites := func(gap time.Duration, messageCount int64) (isWorthwhile bool) {
+		for range 100 {
+			now = now.Add(gap)
+			isWorthwhile = m.isPauseWorthwhile(now, messageCount, time.Millisecond)
 		}
-		require.Zero(t, runBatches(5*time.Millisecond, 2))
-		require.Equal(t, time.Millisecond, runBatches(0, 3))
-		require.Zero(t, runBatches(5*time.Millisecond, 2))
-	})
+		return isWorthwhile
+	}
+	require.False(t, countWrites(5*time.Millisecond, 2))
+	require.True(t, countWrites(time.Millisecond, 3))
+	require.False(t, countWrites(5*time.Millisecond, 2))
 }

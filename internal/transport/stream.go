@@ -62,7 +62,6 @@ type Stream struct {
 	fullBytes  int
 	// pendingSince is when Send added to an empty frame, and writingSince is the same for the frame being written.
 	pendingSince, writingSince time.Time
-	roundTrip                  RoundTrip
 	collect                    func()
 }
 
@@ -116,14 +115,8 @@ func ReceiveBatches[T any, P interface {
 	defer s.Close()
 	for {
 		batch := P(new(T))
-		roundTrip, err := s.conn.Receive(batch)
-		if err != nil {
+		if _, err := s.conn.Receive(batch); err != nil {
 			return err
-		}
-		if roundTrip != (RoundTrip{}) {
-			s.mu.Lock()
-			s.roundTrip = roundTrip
-			s.mu.Unlock()
 		}
 		handle(batch)
 	}
@@ -192,7 +185,7 @@ func (s *Stream) Flush() {
 
 func (s *Stream) writeFrames(pacer *pacer) {
 	defer s.Close()
-	spare, moderator := make([]byte, frameHeaderSize), Moderator{Interval: s.options.FlushInterval, MinEventCount: 1}
+	spare, writes := make([]byte, frameHeaderSize), moderator{}
 	for {
 		select {
 		case <-s.wakeup:
@@ -208,7 +201,9 @@ func (s *Stream) writeFrames(pacer *pacer) {
 			s.mu.Lock()
 			s.writingSince = time.Time{}
 			s.mu.Unlock()
-			moderator.Pause(startTime, int(s.flushCount.Swap(0)))
+			if writes.isPauseWorthwhile(startTime, s.flushCount.Swap(0), s.options.FlushInterval) {
+				time.Sleep(s.options.FlushInterval - time.Since(startTime))
+			}
 		}
 		// A large buffer is not kept, because a node can have thousands of streams.
 		if spare = frame[:frameHeaderSize]; cap(spare) > maxSpareBytes {
@@ -248,13 +243,6 @@ func (s *Stream) GetSendDelay() time.Duration {
 		return time.Since(oldest)
 	}
 	return 0
-}
-
-// GetRoundTrip returns the latest measurement.
-func (s *Stream) GetRoundTrip() RoundTrip {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.roundTrip
 }
 
 // GetArrivalTime returns when the kernel received the current batch. Only the handler of ReceiveBatches may call it.

@@ -391,22 +391,17 @@ type SubmitRequest struct {
 	OfferedEventHash []byte `protobuf:"bytes,9,opt,name=offered_event_hash,json=offeredEventHash,proto3" json:"offered_event_hash,omitempty"`
 	// The size of an offered event.
 	OfferedEventBytes uint32 `protobuf:"varint,10,opt,name=offered_event_bytes,json=offeredEventBytes,proto3" json:"offered_event_bytes,omitempty"`
-	// The caller reads a large result's body with ReadResultPart.
-	AcceptsBodyReference bool `protobuf:"varint,11,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
 	// The request's X-Amzn-Trace-Id.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
-	// The answer is UNKNOWN_FUNCTION if the current version does not serve this kind. A store of cluster
-	// version 1 ignores it, so a gateway sets it only after GetFunctionURL has returned a URL.
+	// The answer is UNKNOWN_FUNCTION if the current version does not serve this kind.
 	CallerKind CallerKind `protobuf:"varint,20,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
 	// Compared in place of the event's hash, for an event that differs between the tries of one request.
 	RequestHash []byte `protobuf:"bytes,21,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// The gateway drew the ID, and no other try has been sent, so a refusal needs no lookup and no quorum.
 	IsIdNew bool `protobuf:"varint,22,opt,name=is_id_new,json=isIdNew,proto3" json:"is_id_new,omitempty"`
-	// The caller is a running invocation, so the request goes ahead of new arrivals.
-	IsNested bool `protobuf:"varint,23,opt,name=is_nested,json=isNested,proto3" json:"is_nested,omitempty"`
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`
-	// As in LedgerRecord.
+	// As in LedgerRecord. A nested call, whose depth is positive, goes ahead of new arrivals.
 	IsAsync       bool   `protobuf:"varint,30,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
 	CallDepth     uint32 `protobuf:"varint,31,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -513,13 +508,6 @@ func (x *SubmitRequest) GetOfferedEventBytes() uint32 {
 	return 0
 }
 
-func (x *SubmitRequest) GetAcceptsBodyReference() bool {
-	if x != nil {
-		return x.AcceptsBodyReference
-	}
-	return false
-}
-
 func (x *SubmitRequest) GetTraceId() string {
 	if x != nil {
 		return x.TraceId
@@ -544,13 +532,6 @@ func (x *SubmitRequest) GetRequestHash() []byte {
 func (x *SubmitRequest) GetIsIdNew() bool {
 	if x != nil {
 		return x.IsIdNew
-	}
-	return false
-}
-
-func (x *SubmitRequest) GetIsNested() bool {
-	if x != nil {
-		return x.IsNested
 	}
 	return false
 }
@@ -682,14 +663,13 @@ func (x *CurrentURL) GetGeneration() uint64 {
 }
 
 type GetRequest struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Function             string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
-	InvocationId         string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	WaitMs               uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	AcceptsBodyReference bool                   `protobuf:"varint,5,opt,name=accepts_body_reference,json=acceptsBodyReference,proto3" json:"accepts_body_reference,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId  string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -748,13 +728,6 @@ func (x *GetRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
-}
-
-func (x *GetRequest) GetAcceptsBodyReference() bool {
-	if x != nil {
-		return x.AcceptsBodyReference
-	}
-	return false
 }
 
 // BodyReference stands for the body of a large result.
@@ -3087,7 +3060,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x15.burst.v1.LedgerReplyR\areplies\"W\n" +
 	"\vLedgerReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12/\n" +
-	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xb1\x05\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.burst.v1.InvocationStateR\x05state\"\xde\x04\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
@@ -3099,14 +3072,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13decision_timeout_us\x18\b \x01(\rR\x11decisionTimeoutUs\x12,\n" +
 	"\x12offered_event_hash\x18\t \x01(\fR\x10offeredEventHash\x12.\n" +
 	"\x13offered_event_bytes\x18\n" +
-	" \x01(\rR\x11offeredEventBytes\x124\n" +
-	"\x16accepts_body_reference\x18\v \x01(\bR\x14acceptsBodyReference\x12\x19\n" +
+	" \x01(\rR\x11offeredEventBytes\x12\x19\n" +
 	"\btrace_id\x18\f \x01(\tR\atraceId\x125\n" +
 	"\vcaller_kind\x18\x14 \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
 	"callerKind\x12!\n" +
 	"\frequest_hash\x18\x15 \x01(\fR\vrequestHash\x12\x1a\n" +
-	"\tis_id_new\x18\x16 \x01(\bR\aisIdNew\x12\x1b\n" +
-	"\tis_nested\x18\x17 \x01(\bR\bisNested\x12$\n" +
+	"\tis_id_new\x18\x16 \x01(\bR\aisIdNew\x12$\n" +
 	"\x0eis_lookup_only\x18\x18 \x01(\bR\fisLookupOnly\x12\x19\n" +
 	"\bis_async\x18\x1e \x01(\bR\aisAsync\x12\x1d\n" +
 	"\n" +
@@ -3119,14 +3090,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\v2\x15.burst.v1.FunctionURLR\x03url\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xb2\x01\n" +
+	"generation\"|\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x124\n" +
-	"\x16accepts_body_reference\x18\x05 \x01(\bR\x14acceptsBodyReference\"K\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"K\n" +
 	"\rBodyReference\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +

@@ -37,7 +37,6 @@ const (
 //
 // Ledger is served by the leader of each shard.
 type LedgerClient interface {
-	// ListInvocations returns Unimplemented before cluster version 2.
 	ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
@@ -173,7 +172,6 @@ func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest
 //
 // Ledger is served by the leader of each shard.
 type LedgerServer interface {
-	// ListInvocations returns Unimplemented before cluster version 2.
 	ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)

@@ -144,7 +144,7 @@ func (s *submission) sendTry(deadline time.Time) *wire.InvocationState {
 	request := &wire.SubmitRequest{
 		Shard: s.shard, Function: s.Function, InvocationId: s.ID, RequestHash: event.hash, ArrivalUnixNs: event.arrivalUnixNs,
 		Wait: s.Wait > 0, CallerKind: s.CallerKind, IsIdNew: s.IsIDGenerated && s.term == 0, IsLookupOnly: event.IsShed(),
-		IsAsync: s.IsAsync, CallDepth: s.CallDepth, IsNested: s.CallDepth > 0,
+		IsAsync: s.IsAsync, CallDepth: s.CallDepth,
 		ClientContext: event.trace.extendClientContext(s.ClientContext), TraceId: event.trace.amazonTraceID,
 	}
 	setTimeout := func(remaining time.Duration) {

@@ -51,7 +51,6 @@ func (l *loop) enqueue(queue *[]func(), task func()) {
 func (l *loop) runSoon(task func()) { l.deferred = append(l.deferred, task) }
 
 func (l *loop) run(ctx context.Context, endRound func()) {
-	moderator := transport.Moderator{Interval: transport.BatchInterval / 2, MinEventCount: 4}
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	for {
@@ -61,10 +60,11 @@ func (l *loop) run(ctx context.Context, endRound func()) {
 		case <-ctx.Done():
 			return
 		}
-		startTime := time.Now()
-		taskCount := l.runQueue(&l.tasks) + l.runTimers() + l.runQueue(&l.arrivals)
+		l.runQueue(&l.tasks)
+		l.runTimers()
+		l.runQueue(&l.arrivals)
 		// A placer answers an arrival from its credits by posting a task.
-		taskCount += l.runQueue(&l.tasks)
+		l.runQueue(&l.tasks)
 		endRound()
 		for stream := range l.unflushed {
 			stream.Flush()
@@ -73,11 +73,10 @@ func (l *loop) run(ctx context.Context, endRound func()) {
 		if next := l.getNextTimer(); next != nil {
 			alarm.Reset(time.Until(next.dueTime))
 		}
-		moderator.Pause(startTime, taskCount)
 	}
 }
 
-func (l *loop) runQueue(queue *[]func()) (taskCount int) {
+func (l *loop) runQueue(queue *[]func()) {
 	l.mu.Lock()
 	tasks := *queue
 	*queue = nil
@@ -86,7 +85,6 @@ func (l *loop) runQueue(queue *[]func()) (taskCount int) {
 	for _, task := range tasks {
 		l.runTask(task)
 	}
-	return len(tasks)
 }
 
 func (l *loop) runTask(task func()) {
@@ -138,14 +136,12 @@ func (l *loop) getNextTimer() *timer {
 }
 
 // runTimers leaves a timer that is started now to a later round, even one without a delay.
-func (l *loop) runTimers() (timerCount int) {
+func (l *loop) runTimers() {
 	for next := l.getNextTimer(); next != nil && next.dueTime.Before(l.now); next = l.getNextTimer() {
 		expire := next.expire
 		next.stop()
 		l.runTask(expire)
-		timerCount++
 	}
-	return timerCount
 }
 
 type timerHeap []*timer

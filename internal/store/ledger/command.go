@@ -17,7 +17,7 @@ func DecodeCommand(encoded []byte) (*wire.LedgerCommand, error) {
 		return nil, fmt.Errorf("decode ledger command of %d bytes: %w", len(encoded), err)
 	}
 	message := command.ProtoReflect()
-	kind := message.WhichOneof(message.Descriptor().Oneofs().ByName("kind"))
+	kind := message.WhichOneof(message.Descriptor().Oneofs().Get(0))
 	if kind == nil || len(message.GetUnknown()) > 0 {
 		return nil, fmt.Errorf("ledger command that starts with %.16x has an unknown kind or field", encoded)
 	}

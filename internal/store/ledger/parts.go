@@ -19,19 +19,6 @@ func ReadPart(state kv.Reader, key Key, bucketID uint64, partIndex uint32) (part
 	return state.Get(encodePartKey(bucketID, key, partIndex))
 }
 
-// ReadBody joins the parts of a result's body.
-func ReadBody(state kv.Reader, key Key, reference *wire.BodyReference) (body []byte, found bool) {
-	body = make([]byte, 0, reference.ByteCount)
-	for partIndex := uint32(0); len(body) < int(reference.ByteCount); partIndex++ {
-		part, found := ReadPart(state, key, reference.BucketId, partIndex)
-		if !found {
-			return nil, false
-		}
-		body = append(body, part...)
-	}
-	return body, true
-}
-
 func addBodyReference(result *wire.LedgerResult, bucketID uint64) {
 	if byteCount := len(result.State.GetResult().GetBody()); byteCount > maxInlineBodyBytes {
 		result.State.BodyReference = &wire.BodyReference{BucketId: bucketID, ByteCount: uint32(byteCount)}

@@ -48,7 +48,11 @@ func TestBodyIsReadWholeAndCountedUntilItExpires(t *testing.T) {
 		actual, isLarge := saved.Result.Body, len(body) > 16<<10
 		if isLarge {
 			require.Empty(t, actual)
-			actual, _ = ledger.ReadBody(state, key, saved.BodyReference)
+			for partIndex := uint32(0); len(actual) < int(saved.BodyReference.ByteCount); partIndex++ {
+				part, found := ledger.ReadPart(state, key, saved.BodyReference.BucketId, partIndex)
+				require.True(t, found)
+				actual = append(actual, part...)
+			}
 		}
 		require.True(t, bytes.Equal(body, actual))
 		if isLarge || complete.UseParts {

@@ -78,7 +78,9 @@ func New(linkBitsPerSecond int64) *Budget {
 func (b *Budget) GetLimit() int { return int(b.limitBytes) }
 
 // GetMaxLargeBytes bounds the limit of large payloads, which fill a link before any delay has been measured.
-func (b *Budget) GetMaxLargeBytes() int { return int(b.linkBytesPerSecond * 1.5 * targetDelay.Seconds()) }
+func (b *Budget) GetMaxLargeBytes() int {
+	return int(b.linkBytesPerSecond * 1.5 * targetDelay.Seconds())
+}
 
 // Reserve returns nil if a payload of function does not fit. Only earlier reservations count, so an idle store
 // admits any size. A nested call has twice the limit and no share, because its caller already holds a slot.

@@ -51,7 +51,7 @@ type admission struct {
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
 	maxConcurrency uint32
-	// isIDNew, isNested and isLookupOnly are those of wire.SubmitRequest.
+	// isIDNew, isNested and isLookupOnly come from wire.SubmitRequest.
 	isIDNew, isNested, isLookupOnly bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
@@ -94,7 +94,7 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		submitter:       caller,
 		callerKind:      request.CallerKind,
 		isIDNew:         request.IsIdNew,
-		isNested:        request.IsNested || request.CallDepth > 0,
+		isNested:        request.CallDepth > 0,
 		isLookupOnly:    request.IsLookupOnly,
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
