@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -125,7 +126,8 @@ func (f *fixture) startHost() {
 	f.tb.Cleanup(pool.Close)
 	f.runs = runs.New(runs.Config[*echoSandbox]{
 		Slots: pool, GetLease: f.getLease, CanRun: func(*wire.Version) bool { return true }, SelfTest: f, Logger: slog.New(slog.DiscardHandler),
-		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+		NewCallHandler: func(*wire.ReleaseRequest) http.Handler { return nil },
+		StageSeconds:   prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 	})
 	f.tb.Cleanup(f.runs.Close)
 	f.client.RegisterStream(wire.RunsService, transport.RunStreamOptions, f.runs.ServeStream)
