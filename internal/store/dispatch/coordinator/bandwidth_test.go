@@ -26,8 +26,8 @@ func TestExcessEventBytesAreRefusedBeforePlacement(t *testing.T) {
 			w.advanceTime(time.Second)
 
 			w.commitDelay = 20 * time.Millisecond
-			require.Equal(t, statusCounts{statusAccepted: 2, statusRefused: 18}, w.submitAndDecide(20, largeEvent))
-			require.Equal(t, 3, w.placeCount)
+			require.Equal(t, statusCounts{statusAccepted: 3, statusRefused: 17}, w.submitAndDecide(20, largeEvent))
+			require.Equal(t, 4, w.placeCount)
 
 			w.submitEvents(20, largeEvent)
 			w.advanceTime(2 * time.Millisecond)

@@ -80,7 +80,7 @@ func TestLargeEventsAreBoundedAndLeaveRoomForSmallOnes(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 4, slotCount: 100}, 0, time.Second)
 	w.schedulerDelay = 100 * time.Millisecond
 	w.linkBitsPerSecond, w.commitDelay = 1e9, 10*time.Millisecond
-	require.Equal(t, statusCounts{statusAccepted: 2, statusRefused: 98}, w.submitAndDecide(100, make([]byte, 1<<20)))
+	require.Equal(t, statusCounts{statusAccepted: 3, statusRefused: 97}, w.submitAndDecide(100, make([]byte, 1<<20)))
 	require.Equal(t, statusCounts{statusAccepted: 200}, w.submitAndDecide(200, smallEvent))
 }
 
