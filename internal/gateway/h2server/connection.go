@@ -207,13 +207,13 @@ func (c *connection) handleFrameLocked(frame http2.Frame) error {
 
 func (c *connection) handleHeadersLocked(s *stream, frame *http2.MetaHeadersFrame) error {
 	switch id := frame.StreamID; {
-	case id%2 == 0:
+	case id%2 == 0, s == nil && id <= c.lastStreamID && len(frame.PseudoFields()) > 0:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case s != nil && !frame.StreamEnded():
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	case s != nil: // trailers
 		return s.receiveLocked(nil, true)
-	case id <= c.lastStreamID:
+	case id <= c.lastStreamID: // trailers of a stream that has ended
 		return nil
 	case len(c.streams) >= c.server.HTTP2.MaxConcurrentStreams:
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}

@@ -79,6 +79,7 @@ func TestMalformedInputIsRejected(t *testing.T) {
 		expected string
 	}{
 		"even stream":         {func(c rawClient) { c.sendHeaders(2, true) }, "GOAWAY PROTOCOL_ERROR"},
+		"decreasing stream":   {func(c rawClient) { c.sendHeaders(3, true); c.sendHeaders(1, true) }, "GOAWAY PROTOCOL_ERROR"},
 		"data on idle stream": {func(c rawClient) { _ = c.WriteData(1, true, nil) }, "GOAWAY PROTOCOL_ERROR"},
 		"window overflow":     {func(c rawClient) { _ = c.WriteWindowUpdate(0, 1<<31-1) }, "GOAWAY FLOW_CONTROL_ERROR"},
 		"HTTP/1 header":       {func(c rawClient) { c.sendHeaders(1, true, "transfer-encoding", "chunked") }, malformed},
