@@ -61,7 +61,7 @@ type Gateway struct {
 
 // Mount adds the API's routes to mux, and returns the handler for those and for function URLs. It serves
 // invocations and scoped tokens while the returned task runs.
-func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(context.Context) error) {
+func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder Shedder, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
 	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout)
 	g := &Gateway{Config: config, deploys: newDeployQueue()}
@@ -103,7 +103,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, run func(co
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
 	dashboard.Mount(mux)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
-	return handler, func(ctx context.Context) error {
+	return handler, Shedder{g.invoker}, func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })

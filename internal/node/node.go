@@ -21,6 +21,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -51,6 +52,7 @@ type node struct {
 	mux             *http.ServeMux
 	// handler is mux, unless the gateway role has wrapped it.
 	handler              http.Handler
+	shedder              gateway.Shedder
 	httpAddress, httpURL string
 
 	// Roles append to these while they are added.

@@ -99,11 +99,11 @@ func (n *node) addScheduler() error {
 }
 
 func (n *node) addGateway() error {
-	handler, run := gateway.Mount(n.mux, gateway.Config{
+	handler, shedder, run := gateway.Mount(n.mux, gateway.Config{
 		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress,
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
-	n.handler, n.tasks = handler, append(n.tasks, run)
+	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run)
 	// A draining gateway goes on serving, but tells its load balancer to stop sending.
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if n.members.View().Member(n.config.Name).GetDraining() {

@@ -39,6 +39,7 @@ type metrics struct {
 	creationTime    time.Time
 	recentCounts    map[string]*recentCount
 	decisionSeconds map[string]prometheus.Observer
+	shedRequests    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -48,6 +49,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Buckets: []float64{.001, .002, .005, .01, .02, .035, .05, .1, .3, 1},
 	}, []string{"decision"})
 	m := &metrics{creationTime: time.Now(), recentCounts: map[string]*recentCount{}, decisionSeconds: map[string]prometheus.Observer{}}
+	m.shedRequests = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "burst_gateway_shed_total", Help: "Requests that were refused because they had waited too long for the gateway's CPU.",
+	})
 	for _, decision := range []string{decisionAccepted, decisionRefused, decisionUnconfirmed, decisionInvalid} {
 		m.decisionSeconds[decision] = histogram.WithLabelValues(decision)
 		recent := new(recentCount)
@@ -57,6 +61,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			func() float64 { return float64(recent.countEvents(time.Since(m.creationTime))) })
 	}
 	return m
+}
+
+// RecordShedding counts a request that was refused before it reached the Invoker, and returns its retry delay.
+func (i *Invoker) RecordShedding(isDefinite bool, latency time.Duration) (retryAfter time.Duration) {
+	var state *wire.InvocationState
+	if isDefinite {
+		state = &wire.InvocationState{Status: statusRefused}
+	}
+	i.metrics.recordDecision(state, latency)
+	i.metrics.shedRequests.Inc()
+	return drawRetryAfter()
 }
 
 // recordDecision takes nil for a request that ended unconfirmed.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,23 @@ func NewTimedConn(wrapped net.Conn) (*TimedConn, error) {
 	return &TimedConn{conn: onLink, socket: socket}, nil
 }
 
+// TimedListener makes a TimedConn of each connection of a listener that WrapListener returned.
+type TimedListener struct{ net.Listener }
+
+// Accept skips a connection that fails before it is set up.
+func (l TimedListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if timed, err := NewTimedConn(accepted); err == nil {
+			return timed, nil
+		}
+		_ = accepted.Close()
+	}
+}
+
 // GetArrivalTime returns when the bytes of the last Read had passed the link.
 func (c *TimedConn) GetArrivalTime() time.Time { return c.arrivalTime }
 
@@ -82,7 +100,7 @@ func (c *TimedConn) readSegment() error {
 		return true
 	})
 	delay, passErr := c.pass(&c.link.receive, max(byteCount, 0))
-	if err = errors.Join(err, readErr, passErr); err != nil {
+	if err = cmp.Or(err, readErr, passErr); err != nil { // net/http recognizes a timeout only unwrapped.
 		return err
 	}
 	if byteCount == 0 {

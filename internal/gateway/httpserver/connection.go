@@ -1,4 +1,4 @@
-package h2server
+package httpserver
 
 import (
 	"bufio"
@@ -39,10 +39,11 @@ var (
 //   - Frames are encoded under mu, in the order in which they are sent, as header compression requires.
 //   - No system call is made under mu.
 type connection struct {
-	server  *http.Server
-	handler http.Handler
-	socket  net.Conn
-	input   io.Reader
+	*service
+	socket net.Conn
+	input  *bufio.Reader
+	// timedSocket is socket, or the connection below its TLS.
+	timedSocket TimedConn
 	// baseContext, remoteAddress and tlsState are the same in every request.
 	baseContext   context.Context
 	remoteAddress string
@@ -60,16 +61,17 @@ type connection struct {
 	initialSendWindow int64
 }
 
-func newConnection(server *http.Server, handler http.Handler, socket net.Conn, input io.Reader) *connection {
+func (s *service) newConnection(socket net.Conn, input io.Reader) *connection {
 	c := &connection{
-		server: server, handler: handler, socket: socket, input: bufio.NewReader(input), remoteAddress: socket.RemoteAddr().String(),
+		service: s, socket: socket, input: bufio.NewReader(input), remoteAddress: socket.RemoteAddr().String(),
 		baseContext: context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()),
 		streams:     map[uint32]*stream{}, idleSince: time.Now(),
 		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
 	if secure, isTLS := socket.(*tls.Conn); isTLS {
-		c.tlsState = new(secure.ConnectionState())
+		c.tlsState, socket = new(secure.ConnectionState()), secure.NetConn()
 	}
+	c.timedSocket = socket.(TimedConn)
 	c.initializeOutput()
 	return c
 }
@@ -219,9 +221,11 @@ func (c *connection) handleHeadersLocked(s *stream, frame *http2.MetaHeadersFram
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = frame.StreamID
-	s = c.newStream(frame)
-	c.streams[s.id] = s
-	go s.serve(frame.Fields, frame.Truncated)
+	if markStarted := c.admitLocked(frame); markStarted != nil {
+		s = c.newStream(frame)
+		c.streams[s.id] = s
+		go s.serve(frame.Fields, frame.Truncated, markStarted)
+	}
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package h2server
+package httpserver
 
 import (
 	"bytes"
@@ -20,6 +20,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/transport/link"
 )
 
 const maxStreamCount = 16
@@ -32,7 +34,8 @@ func startServer(t *testing.T, isTLS bool, handle http.HandlerFunc, options ...f
 	for _, option := range options {
 		option(config)
 	}
-	Configure(t.Context(), config)
+	require.NoError(t, Configure(t.Context(), config, testShedder{}))
+	server.Listener = link.TimedListener{Listener: link.New(0, nil).WrapListener(server.Listener, nil)}
 	if server.EnableHTTP2 = isTLS; isTLS {
 		server.StartTLS()
 	} else {

@@ -1,4 +1,4 @@
-package h2server
+package httpserver
 
 import (
 	"bytes"
@@ -8,13 +8,15 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
+
+// expectedHeaderCount covers the response to an invocation.
+const expectedHeaderCount = 14
 
 // stream is one request. It is the request's body, and its handler's http.ResponseWriter.
 type stream struct {
@@ -49,26 +51,19 @@ type stream struct {
 
 func (c *connection) newStream(frame *http2.MetaHeadersFrame) *stream {
 	s := &stream{
-		conn: c, id: frame.StreamID, declaredBytes: -1, hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
+		conn: c, id: frame.StreamID, declaredBytes: getContentLength(frame), hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
 		receiveWindow: receiveWindow{availableBytes: streamWindowBytes}, sendWindow: c.initialSendWindow,
 	}
 	s.ctx, s.cancel = context.WithCancel(c.baseContext)
 	s.changed.L = &c.mu
-	for _, field := range frame.RegularFields() {
-		switch field.Name {
-		case "content-length":
-			if length, err := strconv.ParseUint(field.Value, 10, 63); err == nil { // buildRequest rejects any other.
-				s.declaredBytes = int64(length)
-			}
-		case "expect":
-			s.needsContinue = field.Value == "100-continue"
-		}
-	}
+	s.needsContinue = getHeader(frame, "expect") == "100-continue"
 	return s
 }
 
 // serve runs the handler, and then ends the stream.
-func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
+func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool, markStarted func()) {
+	markStarted()
+	growStack(0)
 	failure := http2.ErrCodeInternal
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // as in net/http
@@ -76,7 +71,7 @@ func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
 		}
 		s.finish(failure)
 	}()
-	s.header = http.Header{}
+	s.header = make(http.Header, expectedHeaderCount)
 	if isTruncated {
 		s.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 	} else if request := s.buildRequest(fields); request == nil {
@@ -88,6 +83,15 @@ func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
 		s.WriteHeader(http.StatusOK)
 	}
 	failure = http2.ErrCodeNo
+}
+
+// growStack makes the stack 8 KiB while it has one frame to copy. Doubling it twice deep inside a handler takes a
+// twentieth of the request's CPU.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [5 << 10]byte
+	return frame[index]
 }
 
 // finish completes the response, unless failure is an error code.

@@ -1,12 +1,13 @@
-// Package h2server serves an http.Server's HTTP/2 connections at a third of net/http's cost.
+// Package httpserver adds two things to an http.Server: admission, which keeps a gateway that is short of CPU at its
+// full throughput, and HTTP/2 at a fraction of net/http's cost.
 //
-// net/http passes every frame through three goroutines, and writes a response's headers and body with separate
+// net/http passes every HTTP/2 frame through three goroutines, and writes a response's headers and body with separate
 // system calls. Here one goroutine reads a connection, and each handler appends its frames to the connection's
 // output, which one write takes whole. Frames and header compression are those of golang.org/x/net/http2.
 // journal/gateway-http2.md has the figures.
 //
 // There is no server push, no prioritization, no CONNECT, and no trailer reaches or leaves a handler.
-package h2server
+package httpserver
 
 import (
 	"bytes"
@@ -14,6 +15,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -21,14 +23,32 @@ import (
 // prefaceHead is the part of a client's preface that net/http reads as a request.
 const prefaceHead = "PRI * HTTP/2.0\r\n\r\n"
 
-// Configure takes over server's HTTP/2, with TLS and in cleartext with prior knowledge, until ctx ends. It follows
+// TimedConn is what the server's listener must return.
+type TimedConn interface {
+	// GetArrivalTime returns when the kernel received the bytes of the last Read.
+	GetArrivalTime() time.Time
+}
+
+// service is what a server's connections share.
+type service struct {
+	server    *http.Server
+	handler   http.Handler
+	shedder   Shedder
+	admission *admission
+	gate      *pollerGate
+}
+
+// Configure adds admission to server and takes over its HTTP/2, with TLS and in cleartext with prior knowledge, until ctx ends. It follows
 // server's Handler, ReadTimeout, IdleTimeout, MaxHeaderBytes and ErrorLog, and the MaxConcurrentStreams and
 // WriteByteTimeout of server.HTTP2. All must be set.
-func Configure(ctx context.Context, server *http.Server) {
-	handler := server.Handler
+func Configure(ctx context.Context, server *http.Server, shedder Shedder) (err error) {
+	s := &service{server: server, handler: server.Handler, shedder: shedder, admission: newAdmission()}
+	if s.gate, err = startPollerGate(ctx, s.admission.maxRunnable); err != nil {
+		return err
+	}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
-			newConnection(server, handler, socket, socket).serve(ctx)
+			s.newConnection(socket, socket).serve(ctx)
 		},
 	}
 	if server.TLSConfig != nil {
@@ -36,11 +56,12 @@ func Configure(ctx context.Context, server *http.Server) {
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != "PRI" || r.ProtoMajor != 2 || r.TLS != nil {
-			handler.ServeHTTP(w, r)
+			s.serveHTTP1(w, r)
 		} else if socket, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
 			unread, _ := buffered.Peek(buffered.Reader.Buffered()) // reads nothing, so it cannot fail
 			input := io.MultiReader(bytes.NewReader(append([]byte(prefaceHead), unread...)), socket)
-			newConnection(server, handler, socket, input).serve(ctx)
+			s.newConnection(socket, input).serve(ctx)
 		}
 	})
+	return nil
 }

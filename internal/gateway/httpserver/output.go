@@ -1,10 +1,13 @@
-package h2server
+package httpserver
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
@@ -15,6 +18,8 @@ const (
 	maxPendingBytes     = 1 << 20
 	// An idle connection keeps no buffer above maxIdleBufferBytes.
 	maxIdleBufferBytes = 16 << 10
+	// The encoder remembers up to maxRememberedFields, whose names and values have up to maxRememberedBytes.
+	maxRememberedFields, maxRememberedBytes = 64, 256
 )
 
 // output holds the frames that wait for a connection's next write. Whoever flushes first writes until nothing is
@@ -24,7 +29,9 @@ type output struct {
 	writer                      *http2.Framer
 	encoder                     *hpack.Encoder
 	pending, spare, headerBlock bytes.Buffer
-	isFlushing                  bool
+	// lastFields has the latest field for each name that a handler has used.
+	lastFields map[string]*hpack.HeaderField
+	isFlushing bool
 	// isClosing closes the socket after the flush.
 	isClosing bool
 	// writable wakes one body that waits for pending or for the connection's window, and that one the next.
@@ -34,6 +41,7 @@ type output struct {
 
 func (c *connection) initializeOutput() {
 	c.writer, c.encoder = http2.NewFramer(&c.pending, nil), hpack.NewEncoder(&c.headerBlock)
+	c.lastFields = map[string]*hpack.HeaderField{":status": {Name: ":status"}}
 	c.writable.L, c.flushed.L = &c.mu, &c.mu
 }
 
@@ -75,6 +83,29 @@ func (c *connection) writePendingLocked() {
 	c.isFlushing = false
 	if c.isClosing {
 		go c.socket.Close() //nolint:errcheck // nothing is left to send
+	}
+}
+
+// encodeField leaves out a field that HTTP/2 cannot carry. It adds a value to the compression table only once that
+// repeats, because IDs and latencies would evict the entries that are useful.
+func (o *output) encodeField(name, value string) {
+	field := o.lastFields[name]
+	if field == nil {
+		field = &hpack.HeaderField{Name: strings.ToLower(name)}
+		if !httpguts.ValidHeaderFieldName(name) || slices.Contains(connectionHeaders, field.Name) {
+			return
+		}
+		if len(o.lastFields) < maxRememberedFields && len(name) <= maxRememberedBytes {
+			o.lastFields[name] = field
+		}
+	}
+	if field.Sensitive = value != field.Value; field.Sensitive && !httpguts.ValidHeaderFieldValue(value) {
+		return
+	}
+	field.Value = strings.Trim(value, " \t")
+	_ = o.encoder.WriteField(*field) // writes to a bytes.Buffer
+	if len(value) > maxRememberedBytes {
+		field.Value = ""
 	}
 }
 

@@ -1,4 +1,4 @@
-package h2server
+package httpserver
 
 import (
 	"bytes"

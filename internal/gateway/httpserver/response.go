@@ -1,15 +1,11 @@
-package h2server
+package httpserver
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 func (s *stream) Header() http.Header { return s.header }
@@ -27,21 +23,14 @@ func (s *stream) WriteHeader(status int) {
 	s.writeHeadersLocked(status, s.header)
 }
 
-// writeHeadersLocked leaves out the fields that HTTP/2 cannot carry.
 func (s *stream) writeHeadersLocked(status int, header http.Header) {
 	if s.needsContinue = false; s.err != nil {
 		return
 	}
-	encoder := s.conn.encoder // It writes to a bytes.Buffer, which cannot fail.
-	_ = encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
+	s.conn.encodeField(":status", strconv.Itoa(status))
 	for name, values := range header {
-		if name = strings.ToLower(name); !httpguts.ValidHeaderFieldName(name) || slices.Contains(connectionHeaders, name) {
-			continue
-		}
 		for _, value := range values {
-			if httpguts.ValidHeaderFieldValue(value) {
-				_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: strings.Trim(value, " \t")})
-			}
+			s.conn.encodeField(name, value)
 		}
 	}
 	s.conn.writeHeaderBlockLocked(s.id)

@@ -1,4 +1,4 @@
-package h2server
+package httpserver
 
 import (
 	"net/http"
@@ -8,11 +8,30 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
 // connectionHeaders exist only in HTTP/1.
 var connectionHeaders = []string{"connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"}
+
+// getHeader returns the first value of the header with a lower-case name, or "".
+func getHeader(request *http2.MetaHeadersFrame, name string) string {
+	for _, field := range request.Fields {
+		if field.Name == name {
+			return field.Value
+		}
+	}
+	return ""
+}
+
+// getContentLength returns -1 if the header is absent or malformed. buildRequest rejects the latter.
+func getContentLength(request *http2.MetaHeadersFrame) int64 {
+	if length, err := strconv.ParseUint(getHeader(request, "content-length"), 10, 63); err == nil {
+		return int64(length)
+	}
+	return -1
+}
 
 // buildRequest returns nil for a request that RFC 9113 calls malformed. The framer has checked the fields' syntax.
 func (s *stream) buildRequest(fields []hpack.HeaderField) *http.Request {
