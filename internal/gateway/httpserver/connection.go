@@ -126,7 +126,7 @@ func (c *connection) readPreface() error {
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.server.MaxHeaderBytes)})
 	_ = c.writer.WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
-	c.flushLocked()
+	c.startFlushLocked()
 	c.mu.Unlock()
 
 	preface := make([]byte, len(http2.ClientPreface))

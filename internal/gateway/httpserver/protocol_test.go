@@ -99,6 +99,12 @@ func TestMalformedInputIsRejected(t *testing.T) {
 		"large headers": {func(c rawClient) {
 			c.sendHeaders(1, true, "a", strings.Repeat("a", 3000), "b", strings.Repeat("b", 3000))
 		}, "431"},
+		"endless headers": {func(c rawClient) {
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+			for range 2 {
+				_ = c.WriteContinuation(1, false, bytes.Repeat([]byte("\x00\x01a\x01b"), 200))
+			}
+		}, "GOAWAY PROTOCOL_ERROR"},
 		"data beyond the window": {func(c rawClient) {
 			c.sendHeaders(1, false)
 			for range streamWindowBytes/frameBytes + 1 {
@@ -121,18 +127,38 @@ func TestResetStreamsCountUntilTheirHandlersReturn(t *testing.T) {
 	require.Equal(t, fmt.Sprintf("RST_STREAM %d REFUSED_STREAM", 2*maxStreamCount+1), client.readVerdict())
 }
 
-func TestClientThatReadsNothingIsNotRead(t *testing.T) {
-	client := dialRaw(t, startServer(t, false, waitForCancellation))
-	var pings bytes.Buffer
-	for framer := http2.NewFramer(&pings, nil); pings.Len() < 1<<20; {
-		require.NoError(t, framer.WritePing(false, [8]byte{}))
+func TestFloodFromAClientThatReadsNothingIsNotRead(t *testing.T) {
+	for name, writeFrame := range map[string]func(*http2.Framer) error{
+		"PING":     func(framer *http2.Framer) error { return framer.WritePing(false, [8]byte{}) },
+		"SETTINGS": func(framer *http2.Framer) error { return framer.WriteSettings() },
+	} {
+		client := dialRaw(t, startServer(t, false, waitForCancellation))
+		var frames bytes.Buffer
+		for framer := http2.NewFramer(&frames, nil); frames.Len() < 1<<20; {
+			require.NoError(t, writeFrame(framer))
+		}
+		var err error
+		for count := 0; count < 128 && err == nil; count++ { // exceeds the sockets' buffers
+			require.NoError(t, client.socket.SetWriteDeadline(time.Now().Add(time.Second)))
+			_, err = client.socket.Write(frames.Bytes())
+		}
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded, name)
 	}
-	var err error
-	for count := 0; count < 128 && err == nil; count++ { // exceeds the sockets' buffers
-		require.NoError(t, client.socket.SetWriteDeadline(time.Now().Add(time.Second)))
-		_, err = client.socket.Write(pings.Bytes())
-	}
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestSlowReaderHoldsOneBufferAndThenLosesItsConnection(t *testing.T) {
+	errs := make(chan error)
+	client := dialRaw(t, startServer(t, false, func(w http.ResponseWriter, _ *http.Request) {
+		var err error
+		for count, part := 0, make([]byte, 1<<20); count < 128 && err == nil; count++ { // exceeds the sockets' buffers
+			_, err = w.Write(part)
+		}
+		errs <- err
+	}, func(server *http.Server) { server.HTTP2.WriteByteTimeout = 100 * time.Millisecond }))
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30})
+	_ = client.WriteWindowUpdate(0, 1<<30)
+	client.sendHeaders(1, true)
+	require.ErrorIs(t, <-errs, errConnectionClosed)
 }
 
 func TestOnlyAConnectionWithoutStreamsTimesOut(t *testing.T) {
@@ -145,32 +171,41 @@ func TestOnlyAConnectionWithoutStreamsTimesOut(t *testing.T) {
 	require.Equal(t, []string{"202", "GOAWAY NO_ERROR", "EOF"}, []string{client.readVerdict(), client.readVerdict(), client.readVerdict()})
 }
 
-func TestNoHandlerOutlivesAnyFrames(t *testing.T) {
+func TestNoHandlerOutlivesAnyFrames(t *testing.T) { rapid.Check(t, newFrameProperty(t)) }
+
+func FuzzFrames(f *testing.F) { f.Fuzz(rapid.MakeFuzz(newFrameProperty(f))) }
+
+// newFrameProperty requires that any frames leave the server running, and that its handlers end with the connection.
+func newFrameProperty(tb testing.TB) func(*rapid.T) {
 	var runningCount atomic.Int64
-	server := startServer(t, false, func(w http.ResponseWriter, r *http.Request) {
+	server := startServer(tb, false, func(w http.ResponseWriter, r *http.Request) {
 		runningCount.Add(1)
 		defer runningCount.Add(-1)
 		_, _ = io.Copy(io.Discard, r.Body)
 		_, _ = w.Write(make([]byte, 2*defaultWindowBytes))
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	return func(t *rapid.T) {
 		client := dialRaw(t, server)
 		for range rapid.IntRange(1, 30).Draw(t, "count") {
 			id, flag, number := rapid.SampledFrom([]uint32{1, 3, 5}).Draw(t, "id"), rapid.Bool().Draw(t, "flag"), rapid.Uint32Range(0, 1<<31-1).Draw(t, "number")
-			[]func(){
+			rapid.SampledFrom([]func(){
 				func() { client.sendHeaders(id, flag) },
+				func() {
+					client.sendHeaders(id, flag, "content-length", fmt.Sprint(number%1000), "expect", "100-continue")
+				},
 				func() { _ = client.WriteDataPadded(id, flag, make([]byte, number%1000), make([]byte, number%7)) },
 				func() { _ = client.WriteWindowUpdate(id*(number%2), number) },
 				func() { _ = client.WriteSettings(http2.Setting{ID: http2.SettingID(id + number%2), Val: number}) },
 				func() { _ = client.WriteRSTStream(id, http2.ErrCodeCancel) },
 				func() {
-					_ = client.WriteRawFrame(http2.FrameType(number%12), http2.Flags(number>>8), id, make([]byte, number%9))
+					_ = client.WriteRawFrame(http2.FrameType(number%12), http2.Flags(number>>8), id, rapid.SliceOf(rapid.Byte()).Draw(t, "payload"))
 				},
-			}[rapid.IntRange(0, 5).Draw(t, "kind")]()
+			}).Draw(t, "send")()
 		}
 		_ = client.socket.(*net.TCPConn).CloseWrite()
 		_, err := io.Copy(io.Discard, client.socket)
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		_ = client.socket.(*net.TCPConn).SetLinger(0) // A fuzzer would run out of ports.
 		require.Eventually(t, func() bool { return runningCount.Load() == 0 }, time.Minute, time.Millisecond)
-	})
+	}
 }

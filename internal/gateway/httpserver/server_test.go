@@ -26,7 +26,7 @@ import (
 
 const maxStreamCount = 16
 
-func startServer(t *testing.T, isTLS bool, handle http.HandlerFunc, options ...func(*http.Server)) *httptest.Server {
+func startServer(t testing.TB, isTLS bool, handle http.HandlerFunc, options ...func(*http.Server)) *httptest.Server {
 	server := httptest.NewUnstartedServer(handle)
 	config := server.Config
 	config.ReadTimeout, config.IdleTimeout, config.MaxHeaderBytes, config.ErrorLog = time.Minute, time.Minute, 64<<10, log.New(io.Discard, "", 0)
