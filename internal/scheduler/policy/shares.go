@@ -16,6 +16,8 @@ const (
 	// A function must leave free this fraction of what it uses: when it is alone, when functions compete, and
 	// when its runs wait for nested calls that need slots too.
 	loneDivisor, contendedDivisor, callerDivisor = 50, 20, 4
+	// minKeptSlots lets a few arrivals of other functions overlap.
+	minKeptSlots = 3
 	// contentionWindow is how long a function counts as competing after its last request.
 	contentionWindow = 5 * time.Second
 	// memoryEstimateLifetime is how long the cell remembers a function without requests.
@@ -120,9 +122,9 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	case request.Priority != wire.Priority_PRIORITY_ARRIVAL:
 	case now.Before(s.contendedUntil):
 		keptCount, keptShare = usedCount/contendedDivisor, 1.0/contendedDivisor
-		// The fraction alone would not let two arrivals of other functions overlap in a small cell.
+		// In a small cell the fraction rounds to nothing.
 		if 2*usedCount >= free.slots {
-			keptCount += min(2, 1+free.slots/contendedDivisor)
+			keptCount = max(keptCount, min(minKeptSlots, 1+free.slots/contendedDivisor))
 		}
 	default:
 		keptCount, keptShare = usedCount/loneDivisor, 1.0/loneDivisor
