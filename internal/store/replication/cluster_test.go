@@ -124,8 +124,14 @@ func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 	group, index := c.waitForGroup(1)
 	c.SetIsolated(index, true)
 
+	// The first commands fill the pipeline, so that the large ones count toward the limit without being written.
+	// Writing them to a disk in memory takes seconds under the race detector.
+	var proposals []*replication.Proposal
+	for range replication.MaxPipelinedEntries {
+		proposals = append(proposals, group.Submit(makeRequest(1, operationWrite, 1, make([]byte, 200<<10))))
+	}
 	command := makeRequest(1, operationWrite, 1, make([]byte, 20<<20))
-	proposals := []*replication.Proposal{group.Submit(command), group.Submit(command), group.Submit(command), group.Submit(command)}
+	proposals = append(proposals, group.Submit(command), group.Submit(command), group.Submit(command), group.Submit(command))
 	require.True(t, router.IsNotLeader(group.ConfirmLeader(t.Context())))
 	for i, proposal := range proposals {
 		_, err := proposal.Wait(t.Context())

@@ -13,6 +13,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+const MaxPipelinedEntries = maxPipelinedEntries
+
 func makeOfflineConfig(disk vfs.FS) Config {
 	return Config{FileSystem: disk, DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler)}
 }

@@ -116,6 +116,8 @@ func (r *replica) forwardTransfer() {
 	}
 }
 
+func (l *leadership) hasRequestsInFlight() bool { return l.confirming != nil || len(l.proposed) > 0 }
+
 // hasForwardableRequests reports whether forwardRequests has work.
 func (l *leadership) hasForwardableRequests() bool {
 	l.group.mutex.Lock()

@@ -1,13 +1,12 @@
 package replication
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// roundsPerCommit is the number of rounds that may start in the time of one commit.
-	roundsPerCommit = 2
 	// maxCommitSample keeps large entries and stalls from spacing the rounds far apart.
 	maxCommitSample = 8 * time.Millisecond
 	// commitSmoothing is the inverse of the weight of a new sample.
@@ -17,8 +16,9 @@ const (
 // roundPacer spaces a store's rounds. A round proposes what all of its groups have queued, and costs a frame to
 // each follower, a frame back and a sync on every replica, however many commands it has.
 //
-// The interval is a share of the measured commit time. A caller that waits for each command is therefore never
-// delayed, and under load the batches grow instead of the number of system calls and wake-ups.
+// A round starts once the previous one has committed, or has taken the usual commit time, so that one slow group
+// holds up no other. A caller that waits for each command is therefore never delayed, and under load the batches
+// grow instead of the number of system calls and wake-ups.
 type roundPacer struct {
 	// isScheduled is set while timer is certain to wake the event loop, which a request then need not do.
 	isScheduled atomic.Bool
@@ -41,7 +41,10 @@ func (e *engine) requestRound() {
 // startRoundIfDue forwards the queued requests of all groups, or schedules that.
 func (e *engine) startRoundIfDue() {
 	p := &e.rounds
-	delay := p.commitTime/roundsPerCommit - time.Since(p.lastStart)
+	var delay time.Duration
+	if slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool { return r.leadership != nil && r.leadership.hasRequestsInFlight() }) {
+		delay = p.commitTime - time.Since(p.lastStart)
+	}
 	if delay <= 0 && p.isScheduled.Swap(false) {
 		p.timer.Stop()
 	}
