@@ -17,6 +17,7 @@ import (
 // maxMissingRecordCount bounds the memory of a comparison. A replica with more missing records is kept.
 const maxMissingRecordCount = 1 << 18
 
+// verificationTicks is how long a leader waits for the checksum of a replica that is catching up.
 const verificationTicks = 25
 
 // checksumSamples holds a state's checksum at the last index that is a multiple of 1, 16, 256 and 4096.

@@ -88,10 +88,12 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		// A write stall would hold up every commit, so a burst is absorbed and compacted afterwards.
 		MemTableStopWritesThreshold: 16,
 		L0StopWritesThreshold:       1000,
-		L0CompactionThreshold:       4,
-		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		MaxOpenFiles:                4096,
+		// Every flush spans all groups, so each compaction out of level 0 rewrites the whole next level.
+		// Lookups of new IDs stop at the key filter, and do not pay for the longer wait.
+		L0CompactionThreshold:      16,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		MaxOpenFiles:               4096,
 	}
 	// Value separation would halve the latency of commits beside 6 MB entries. It is off because Pebble
 	// 2.1.7 panics on a damaged blob file before it reports the corruption, so the store could never be
@@ -99,7 +101,6 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
 		options.Levels[level].BlockSize = 16 << 10
-		// Almost every lookup is for an invocation ID that does not exist yet.
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(14)
 	}
 	return options

@@ -19,8 +19,8 @@
 //     (bootstrap.go). A start without any other store begins a new cluster identity, so the two
 //     histories of a copied disk reject each other instead of overwriting each other.
 //   - A replica votes only when the other voters have bounded what it may have forgotten (recovery.go).
-//   - A replica whose checksum differs is replaced only by a leader that has every one of its records
-//     (comparison.go).
+//   - A state serves requests only after its checksum was compared with those of the other replicas. One
+//     that differs is replaced only by a leader that has every one of its records (comparison.go).
 //   - A damaged database is deleted only when intact stores hold every group (damaged.go).
 //
 // An I/O error other than a full disk panics, because a state machine cannot be told that a read
@@ -33,8 +33,10 @@
 // It hands work to:
 //
 //   - one logWriter, which syncs the appends of all groups together;
-//   - one applier per group, which runs the state machine and writes without a sync;
+//   - one applier per group, which runs the state machine on a write-back cache and saves that without a sync;
 //   - one peerLink per peer, which batches the messages of all groups into one stream.
+//
+// Proposals of all groups leave together, in rounds (rounds.go).
 //
 // Logs and states share one Pebble database. Its single write-ahead log makes the disk after a crash
 // a prefix of the writes, so a state is never ahead of its log.

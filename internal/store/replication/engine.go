@@ -20,7 +20,8 @@ const (
 	// reportIntervalTicks is the period of reports to peers and of reconciliation.
 	reportIntervalTicks = 4
 	// diskStallTicks is how long a write may be pending before the store counts as failed.
-	diskStallTicks      = 50
+	diskStallTicks = 50
+	// minQuorumCheckTicks covers the gaps of a starved peer.
 	minQuorumCheckTicks = 50
 )
 

@@ -3,29 +3,30 @@ package replication
 import "github.com/cespare/xxhash/v2"
 
 const (
-	// filterKeysPerWord gives each key 16 bits, and each level about 0.5% false positives.
-	filterKeysPerWord = 4
-	filterBitsPerKey  = 5
+	// filterKeysPerBlock gives each key 16 bits, and each level about 0.13% false positives.
+	filterKeysPerBlock = 16
 	// The levels double from 32 KiB to 32 MiB, and hold 33 million keys together.
-	firstLevelWordCount = 4 << 10
-	maxFilterLevelCount = 11
+	firstLevelBlockCount = 1 << 10
+	maxFilterLevelCount  = 11
 )
 
-// keyFilter is a Bloom filter that grows by adding levels. A key's bits in a level share one word, so a lookup
-// costs one cache miss for each level. A full filter reports every key as possibly present.
+// filterBlock has one bit of a key in each word.
+type filterBlock [8]uint32
+
+// keyFilter is a split block Bloom filter that grows by adding levels. A lookup costs one cache miss for each
+// level. A full filter reports every key as possibly present.
 type keyFilter struct {
-	levels [][]uint64
+	levels [][]filterBlock
 	// freeCount is the number of keys that the last level still takes.
 	freeCount int
 	isFull    bool
 }
 
-// hashFilterKey returns the bits of a key in a word, and the number from which each level takes the word's index.
-func hashFilterKey(key []byte) (mask, selector uint64) {
+// hashFilterKey returns the bits of a key, and the number from which each level takes the index of their block.
+func hashFilterKey(key []byte) (mask filterBlock, selector uint64) {
 	selector = xxhash.Sum64(key)
-	for range filterBitsPerKey {
-		mask |= 1 << (selector % 64)
-		selector /= 64
+	for i := range mask {
+		mask[i], selector = 1<<(selector%32), selector/32
 	}
 	return mask, selector
 }
@@ -38,12 +39,14 @@ func (f *keyFilter) add(key []byte) {
 		return
 	}
 	if f.freeCount == 0 {
-		wordCount := firstLevelWordCount << len(f.levels)
-		f.levels, f.freeCount = append(f.levels, make([]uint64, wordCount)), wordCount*filterKeysPerWord
+		blockCount := firstLevelBlockCount << len(f.levels)
+		f.levels, f.freeCount = append(f.levels, make([]filterBlock, blockCount)), blockCount*filterKeysPerBlock
 	}
 	mask, selector := hashFilterKey(key)
 	level := f.levels[len(f.levels)-1]
-	level[selector&uint64(len(level)-1)] |= mask
+	for i, bit := range mask {
+		level[selector&uint64(len(level)-1)][i] |= bit
+	}
 	f.freeCount--
 }
 
@@ -54,7 +57,11 @@ func (f *keyFilter) mayContain(key []byte) bool {
 	}
 	mask, selector := hashFilterKey(key)
 	for _, level := range f.levels {
-		if level[selector&uint64(len(level)-1)]&mask == mask {
+		var missingBits uint32
+		for i, word := range &level[selector&uint64(len(level)-1)] {
+			missingBits |= mask[i] &^ word
+		}
+		if missingBits == 0 {
 			return true
 		}
 	}

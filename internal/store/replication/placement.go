@@ -16,8 +16,8 @@ const (
 	controlReplicaCount = 5
 )
 
-// getReplicaCount returns how many replicas a group should have. Every release must compute the same first
-// directory, so the control groups of that one are not widened.
+// getReplicaCount returns how many replicas a group should have. The control groups of the first directory are
+// not widened, so that every release computes the same one for a wiped store.
 func getReplicaCount(groupID uint32, isWidened bool) int {
 	if isWidened && (groupID == router.CatalogGroup || groupID == router.DirectoryGroup) {
 		return controlReplicaCount

@@ -102,5 +102,5 @@ func TestKeyFilterGrowsAndMissesNoKey(t *testing.T) {
 			falsePositiveCount++
 		}
 	}
-	require.Less(t, falsePositiveCount, keyCount/40)
+	require.Less(t, falsePositiveCount, keyCount/200)
 }
