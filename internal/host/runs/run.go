@@ -27,6 +27,7 @@ const (
 
 // run is an assignment from its release until its outcome has committed.
 type run struct {
+	isReused      bool
 	key           runKey
 	shard         uint32
 	releasedAt    time.Time
@@ -44,15 +45,14 @@ func (r *run) getAnswer() tombstone {
 }
 
 // execute runs the invocation, frees its slot and returns its outcome.
-func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S]) *wire.CompleteRequest {
+func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S]) *wire.CompleteRequest {
 	defer t.answerCalls(r)
-	isReused := slot.IsUsed()
 	output := t.config.Logs.OpenStream(request)
 	result, err := t.invokeHandler(ctx, r, request, slot, output.Append)
 	output.Close(result.FunctionError, err)
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	isHostFault := err != nil && r.startedUnixNs.Load() == 0 && t.config.SelfTest.Test(ctx, request.Version) != nil
-	t.config.Slots.Free(slot, err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
+	slot.Free(err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
 
 	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, IsHostFault: isHostFault}
 	if err != nil {
@@ -63,7 +63,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		outcome.PlatformError = strings.ToValidUTF8(err.Error(), "\uFFFD")
 		return outcome
 	}
-	if isReused {
+	if r.isReused {
 		t.outcomes.WithLabelValues("reuse").Inc()
 	} else {
 		t.outcomes.WithLabelValues("restore").Inc()
@@ -72,7 +72,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	r.startedUnixNs.Store(result.EnteredAt.Add(offset).UnixNano())
 	outcome.Result = &wire.Result{
 		Body: result.Body, FunctionError: result.FunctionError, LogTail: result.LogTail,
-		Host: t.config.Name, Attempt: request.Attempt, Reused: isReused,
+		Host: t.config.Name, Attempt: request.Attempt, Reused: r.isReused,
 		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
 	}
 	if result.FunctionError == "" {
@@ -81,8 +81,8 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	return outcome
 }
 
-func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Slot[S], onOutput func([]byte)) (runtimeapi.Result, error) {
-	sandbox, err := t.waitForSandbox(ctx, slot)
+func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], onOutput func([]byte)) (runtimeapi.Result, error) {
+	sandbox, err := t.waitForSandbox(ctx, r, slot)
 	if err != nil {
 		return runtimeapi.Result{}, err
 	}
@@ -117,10 +117,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 }
 
 // waitForSandbox returns the slot's sandbox at a moment when the lease is valid.
-func (t *Table[S]) waitForSandbox(ctx context.Context, slot *slots.Slot[S]) (S, error) {
+func (t *Table[S]) waitForSandbox(ctx context.Context, r *run, slot *slots.Claim[S]) (S, error) {
 	restoreCtx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
-	sandbox, err := slot.WaitRestored(restoreCtx)
+	sandbox, isUsed, err := slot.WaitRestored(restoreCtx)
+	r.isReused = isUsed
 	if err != nil {
 		return sandbox, fmt.Errorf("wait for sandbox: %w", err)
 	}

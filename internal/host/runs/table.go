@@ -195,7 +195,7 @@ func (t *Table[S]) admitRunLocked(peer *Peer, request *wire.ReleaseRequest, isLe
 	if request.IsEventOmitted {
 		return nil, tombstone{status: wire.ReleaseStatus_RELEASE_STATUS_EVENT_NEEDED}
 	}
-	var slot *slots.Slot[S]
+	var slot *slots.Claim[S]
 	if isLeaseValid && t.config.CanRun(request.Version) {
 		slot = t.config.Slots.Claim(request.ReservationId, request.Version)
 	}

@@ -94,8 +94,9 @@ type group struct {
 	// isRetired keeps the slots from becoming idle.
 	isRetired bool
 	counts    Counts
-	// idle holds the idle slots, oldest first.
-	idle list.List
+	// idle holds the idle slots, oldest first, but those still restoring before all others. unbound holds the
+	// claims whose slots are restoring, oldest first.
+	idle, unbound list.List
 }
 
 // New returns an empty pool.
@@ -128,44 +129,6 @@ func (p *Pool[S]) Cancel(reservationID uint64) {
 	defer p.mutex.Unlock()
 	if slot := p.settleLocked(reservationID); slot != nil {
 		p.makeIdleLocked(slot)
-	}
-}
-
-// Claim returns a running slot of exactly this version: the reserved one, or else any that is free.
-// It returns nil if there is none. The caller must Free the slot.
-func (p *Pool[S]) Claim(reservationID uint64, version *wire.Version) *Slot[S] {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	slot := p.settleLocked(reservationID)
-	if slot != nil && slot.group.manifest == chunk.Hash(version.Manifest) && slot.state == stateReserved {
-		slot.group.observe(version)
-		p.setStateLocked(slot, stateRunning)
-		p.config.OnChange(slot.group.manifest)
-		return slot
-	}
-	if slot != nil {
-		p.makeIdleLocked(slot)
-	}
-	if slot = p.takeSlotLocked(version, 0); slot != nil {
-		p.setStateLocked(slot, stateRunning)
-		p.config.OnChange(slot.group.manifest)
-	}
-	return slot
-}
-
-// Free ends a run. The sandbox becomes idle if isReusable, and is killed otherwise.
-func (p *Pool[S]) Free(slot *Slot[S], isReusable bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	slot.isUsed = true
-	if isReusable {
-		p.makeIdleLocked(slot)
-	} else {
-		p.removeLocked(slot)
-	}
-	isLastIdle := isReusable && slot.group.counts.Idle <= scarceIdleCount
-	if p.config.OnScarceSlotFreed != nil && (isLastIdle || p.config.Capacity-p.counts.Busy() <= scarceSlotCount+p.config.Capacity/scarceSlotDivisor) {
-		p.config.OnScarceSlotFreed()
 	}
 }
 

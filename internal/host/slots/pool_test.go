@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -18,10 +20,11 @@ import (
 )
 
 type fakeSandbox struct {
-	version  *wire.Version
-	exited   context.Context
-	exit     context.CancelFunc
-	isFrozen bool
+	version   *wire.Version
+	exited    context.Context
+	exit      context.CancelFunc
+	isFrozen  bool
+	isRunning atomic.Bool
 }
 
 func (s *fakeSandbox) Kill()     { s.exit() }
@@ -33,8 +36,10 @@ type fixture struct {
 	settledIDs  []uint64
 	urgentCount int
 	restoreErr  error
-	mutex       sync.Mutex
-	sandboxes   []*fakeSandbox
+	// restoreQueue, if set, lets one restore finish for each value.
+	restoreQueue <-chan time.Time
+	mutex        sync.Mutex
+	sandboxes    []*fakeSandbox
 }
 
 func newVersion(id byte) *wire.Version { return &wire.Version{Manifest: append(make([]byte, 31), id)} }
@@ -46,7 +51,14 @@ func newFixture(capacity int) *fixture {
 	f.Pool = slots.New(slots.Config[*fakeSandbox]{
 		Capacity: capacity, OnChange: func(chunk.Hash) {},
 		OnSettle: func(id uint64) { f.settledIDs = append(f.settledIDs, id) }, OnScarceSlotFreed: func() { f.urgentCount++ },
-		Restore: func(_ context.Context, version *wire.Version) (*fakeSandbox, error) {
+		Restore: func(ctx context.Context, version *wire.Version) (*fakeSandbox, error) {
+			if f.restoreQueue != nil {
+				select {
+				case <-f.restoreQueue:
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
 			if f.restoreErr != nil {
 				return nil, f.restoreErr
 			}
@@ -59,6 +71,16 @@ func newFixture(capacity int) *fixture {
 		},
 	})
 	return f
+}
+
+func (f *fixture) claimRestored(id uint64, version *wire.Version) *slots.Claim[*fakeSandbox] {
+	defer synctest.Wait()
+	return f.Claim(id, version)
+}
+
+func isUsed(claim *slots.Claim[*fakeSandbox]) bool {
+	_, isUsed, _ := claim.WaitRestored(context.Background())
+	return isUsed
 }
 
 func (f *fixture) countAlive() (aliveCount int) {
@@ -105,12 +127,12 @@ func TestReserveAfterItsClaimTakesNoSlot(t *testing.T) {
 
 func TestIdleSandboxIsReusedOrEvicted(t *testing.T) {
 	runWithPool(t, 1, func(t *testing.T, f *fixture) {
-		f.Free(f.Claim(1, versionA), true)
+		f.claimRestored(1, versionA).Free(true)
 		reused := f.Claim(3, versionA)
-		require.True(t, reused.IsUsed())
-		f.Free(reused, true)
+		require.True(t, isUsed(reused))
+		reused.Free(true)
 
-		require.False(t, f.Claim(4, versionB).IsUsed())
+		require.False(t, isUsed(f.Claim(4, versionB)))
 		require.Equal(t, 1, f.countAlive())
 		require.Equal(t, []chunk.Hash{chunk.Hash(versionB.Manifest)}, f.ListVersions())
 	})
@@ -121,10 +143,11 @@ func TestEveryCreditIsSettledAndOnlyScarceSlotsAreUrgent(t *testing.T) {
 		f.Reserve(1, versionA, 0)
 		f.Reserve(9, versionA, 0)
 		f.Cancel(9)
-		claimed := []*slots.Slot[*fakeSandbox]{f.Claim(1, versionA), f.Claim(2, versionA), f.Claim(3, versionA), f.Claim(4, versionA)}
+		claimed := []*slots.Claim[*fakeSandbox]{f.Claim(1, versionA), f.Claim(2, versionA), f.Claim(3, versionA), f.Claim(4, versionA)}
 		require.Equal(t, []uint64{9, 1, 2, 3, 4}, f.settledIDs)
+		synctest.Wait()
 		for _, slot := range claimed {
-			f.Free(slot, true)
+			slot.Free(true)
 		}
 		require.Equal(t, 2, f.urgentCount)
 	})
@@ -132,11 +155,36 @@ func TestEveryCreditIsSettledAndOnlyScarceSlotsAreUrgent(t *testing.T) {
 
 func TestReservationLeavesPromisedIdleSandboxes(t *testing.T) {
 	runWithPool(t, 3, func(t *testing.T, f *fixture) {
-		f.Free(f.Claim(1, versionA), true)
+		f.claimRestored(1, versionA).Free(true)
 		f.Reserve(2, versionA, 1)
 		require.Equal(t, 2, f.countAlive())
 		f.Reserve(3, versionA, 0)
 		require.Equal(t, 2, f.countAlive())
+	})
+}
+
+func TestSurgeOfShortRunsDoesNotWaitForItsRestores(t *testing.T) {
+	const runCount, restoreInterval = 500, 10 * time.Millisecond
+	runWithPool(t, runCount, func(t *testing.T, f *fixture) {
+		startedAt := time.Now()
+		f.restoreQueue = time.Tick(restoreInterval)
+		var runs sync.WaitGroup
+		for id := range uint64(runCount) {
+			claim := f.Claim(id, versionA)
+			runs.Go(func() {
+				sandbox, _, err := claim.WaitRestored(t.Context())
+				assert.NoError(t, err)
+				assert.False(t, sandbox.isRunning.Swap(true), "two runs share a sandbox")
+				time.Sleep(time.Millisecond)
+				sandbox.isRunning.Store(false)
+				claim.Free(true)
+			})
+		}
+		runs.Wait()
+		require.Less(t, time.Since(startedAt), runCount*restoreInterval/20)
+		time.Sleep(time.Second)
+		require.Equal(t, slots.Counts{Idle: f.countAlive()}, f.GetCounts())
+		require.Less(t, f.countAlive(), runCount/10)
 	})
 }
 
@@ -146,7 +194,7 @@ func TestFailedRestoreFreesItsReservation(t *testing.T) {
 		f.Reserve(1, versionA, 0)
 		synctest.Wait()
 		require.Zero(t, f.GetCounts())
-		_, err := f.Claim(1, versionA).WaitRestored(t.Context())
+		_, _, err := f.Claim(1, versionA).WaitRestored(t.Context())
 		require.ErrorIs(t, err, f.restoreErr)
 	})
 }
@@ -156,7 +204,7 @@ func TestPrewarmedSandboxesAreHeld(t *testing.T) {
 		require.Len(t, f.Prewarm(versionA, 2, time.Hour), 2)
 		require.Len(t, f.Prewarm(versionA, 5, time.Hour), 3)
 		f.Expire(time.Now().Add(time.Hour - 1))
-		require.False(t, f.Claim(1, versionA).IsUsed())
+		require.False(t, isUsed(f.Claim(1, versionA)))
 		require.Equal(t, 3, f.countAlive())
 		require.Len(t, f.sandboxes, 3)
 	})
@@ -177,7 +225,7 @@ func TestOnlyIdleSandboxesAreFrozen(t *testing.T) {
 		synctest.Wait()
 		f.Prewarm(versionB, 1, time.Hour)
 		require.Equal(t, []bool{false, false, true}, listFrozen())
-		f.Free(running, true)
+		running.Free(true)
 		f.Cancel(2)
 		require.Equal(t, []bool{true, true, true}, listFrozen())
 	})
@@ -196,12 +244,12 @@ func TestRetiredVersionKeepsNoIdleSandboxUntilARollback(t *testing.T) {
 		require.Equal(t, map[uint64]string{2: ""}, f.ListGenerations())
 		require.Empty(t, f.Prewarm(retired, 1, time.Hour))
 		require.Equal(t, 3, f.countAlive())
-		f.Free(first, true)
+		first.Free(true)
 		require.Equal(t, 2, f.countAlive())
 
 		require.Len(t, f.Prewarm(rolledBack, 1, time.Hour), 1)
 		f.Retire([]uint64{1}) // an answer that was delayed
-		f.Free(second, true)
+		second.Free(true)
 		require.Equal(t, 3, f.countAlive())
 	})
 }
@@ -212,7 +260,7 @@ func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			f := newFixture(capacity)
 			defer f.Close()
-			var running []*slots.Slot[*fakeSandbox]
+			var running []*slots.Claim[*fakeSandbox]
 			for range 60 {
 				id, version := rapid.Uint64Range(0, 20).Draw(t, "id"), newVersion(rapid.ByteRange(0, 2).Draw(t, "version"))
 				switch operation := rapid.IntRange(0, 8).Draw(t, "operation"); {
@@ -223,13 +271,13 @@ func TestCapacityAndVersionHoldUnderRandomOperations(t *testing.T) {
 				case operation == 2:
 					if slot := f.Claim(id, version); slot != nil {
 						require.False(t, slices.Contains(running, slot))
-						sandbox, _ := slot.WaitRestored(context.Background())
+						sandbox, _, _ := slot.WaitRestored(context.Background())
 						require.Equal(t, version.Manifest, sandbox.version.Manifest)
 						require.NoError(t, sandbox.exited.Err())
 						running = append(running, slot)
 					}
 				case operation == 3 && len(running) > 0:
-					f.Free(running[0], id%2 == 0)
+					running[0].Free(id%2 == 0)
 					running = running[1:]
 				case operation == 4:
 					f.Expire(time.Now().Add(time.Duration(id) * time.Second))

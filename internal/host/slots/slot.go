@@ -29,10 +29,12 @@ type Slot[S Sandbox] struct {
 	err      error
 
 	// The fields below are guarded by Pool.mutex.
-	state                     state
-	isAlive, isDead, isUsed   bool
-	expiresAt                 time.Time
-	poolElement, groupElement *list.Element
+	state                                state
+	isRestoring, isAlive, isDead, isUsed bool
+	expiresAt                            time.Time
+	poolElement, groupElement            *list.Element
+	// claimElement is set while a claim waits for this restore.
+	claimElement *list.Element
 }
 
 // WaitRestored returns the slot's sandbox.
@@ -45,9 +47,6 @@ func (s *Slot[S]) WaitRestored(ctx context.Context) (sandbox S, err error) {
 	}
 }
 
-// IsUsed reports whether the sandbox has run an invocation. Only the slot's claimant may call it.
-func (s *Slot[S]) IsUsed() bool { return s.isUsed }
-
 // startSlotLocked starts a restore. The caller gives the slot a state before it unlocks.
 func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 	manifest := chunk.Hash(version.Manifest)
@@ -56,7 +55,7 @@ func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 	}
 	p.groups[manifest].observe(version)
 	ctx, cancel := context.WithCancel(context.Background())
-	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{})}
+	slot := &Slot[S]{group: p.groups[manifest], cancelRestore: cancel, restored: make(chan struct{}), isRestoring: true}
 	p.slots[slot] = struct{}{}
 	p.counts.Restoring++
 	slot.group.counts.Restoring++
@@ -70,16 +69,18 @@ func (p *Pool[S]) startSlotLocked(version *wire.Version) *Slot[S] {
 }
 
 func (p *Pool[S]) restoreSandbox(ctx context.Context, slot *Slot[S], version *wire.Version) bool {
-	defer close(slot.restored)
 	slot.sandbox, slot.err = p.config.Restore(ctx, version)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.counts.Restoring--
 	slot.group.counts.Restoring--
-	slot.isAlive = slot.err == nil
+	slot.isRestoring, slot.isAlive = false, slot.err == nil
+	close(slot.restored)
+	slot.bindClaimLocked()
 	if slot.isAlive && slot.state == stateNone {
 		slot.sandbox.Kill()
-	} else if slot.isAlive && slot.state == stateIdle {
+	} else if slot.isAlive && slot.state == stateIdle && !p.offerLocked(slot) {
+		slot.group.idle.MoveToBack(slot.groupElement)
 		slot.sandbox.Freeze()
 	}
 	p.config.OnChange(slot.group.manifest)
@@ -99,6 +100,9 @@ func (p *Pool[S]) handleExit(slot *Slot[S]) {
 func (p *Pool[S]) makeIdleLocked(slot *Slot[S]) {
 	if slot.isDead || slot.group.isRetired || !p.hasSlotLocked(slot) {
 		p.removeLocked(slot)
+		return
+	}
+	if p.offerLocked(slot) {
 		return
 	}
 	p.setStateLocked(slot, stateIdle)
@@ -142,6 +146,9 @@ func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
 	}
 	if next == stateIdle {
 		slot.poolElement, slot.groupElement = p.idle.PushBack(slot), slot.group.idle.PushBack(slot)
+		if slot.isRestoring {
+			slot.group.idle.MoveToFront(slot.groupElement)
+		}
 	}
 	for _, counts := range []*Counts{&p.counts, &slot.group.counts} {
 		counts.add(slot.state, -1)
