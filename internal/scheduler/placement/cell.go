@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -57,7 +58,7 @@ type Cell struct {
 
 	sets map[*function]*replicaSet
 	// remoteStall sums the seconds for which recent runs are expected to wait for other nodes.
-	remoteStall   decayingSum
+	remoteStall   decay.Sum
 	areHomesStale bool
 }
 
@@ -78,7 +79,7 @@ type Host struct {
 	pendingCount, newRestoreCount int
 	// placedWork sums the CPU seconds of recent placements. unexplainedLoad is the rest of the last reported
 	// load, and loadLag what its moving average has yet to follow.
-	placedWork, loadLag decayingSum
+	placedWork, loadLag decay.Sum
 	unexplainedLoad     float64
 
 	sets []*replicaSet
@@ -109,7 +110,7 @@ type holding struct {
 	// runCount outlasts the closing of the version, as do the chunks that those runs have fetched.
 	runCount int
 	// unsettledRuns counts the runs whose stall is probably not reported in full.
-	unsettledRuns decayingSum
+	unsettledRuns decay.Sum
 	// pendingReuseCount of the pendingCount placements take an idle sandbox.
 	pendingCount, pendingReuseCount, prefetchingCount int
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type functionDemand struct {
 	// busyCount, averageBusy, restores and local cover this planner's active cells.
 	busyCount, previousBusyCount int
 	averageBusy, local           float64
-	restores                     decayingSum
+	restores                     decay.Sum
 	// reported is the value of local that the other planners have, and remote the sum of theirs.
 	reported, remote float64
 
@@ -68,7 +69,7 @@ func (t *demandTracker) track(f *function) {
 func (p *Planner) addDemand(f *function, busyChange int, restoreCount float64, now time.Time) {
 	f.busyCount += busyChange
 	if restoreCount > 0 {
-		f.restores.add(restoreCount, demandWindow, now)
+		f.restores.Add(restoreCount, demandWindow, now)
 	}
 	p.demand.track(f)
 	p.OnChange()
@@ -87,7 +88,7 @@ func (p *Planner) updateDemand(now time.Time) (isChanged bool) {
 		// A change causes a step, so the previous values have held for almost all of the time since.
 		f.averageBusy += busyWeight * (float64(f.previousBusyCount) - f.averageBusy)
 		f.longTermAverage += longTermWeight * (f.total - f.longTermAverage)
-		f.local, f.previousBusyCount = f.averageBusy+f.restores.getSum(demandWindow, now), f.busyCount
+		f.local, f.previousBusyCount = f.averageBusy+f.restores.GetSum(demandWindow, now), f.busyCount
 		f.total = f.local + max(0, f.remote)
 		fleetTotal += f.total
 		if f.total > f.peak && f.total > negligibleDemand && f.isHistoryStale(f.total) {
@@ -128,7 +129,7 @@ func (p *Planner) untrackIfIdle(f *function, now time.Time) bool {
 
 // isHistoryStale reports whether the catalog would learn anything from demand that changes a storage plan.
 func (f *function) isHistoryStale(demand float64) bool {
-	return f.version != nil && (demand > 2*float64(f.history.GetPeakDemand()) || !f.hasHomeCopies())
+	return f.version != nil && (demand > 2*f.getStorageWeight() || !f.hasHomeCopies())
 }
 
 // ListHistory returns what the catalog should record, until UpdateFunctions shows that it has.

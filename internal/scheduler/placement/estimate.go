@@ -14,6 +14,8 @@ const (
 	priorStartTime  = 0.010
 	priorCPUTime    = 0.001
 	priorStallShare = 0.25
+	// maxSampleWeight is the number of runs over which a cost is averaged.
+	maxSampleWeight = 32
 	// localFaultShare is the cost of a fault that the disk serves, relative to one that leaves the host.
 	localFaultShare = 0.1
 	// halvingRunCount is the number of runs whose faults halve those of the next on the same host.
@@ -33,6 +35,22 @@ type costs struct {
 	start, cpu movingAverage
 	// stall is the page faults of a first run on a host that has only the working set.
 	stall movingAverage
+}
+
+// movingAverage forgets old samples as new ones arrive, and not with time.
+type movingAverage struct{ sum, weight float64 }
+
+func (a *movingAverage) add(sum, weight float64) {
+	a.sum, a.weight = a.sum+sum, a.weight+weight
+	if a.weight > maxSampleWeight {
+		a.sum, a.weight = a.sum*maxSampleWeight/a.weight, maxSampleWeight
+	}
+}
+
+// getMean counts prior as one sample, until there are enough without it.
+func (a *movingAverage) getMean(prior float64) float64 {
+	priorWeight := 1 - a.weight/maxSampleWeight
+	return (a.sum + prior*priorWeight) / (a.weight + priorWeight)
 }
 
 // versionCosts are the terms of the estimates for one version, in seconds.
@@ -70,16 +88,15 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 	f.costs.start.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStartUs), subtract((*wire.VersionUsage).GetStartCount))
 	f.costs.cpu.add(secondsPerMicrosecond*subtract((*wire.VersionUsage).GetCpuUs), subtract((*wire.VersionUsage).GetEndedCount))
 
-	runCount, settledCount := subtract((*wire.VersionUsage).GetRunCount), held.unsettledRuns.sum
-	held.unsettledRuns.add(runCount, reportWindow, now)
-	settledCount += runCount - held.unsettledRuns.sum
+	runCount := subtract((*wire.VersionUsage).GetRunCount)
+	settledCount := held.unsettledRuns.Add(runCount, reportWindow, now)
 	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
 	remote, local := held.getExposure()
 	exposure, stall := remote+local, secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
 	f.costs.stall.add(exposure*stall/h.getSlowdown(now), exposure*exposure*settledCount)
 
 	p := h.cell.planner
-	h.cell.remoteStall.add(runCount*remote*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
+	h.cell.remoteStall.Add(runCount*remote*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
 	if restoreCount := subtract((*wire.VersionUsage).GetRestoreCount); restoreCount > 0 && h.cell.isActive {
 		p.addDemand(f, 0, restoreCount, now)
 	}
@@ -88,15 +105,15 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 // recordLoad compares the reported CPU load with the work that was placed. The difference is other processes,
 // long handlers and the error of the costs.
 func (h *Host) recordLoad(now time.Time) {
-	unexplained := float64(h.load.CpuLoad) - h.placedWork.getRate(cpuWindow, now)
-	h.loadLag.add(unexplained-h.unexplainedLoad, reportWindow, now)
+	unexplained := float64(h.load.CpuLoad) - h.placedWork.GetRate(cpuWindow, now)
+	h.loadLag.Add(unexplained-h.unexplainedLoad, reportWindow, now)
 	h.unexplainedLoad = unexplained
 }
 
 // getSlowdown returns the factor by which the host's load stretches further work. Placements count at once, and
 // not only when the host has measured them, so a batch does not go to the one host that last looked idle.
 func (h *Host) getSlowdown(now time.Time) float64 {
-	load := max(0, h.unexplainedLoad-h.loadLag.getSum(reportWindow, now)) + h.placedWork.getRate(cpuWindow, now) + float64(h.CountRestores())
+	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now) + float64(h.CountRestores())
 	coreCount := float64(max(1, h.load.GetCoreCount()))
 	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
 	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount)
@@ -181,7 +198,7 @@ func ChooseHosts[H Candidate](v *Version, hosts []H, isAllowed, isWorthwhile fun
 			}
 			h := best.host.getHost()
 			// One invocation keeps at most one thread running for the whole window.
-			h.placedWork.add(min(best.work, cpuWindow.Seconds()), cpuWindow, now)
+			h.placedWork.Add(min(best.work, cpuWindow.Seconds()), cpuWindow, now)
 			h.updateHolding(v, func(held *holding) {
 				isRestore = held.getFreeIdleCount() == 0
 				held.pendingCount++

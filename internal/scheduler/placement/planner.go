@@ -148,16 +148,15 @@ func (p *Planner) updateFunction(f *function, state *wire.FunctionState) {
 	previous := f.version
 	f.version, f.history = state.GetVersion(), state.GetHistory()
 	delete(p.byKey, KeyOf(previous.GetManifest()))
-	switch {
-	case f.version == nil:
+	if f.homeCell = ""; f.version == nil {
 		p.deployed = slices.DeleteFunc(p.deployed, func(other *function) bool { return other == f })
 		p.demand.track(f) // which forgets it in the end
-	case previous == nil:
-		p.deployed = append(p.deployed, f)
-		p.assignHomeCell(f)
-		fallthrough
-	default:
+	} else {
+		if previous == nil {
+			p.deployed = append(p.deployed, f)
+		}
 		p.byKey[KeyOf(f.version.Manifest)] = f
+		p.assignHomeCell(f)
 	}
 	for _, c := range p.cells {
 		if v := c.versions[KeyOf(f.version.GetManifest())]; v != nil && f.version != nil {

@@ -230,7 +230,7 @@ func (s *replicaSet) commandFills(now time.Time) {
 	}
 	c, descriptor := s.cell, s.function.version
 	v, costs := c.GetVersion(descriptor), c.planner.getCosts(s.function, descriptor)
-	price := contentionPrice * min(1, c.remoteStall.getRate(cpuWindow, now)/float64(len(c.hosts)))
+	price := contentionPrice * min(1, c.remoteStall.GetRate(cpuWindow, now)/float64(len(c.hosts)))
 	for _, r := range s.replicas {
 		h, held := r.host, v.getHolding(r.host)
 		if r.openedKey != v.key {

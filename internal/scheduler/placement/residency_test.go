@@ -224,6 +224,15 @@ func TestPlanInvariants(t *testing.T) {
 					current[index] = f.publish(next, nil)
 				}
 			},
+			"delete and deploy": func(t *rapid.T) {
+				version := current[drawFunction(t)]
+				f.UpdateFunctions(&wire.FunctionUpdate{Functions: []*wire.FunctionState{{Name: version.Function}}})
+				index := drawHost(t)
+				f.hosts[index].Remove()
+				f.hosts[index] = f.addHost("cell-0", fmt.Sprint("host-", index), diskVersionCount)
+				f.advance(0)
+				f.publish(version, nil)
+			},
 			"replace host": func(t *rapid.T) {
 				index := drawHost(t)
 				f.hosts[index].Remove()

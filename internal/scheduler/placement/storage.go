@@ -20,6 +20,8 @@ const (
 	homeCopyCount = 2
 	// Home copies have the priorities from 1 to homeCopyCount, and the others less.
 	residentPriority = homeCopyCount + 1
+	// minSurgeDemand is the weight of every function whose home copies can serve its peak, so ordinary traffic moves no copy.
+	minSurgeDemand = 16
 	// maxStoredCount bounds the scheduler's memory for a host with a large disk.
 	maxStoredCount = 1024
 )
@@ -119,6 +121,10 @@ func (f *function) hasHomeCopies() bool {
 	return !f.version.GetConfig().GetNoPreseed() || f.history.GetRunVersionKey() == KeyOf(f.version.Manifest)
 }
 
+func (f *function) getStorageWeight() float64 {
+	return max(minSurgeDemand, float64(f.history.GetPeakDemand()))
+}
+
 // getStoragePriority returns zero if h is not to store f's current version.
 func (h *Host) getStoragePriority(f *function) float32 {
 	if f.version == nil || !h.canHold(f.version) {
@@ -131,7 +137,7 @@ func (h *Host) getStoragePriority(f *function) float32 {
 		return 0
 	}
 	// The logarithm keeps the order, and the value is below 64.
-	return float32(math.Log2(float64(1+uint64(f.history.GetPeakDemand()))/hashToFraction(f.hash, h.hash)) / 128)
+	return float32(math.Log2(f.getStorageWeight()/minSurgeDemand/hashToFraction(f.hash, h.hash)) / 128)
 }
 
 // updateStoredFunction follows a change of f, whose version was previous.

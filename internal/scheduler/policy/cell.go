@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/peerhealth"
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -51,7 +52,7 @@ type Cell struct {
 	isChanged    bool
 	summarizedAt time.Time
 	// drained counts the slots that have become free.
-	drained decayingCount
+	drained decay.Sum
 }
 
 // capacity is what a host or a cell has, less its unsettled credits.
@@ -102,7 +103,7 @@ func (h *Host) getCapacity() capacity {
 // NewCell returns a cell without hosts. firstCreditID must be random and leave room to count upwards, because
 // hosts tell the credits of different schedulers apart by their IDs alone.
 func NewCell(name string, hosts *placement.Cell, firstCreditID uint64) *Cell {
-	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares(), drained: decayingCount{window: time.Second}}
+	c := &Cell{name: name, placement: hosts, firstCreditID: firstCreditID, shares: newShares()}
 	hosts.OnBusyChange = c.shares.addBusy
 	return c
 }
@@ -149,7 +150,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		c.shares.setMemoryEstimate(estimate.Function, int64(estimate.Bytes), now)
 	}
 	if drainedCount := c.total.freeSlots - freeSlots; drainedCount > 0 {
-		c.drained.add(float64(drainedCount), now)
+		c.drained.Add(float64(drainedCount), time.Second, now)
 	}
 	c.serveQueued(now)
 }

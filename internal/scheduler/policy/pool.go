@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -40,7 +41,7 @@ type pool struct {
 	credits []pooledCredit // oldest first
 	waiters []waiter       // oldest first
 
-	arrivals, restores decayingCount
+	arrivals, restores decay.Sum
 	refillTime         time.Duration
 
 	// requestCount counts the unanswered requests of the round, which is for the first askedCount waiters.
@@ -52,7 +53,9 @@ type pool struct {
 	refusal      *wire.CreditGrant
 }
 
-func (p *pool) isRestoring(now time.Time) bool { return p.restores.getCount(now) > noiseCount }
+func (p *pool) isRestoring(now time.Time) bool {
+	return p.restores.GetSum(rateWindow, now) > noiseCount
+}
 
 type pooledCredit struct {
 	*wire.Placement
@@ -68,7 +71,7 @@ type waiter struct {
 // if no scheduler has answered. done must not call back into the Fleet.
 func (f *Fleet) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse), now time.Time) {
 	p := f.getPool(request, now)
-	p.arrivals.add(1, now)
+	p.arrivals.Add(1, rateWindow, now)
 	p.waiters = append(p.waiters, waiter{done: done})
 	f.Counters.Pooled += uint64(f.serveWaiters(p, now))
 	if p.requestCount == 0 {
@@ -83,7 +86,7 @@ func (f *Fleet) getPool(request *wire.PlaceRequest, now time.Time) *pool {
 	}
 	p := f.pools[key]
 	if p == nil {
-		p = &pool{latest: request, arrivals: decayingCount{window: rateWindow}, restores: decayingCount{window: rateWindow}}
+		p = &pool{latest: request}
 		f.pools[key] = p
 		f.scheduleTick(now.Add(poolLifetime / 2))
 	}
@@ -113,7 +116,7 @@ func (f *Fleet) serveWaiters(p *pool, now time.Time) (servedCount int) {
 			continue
 		}
 		if next.Restores {
-			p.restores.add(1, now)
+			p.restores.Add(1, rateWindow, now)
 		}
 		p.answerWaiters(1, func() *wire.PlaceResponse { return &wire.PlaceResponse{Placement: next.Placement} })
 		servedCount++
@@ -135,7 +138,7 @@ func (f *Fleet) getSpareCount(p *pool, now time.Time) int {
 		return 0
 	}
 	horizon := min(max(refillFactor*p.refillTime, minHorizon), poolLifetime/2)
-	expectedCount := max(0, p.arrivals.getCount(now)-noiseCount) * float64(horizon) / float64(rateWindow)
+	expectedCount := max(0, p.arrivals.GetSum(rateWindow, now)-noiseCount) * float64(horizon) / float64(rateWindow)
 	targetCount := int(expectedCount + 2*math.Sqrt(expectedCount))
 	if 2*len(p.credits) > targetCount {
 		return 0
@@ -240,7 +243,7 @@ func (f *Fleet) returnPooled(p *pool, isReturned func(pooledCredit) bool) {
 func (f *Fleet) expirePools(now time.Time) {
 	for key, p := range f.pools {
 		f.returnPooled(p, func(pooled pooledCredit) bool { return now.Sub(pooled.grantedAt) >= poolLifetime })
-		if p.requestCount == 0 && len(p.credits) == 0 && p.arrivals.getCount(now) < 0.5 {
+		if p.requestCount == 0 && len(p.credits) == 0 && p.arrivals.GetSum(rateWindow, now) < 0.5 {
 			delete(f.pools, key)
 		}
 	}

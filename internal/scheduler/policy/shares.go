@@ -9,6 +9,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -47,7 +48,7 @@ type shares struct {
 	// lastRequester and contendedUntil detect requests that interleave.
 	lastRequester  *function
 	contendedUntil time.Time
-	granted        decayingCount
+	granted        decay.Sum
 }
 
 // function is one function's use of a cell, over all of its versions.
@@ -56,19 +57,19 @@ type function struct {
 	busyCount, reservedCount int
 	// memoryBytes is the last estimate that a host has reported, or zero.
 	memoryBytes int64
-	granted     decayingCount
+	granted     decay.Sum
 	// requestedAt is the time of the last request, and activeAt that of the last request or estimate.
 	requestedAt, activeAt time.Time
 }
 
 func newShares() shares {
-	return shares{functions: make(map[string]*function), granted: decayingCount{window: time.Second}}
+	return shares{functions: make(map[string]*function)}
 }
 
 func (s *shares) getFunction(name string) *function {
 	f := s.functions[name]
 	if f == nil {
-		f = &function{granted: decayingCount{window: s.granted.window}}
+		f = &function{}
 		s.functions[name] = f
 	}
 	return f
@@ -102,8 +103,8 @@ func (s *shares) recordRequest(name string, now time.Time) {
 }
 
 func (s *shares) recordGrant(f *function, count int, now time.Time) {
-	f.granted.add(float64(count), now)
-	s.granted.add(float64(count), now)
+	f.granted.Add(float64(count), time.Second, now)
+	s.granted.Add(float64(count), time.Second, now)
 }
 
 // mayTake reports whether f may have one more credit, of the given bytes, out of free.
@@ -139,7 +140,7 @@ func (s *shares) getCPUFactor(f *function, priority wire.Priority, now time.Time
 	if priority != wire.Priority_PRIORITY_ARRIVAL || f.busyCount < f.reservedCount {
 		return math.Inf(1)
 	}
-	return 2 - (f.granted.getCount(now)+1)/(s.granted.getCount(now)+1)
+	return 2 - (f.granted.GetSum(time.Second, now)+1)/(s.granted.GetSum(time.Second, now)+1)
 }
 
 // SetReservations gives the cell its part of each function's reserved concurrency, in proportion to its slots.

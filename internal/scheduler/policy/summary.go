@@ -54,6 +54,6 @@ func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth) *wire.Cell
 
 // estimateRetryAfter follows the rate at which slots have been freed.
 func (c *Cell) estimateRetryAfter(now time.Time) time.Duration {
-	seconds := retryDrainFraction * float64(c.total.slots) / max(c.drained.getRate(now), 0.01)
+	seconds := retryDrainFraction * float64(c.total.slots) / max(c.drained.GetRate(time.Second, now), 0.01)
 	return min(max(time.Duration(seconds*float64(time.Second)), minRetryAfter), maxRetryAfter)
 }

@@ -1,0 +1,3 @@
+# Placement by measured costs
+
+## Simulation
