@@ -57,8 +57,8 @@ type Cell struct {
 	changedVersions map[*Version]struct{}
 
 	sets map[*function]*replicaSet
-	// remoteStall sums the seconds for which recent runs are expected to wait for other nodes.
-	remoteStall   decay.Sum
+	// recentStall sums the seconds for which recent runs are expected to wait for pages.
+	recentStall   decay.Sum
 	areHomesStale bool
 }
 

@@ -66,10 +66,10 @@ func (p *Planner) getCosts(f *function, descriptor *wire.Version) versionCosts {
 
 func (h *holding) getMissingShare() float64 { return 1 - float64(h.storedPermille)/1000 }
 
-// getExposure returns the shares of a first run's stall that the next run spends on remote and on local faults.
-func (h *holding) getExposure() (remote, local float64) {
-	remaining := 1 / (1 + float64(h.runCount)/halvingRunCount)
-	return remaining * h.getMissingShare(), remaining * localFaultShare * float64(max(0, h.storedPermille-h.installedPermille)) / 1000
+// getExposure returns the share of a first run's stall that the next run has.
+func (h *holding) getExposure() float64 {
+	uninstalledShare := float64(max(0, h.storedPermille-h.installedPermille)) / 1000
+	return (h.getMissingShare() + localFaultShare*uninstalledShare) / (1 + float64(h.runCount)/halvingRunCount)
 }
 
 // recordUsage learns from the growth of a version's totals on the host. held is the state in which that occurred.
@@ -91,12 +91,11 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 	runCount := subtract((*wire.VersionUsage).GetRunCount)
 	settledCount := held.unsettledRuns.Add(runCount, reportWindow, now)
 	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
-	remote, local := held.getExposure()
-	exposure, stall := remote+local, secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
+	exposure, stall := held.getExposure(), secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
 	f.costs.stall.add(exposure*stall/h.getSlowdown(now), exposure*exposure*settledCount)
 
 	p := h.cell.planner
-	h.cell.remoteStall.Add(runCount*remote*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
+	h.cell.recentStall.Add(runCount*exposure*p.getCosts(f, v.descriptor).stall, cpuWindow, now)
 	if restoreCount := subtract((*wire.VersionUsage).GetRestoreCount); restoreCount > 0 && h.cell.isActive {
 		p.addDemand(f, 0, restoreCount, now)
 	}
@@ -134,8 +133,7 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 	if h.cell.planner.options.IgnoreCache {
 		return h.getUtilization(), 0
 	}
-	remote, local := held.getExposure()
-	stall := costs.stall * (remote + local)
+	stall := costs.stall * held.getExposure()
 	work = costs.cpu + stall
 	if held.getFreeIdleCount() == 0 {
 		work += costs.start

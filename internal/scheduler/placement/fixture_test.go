@@ -46,8 +46,13 @@ func (h *testHost) report(version *wire.Version, state *wire.VersionReport) {
 // finishPrefetches reports that the versions of all received commands are open.
 func (h *testHost) finishPrefetches() {
 	for _, prefetch := range h.received {
+		held := h.cell.findVersion(prefetch.Version).getHolding(h.Host)
+		state := &wire.VersionReport{
+			Key: KeyOf(prefetch.Version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN,
+			StoredPermille: uint32(held.storedPermille), InstalledPermille: uint32(held.installedPermille),
+		}
 		h.ApplyReport(&wire.HostReport{
-			Load: h.hostLoad, Versions: []*wire.VersionReport{{Key: KeyOf(prefetch.Version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN}},
+			Load: h.hostLoad, Versions: []*wire.VersionReport{state},
 			PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true, SandboxCount: prefetch.SandboxCount}},
 		}, h.fixture.now)
 	}
@@ -125,6 +130,10 @@ func (f *fixture) setDemands(versions []*wire.Version, demands ...float32) {
 	}
 	f.ApplyDemandReport(report)
 	f.advance(StepInterval)
+	for _, h := range f.hosts {
+		h.finishPrefetches()
+	}
+	f.advance(0)
 }
 
 func (f *fixture) listHosts(version *wire.Version, level wire.PlanLevel) (hosts []*testHost) {

@@ -17,8 +17,10 @@ const (
 	idlePrice = 0.02
 	// displacementPrice applies where another version must leave the host, and may have to return.
 	displacementPrice = 1
-	// contentionPrice applies for the share of the time in which hosts wait for remote faults, which fills slow down.
-	contentionPrice = 15
+	// contentionPrice applies for the share of the time in which hosts open versions or wait for faults, which fills slow down.
+	contentionPrice = 8
+	// pauseHysteresis is the factor by which the price must exceed the saving to stop a fill that has begun.
+	pauseHysteresis = 1.5
 
 	// holdTime is how long a set keeps the hosts that its demand no longer needs, unless others do.
 	holdTime = 5 * time.Minute
@@ -230,18 +232,29 @@ func (s *replicaSet) commandFills(now time.Time) {
 	}
 	c, descriptor := s.cell, s.function.version
 	v, costs := c.GetVersion(descriptor), c.planner.getCosts(s.function, descriptor)
-	price := contentionPrice * min(1, c.remoteStall.GetRate(cpuWindow, now)/float64(len(c.hosts)))
+	waitingShare := c.recentStall.GetRate(cpuWindow, now) / float64(len(c.hosts))
 	for _, r := range s.replicas {
-		h, held := r.host, v.getHolding(r.host)
 		if r.openedKey != v.key {
 			r.openedKey = v.key
-			h.startPrefetch(&wire.Prefetch{Version: descriptor}, func(*wire.PrefetchResult) {})
+			r.host.startPrefetch(&wire.Prefetch{Version: descriptor}, func(*wire.PrefetchResult) {})
 		}
-		// This is the integral of the stall over the runs that the host has slots for. Stall and bytes are both
-		// proportional to the missing share. A fill that has begun continues up to twice the price.
-		saved := costs.stall * halvingRunCount * math.Log1p(float64(h.getFreeSlots())/float64(halvingRunCount+held.runCount))
-		isPaused := held.getMissingShare() > 0 && saved*float64(1+countIf(!r.isPaused)) < price*costs.transfer
-		if isPaused != r.isPaused {
+		waitingShare += float64(countIf(v.getHolding(r.host).isOpening())) / float64(len(s.replicas))
+	}
+	price := contentionPrice * min(1, waitingShare) * costs.transfer
+	// Fills raise the measured stall, which must not justify more of them.
+	stall := min(costs.stall, priorStallShare*costs.transfer)
+	for _, r := range s.replicas {
+		h, held := r.host, v.getHolding(r.host)
+		// This is the integral of the stall over the runs that the host has slots for. What is left to save and what
+		// is left to fill shrink together, so progress changes nothing until the version is on disk.
+		saved := stall * halvingRunCount * math.Log1p(float64(h.getFreeSlots())/float64(halvingRunCount+held.runCount))
+		if held.getMissingShare() == 0 {
+			saved *= localFaultShare
+		}
+		if !r.isPaused {
+			saved *= pauseHysteresis
+		}
+		if isPaused := saved < price && held.installedPermille < filledPermille; isPaused != r.isPaused {
 			r.isPaused = isPaused
 			h.sendPlanEntries(s.function)
 		}

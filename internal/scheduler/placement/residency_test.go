@@ -123,6 +123,23 @@ func TestFillsPauseOnFullHostsWhileRemoteFaultsWait(t *testing.T) {
 	require.Len(t, f.listHosts(versions[0], resident), 10)
 }
 
+func TestPagesAreInstalledOnlyOnceTheSetHasOpenedTheVersion(t *testing.T) {
+	f := newFixture(1, 10, 1)
+	version := f.deploy(1)[0]
+	for _, h := range f.hosts {
+		h.report(version, &wire.VersionReport{State: wire.VersionState_VERSION_STATE_STORED, StoredPermille: 1000})
+	}
+	f.ApplyDemandReport(&wire.DemandReport{Demands: map[string]float32{version.Function: 1000}})
+	f.advance(StepInterval)
+	require.Empty(t, f.listHosts(version, resident))
+	for _, h := range f.hosts {
+		require.Len(t, h.received, 1)
+		h.finishPrefetches()
+	}
+	f.advance(StepInterval)
+	require.Len(t, f.listHosts(version, resident), 10)
+}
+
 func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 	f := newFixture(1, 4, 10)
 	versions := f.deploy(1)
