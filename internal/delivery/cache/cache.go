@@ -162,18 +162,11 @@ func (c *Cache) GetInto(buffer []byte, hash chunk.Hash) (stored []byte, found bo
 	return nil, false
 }
 
-// GetBatch is Get for many chunks, with one read for those that arrived together. A miss is nil.
-func (c *Cache) GetBatch(hashes []chunk.Hash) [][]byte {
-	stored := make([][]byte, len(hashes))
+// StartRead makes a Get that soon follows wait less for the disk.
+func (c *Cache) StartRead(hash chunk.Hash) {
 	for _, log := range c.logs {
-		log.ReadBatch(hashes, stored, addCredit)
+		log.StartRead(hash)
 	}
-	for index, hash := range hashes {
-		if stored[index] == nil {
-			stored[index], _ = c.Get(hash)
-		}
-	}
-	return stored
 }
 
 func addCredit(tag uint32) uint32 { return min(tag+1, tag|maxCredit) }

@@ -164,18 +164,21 @@ func TestWaitForRoomFollowsTheWriter(t *testing.T) {
 	require.ErrorIs(t, c.WaitForRoom(ctx), context.DeadlineExceeded)
 	transporttest.Start(t, c.Run)
 	require.NoError(t, c.WaitForRoom(t.Context()))
-	require.Equal(t, chunks.Stored, c.GetBatch(chunks.Hashes))
+	require.Equal(t, len(chunks.Hashes), countHits(t, c, chunks))
 }
 
-func TestGetBatchOmitsMissingAndCorruptChunks(t *testing.T) {
+func TestCorruptChunksAreMissesAndLeaveTheCache(t *testing.T) {
 	directory := t.TempDir()
 	c := openCache(t, directory, testCapacity)
 	corrupt, valid := chunktest.GenerateSet(1, 4, testChunkSize), chunktest.GenerateSet(2, 40, testChunkSize)
 	putAndWrite(t, c, corrupt, ClassFilled)
 	require.NoError(t, chunklog.Corrupt(directory))
 	putAndWrite(t, c, valid, ClassFilled)
-	actual := c.GetBatch(slices.Concat(valid.Hashes, corrupt.Hashes, []chunk.Hash{{}}, valid.Hashes[:2]))
-	require.Equal(t, slices.Concat(valid.Stored, make([][]byte, 5), valid.Stored[:2]), actual)
+	for _, hash := range slices.Concat(valid.Hashes, corrupt.Hashes, []chunk.Hash{{}}) {
+		c.StartRead(hash)
+	}
+	require.Equal(t, 40, countHits(t, c, valid))
+	require.Zero(t, countHits(t, c, corrupt))
 	require.False(t, slices.ContainsFunc(corrupt.Hashes, c.Has))
 }
 

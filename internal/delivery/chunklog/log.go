@@ -1,6 +1,6 @@
 // Package chunklog keeps chunks in append-only segment files with an index in memory.
 //
-// A batch of writes, or of reads of adjacent chunks, costs one system call, and space is reclaimed a whole segment at a time. Every
+// A batch of writes costs one system call, and space is reclaimed a whole segment at a time. Every
 // read is verified against the chunk's hash. Appended chunks are durable once Sync returns. Tags and
 // removals are not stored: after Open every tag is zero, and a removed chunk is present again unless
 // its segment was deleted.
@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
@@ -105,7 +107,7 @@ func (l *Log) openSegment(id uint64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &segment{id: id, file: file}
+	opened := &segment{id: id, file: file, descriptor: int(file.Fd())}
 	l.lastSegmentID = id
 	l.indexMu.Lock()
 	defer l.indexMu.Unlock()
@@ -183,6 +185,17 @@ func (l *Log) removeAt(hash chunk.Hash, position location) bool {
 	}
 	l.removeLocked(hash)
 	return true
+}
+
+// StartRead has the kernel begin to read a chunk, if it is present, so that the disk can work on several at once.
+func (l *Log) StartRead(hash chunk.Hash) {
+	l.indexMu.Lock()
+	position, found := l.index[hash]
+	source := l.getSegmentLocked(position.segmentID)
+	l.indexMu.Unlock()
+	if found { // This is a hint, so it does no harm if the segment has been deleted meanwhile.
+		_ = unix.Fadvise(source.descriptor, position.offset, int64(position.length), unix.FADV_WILLNEED)
+	}
 }
 
 // Has reports whether the index lists a chunk, without verifying it.

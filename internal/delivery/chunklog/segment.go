@@ -23,6 +23,7 @@ const (
 type segment struct {
 	id         uint64
 	file       *os.File
+	descriptor int
 	size       int64
 	liveBytes  int64
 	syncedSize int64

@@ -18,7 +18,7 @@ const (
 	// half as many at once, which is a full message for each host of a cell.
 	maxSubscribedCount = 2048
 	// cachedBatchCount is the number of cached chunks that a subscription reads from the disk at once.
-	cachedBatchCount = 64
+	cachedBatchCount = 32
 )
 
 // arrival is the outcome of the fetch for one index of a request.
@@ -196,18 +196,16 @@ func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
 	return cachedIndexes
 }
 
-func (s *subscription) deliverCached(ctx context.Context, indexes []int) (err error) {
-	hashes := make([]chunk.Hash, len(indexes))
-	for position, index := range indexes {
-		hashes[position] = s.hashes[index]
+func (s *subscription) deliverCached(ctx context.Context, indexes []int) error {
+	for _, index := range indexes {
+		s.node.cache.StartRead(s.hashes[index])
 	}
-	for position, stored := range s.node.cache.GetBatch(hashes) {
-		if stored == nil {
-			if stored, err = s.node.getChunk(ctx, s.version, hashes[position], s.mode); err != nil {
-				return err
-			}
+	for _, index := range indexes {
+		stored, err := s.node.getChunk(ctx, s.version, s.hashes[index], s.mode)
+		if err != nil {
+			return err
 		}
-		s.deliver(indexes[position], stored)
+		s.deliver(index, stored)
 	}
 	return nil
 }
