@@ -246,7 +246,7 @@ func (h *Host) CheckReady() error {
 func (h *Host) DropCaches(context.Context) error {
 	h.slots.EvictIdle(h.config.Slots)
 	h.versions.Drop()
-	return h.swarm.DropCache()
+	return h.swarm.Cache().Clear()
 }
 
 // measureUtilization is zero on a host without work, whose fills leave it to the kernel to share the processors with other programs.

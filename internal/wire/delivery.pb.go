@@ -162,7 +162,6 @@ type ChunkRequest struct {
 	Hashes  []byte `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// The server may wait only for sources of a lower level. At zero it asks nobody.
 	Level uint32 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
-	Bulk  bool   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// Origin only.
 	Report *ReaderReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// A server that lacks the chunk takes the direct route for it instead of going up the tree.
@@ -222,13 +221,6 @@ func (x *ChunkRequest) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
-}
-
-func (x *ChunkRequest) GetBulk() bool {
-	if x != nil {
-		return x.Bulk
-	}
-	return false
 }
 
 func (x *ChunkRequest) GetReport() *ReaderReport {
@@ -947,15 +939,14 @@ const file_delivery_proto_rawDesc = "" +
 	"\x06reader\x18\x01 \x01(\tR\x06reader\x122\n" +
 	"\brequests\x18\x02 \x03(\v2\x16.burst.v1.ChunkRequestR\brequests\x12)\n" +
 	"\x10cancelled_hashes\x18\x04 \x01(\fR\x0fcancelledHashes\x12\x14\n" +
-	"\x05probe\x18\x06 \x01(\bR\x05probeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xc6\x01\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probeJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xb8\x01\n" +
 	"\fChunkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\fR\aversion\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
-	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12.\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\x12.\n" +
 	"\x06report\x18\x05 \x01(\v2\x16.burst.v1.ReaderReportR\x06report\x12\x16\n" +
 	"\x06direct\x18\x06 \x01(\bR\x06direct\x12\x12\n" +
-	"\x04fill\x18\a \x01(\bR\x04fill\"\xaf\x01\n" +
+	"\x04fill\x18\a \x01(\bR\x04fillJ\x04\b\x04\x10\x05\"\xaf\x01\n" +
 	"\fReaderReport\x12!\n" +
 	"\flost_holders\x18\x01 \x03(\tR\vlostHolders\x12%\n" +
 	"\x0esilent_holders\x18\x02 \x03(\tR\rsilentHolders\x12\x1d\n" +

@@ -115,7 +115,7 @@ func (l *lane) writeMessageLocked() {
 		options := query.Query
 		if options.Hash = (chunk.Hash{}); group == nil || options != groupOptions {
 			groupOptions = options
-			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Bulk: l.isBulk, Direct: query.IsDirect, Fill: query.IsFill, Report: query.Report}
+			group = &wire.ChunkRequest{Version: query.Version[:], Level: query.Level, Direct: query.IsDirect, Fill: query.IsFill, Report: query.Report}
 			message.Requests = append(message.Requests, group)
 		}
 		group.Hashes = append(group.Hashes, query.Hash[:]...)

@@ -38,15 +38,14 @@ type sendWaiter struct {
 	granted  chan *sendLease
 }
 
-// acquire waits for room, and returns the size that the message should have.
-func (w *sendWindow) acquire(isUrgent *atomic.Bool) (lease *sendLease, batchBytes int) {
+// acquire waits for room, and returns a lease of the size that the message should have.
+func (w *sendWindow) acquire(isUrgent *atomic.Bool) *sendLease {
 	granted := make(chan *sendLease, 1)
 	w.mu.Lock()
 	w.waiters = append(w.waiters, sendWaiter{isUrgent, granted})
 	w.admitLocked(time.Now())
 	w.mu.Unlock()
-	lease = <-granted
-	return lease, lease.byteCount
+	return <-granted
 }
 
 // commit records a message that is about to be sent, and reports whether it needs an acknowledgement.

@@ -124,13 +124,13 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		message.Replies = from.loadReplies(buffer, 0)
 	}
 	if from.isBulk {
-		lease, batchBytes := s.window.acquire(&from.isUrgent)
+		lease := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
 				if message.Fill = !from.isUrgent.Load(); message.Fill {
 					message.Utilization = float32(s.Pacer.getUtilization())
 				}
-				message.Replies = from.loadReplies(buffer, batchBytes)
+				message.Replies = from.loadReplies(buffer, lease.byteCount)
 			})
 		}
 		message.NeedsAcknowledgement = s.window.commit(lease, sumStoredBytes(message.Replies))

@@ -106,7 +106,7 @@ func TestLaterAcknowledgementReleasesADeadReadersMessage(t *testing.T) {
 	w.roundTrip = time.Hour // No lease expires.
 	var leases [2]*sendLease
 	for index := range leases {
-		leases[index], _ = w.acquire(new(atomic.Bool))
+		leases[index] = w.acquire(new(atomic.Bool))
 		require.True(t, w.commit(leases[index], initialWindowBytes/2))
 	}
 	w.acknowledge(transport.RoundTrip{SendTime: leases[1].sendTime})
@@ -118,7 +118,7 @@ func TestSendWindowOutlivesUnacknowledgedMessages(t *testing.T) {
 	w := sendWindow{window: newWindow()}
 	startTime := time.Now()
 	for range 3 {
-		lease, _ := w.acquire(new(atomic.Bool))
+		lease := w.acquire(new(atomic.Bool))
 		w.commit(lease, initialWindowBytes)
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), 2*minLeaseDuration)

@@ -130,7 +130,7 @@ func TestVersionsShareUnchangedFiles(t *testing.T) {
 	require.True(t, slices.Equal(chunkLists[0][1:], chunkLists[1][1:]))
 }
 
-func TestWalkChunksVisitsEverythingStored(t *testing.T) {
+func TestListChunksNamesEverythingStored(t *testing.T) {
 	// The repeated pattern gives several table segments from little stored data.
 	data := bytes.Repeat(manifesttest.GenerateBytes(1, 3*manifest.PageSize), 12_000)
 	sink := &recordingSink{}
@@ -144,11 +144,13 @@ func TestWalkChunksVisitsEverythingStored(t *testing.T) {
 
 	var visitedBytes int64
 	version := &wire.Version{Manifest: summary.Hash[:], WorkingSets: [][]byte{setHash[:]}}
-	require.NoError(t, manifest.WalkChunks(t.Context(), sink, version, func(hash chunk.Hash) {
+	hashes, err := manifest.ListChunks(t.Context(), sink, version)
+	require.NoError(t, err)
+	for _, hash := range hashes {
 		if size, found := sink.sizes.LoadAndDelete(hash); found {
 			visitedBytes += int64(size.(int))
 		}
-	}))
+	}
 	require.Equal(t, summary.StoredBytes+setBytes, visitedBytes)
 }
 

@@ -42,8 +42,6 @@ type Ranking struct {
 	Weighted []Range
 	// Holes holds the holes between ranges of a file that have at least StateWeight.
 	Holes []Range
-	// Unused holds the remaining data chunks.
-	Unused []Range
 }
 
 func (r *Root) validatePrior(prior *manifestpb.UsePrior) *manifestpb.UsePrior {
@@ -162,7 +160,6 @@ func (m *Manifest) Rank(sample []Page) Ranking {
 		}
 		previous = current
 	}
-	ranking.Unused = byDensity[0]
 	delete(byDensity, 0)
 	for _, density := range slices.Backward(slices.Sorted(maps.Keys(byDensity))) {
 		ranking.Weighted = append(ranking.Weighted, byDensity[density]...)

@@ -147,7 +147,9 @@ func buildVersion(t *testing.T, cluster *origintest.Cluster, seed uint64) (*wire
 	require.NoError(t, err)
 	version := &wire.Version{Manifest: summary.Hash[:]}
 	var chunks chunktest.Set
-	require.NoError(t, manifest.WalkChunks(t.Context(), &local, version, func(hash chunk.Hash) { chunks.Hashes = append(chunks.Hashes, hash) }))
+	hashes, err := manifest.ListChunks(t.Context(), &local, version)
+	require.NoError(t, err)
+	chunks.Hashes = append(chunks.Hashes, hashes...)
 	for _, hash := range chunks.Hashes {
 		stored, err := local.Get(t.Context(), hash)
 		require.NoError(t, err)

@@ -48,7 +48,7 @@ func startBenchmarkFleet(b *testing.B, shape tree.Shape, byteCount, chunkBytes i
 // resetCaches empties the caches and lets the congestion estimates of the previous run decay.
 func (f *fleet) resetCaches() {
 	for _, host := range f.hosts {
-		require.NoError(f.t, host.DropCache())
+		require.NoError(f.t, host.Cache().Clear())
 	}
 	time.Sleep(time.Second)
 }

@@ -78,13 +78,8 @@ func (f *fetcher) flush() {
 }
 
 // join adds a waiter to the fetch of a chunk, starting it if necessary. It returns false instead if the
-// chunk is in the cache. Checking that under the mutex keeps a finished fetch from being repeated.
+// chunk is in the cache. Checking that under the mutex keeps a finished fetch from being repeated. The caller flushes.
 func (f *fetcher) join(version, hash chunk.Hash, joining waiter) bool {
-	defer f.flush()
-	return f.joinUnflushed(version, hash, joining)
-}
-
-func (f *fetcher) joinUnflushed(version, hash chunk.Hash, joining waiter) bool {
 	shard := f.getShard(hash)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
@@ -272,7 +267,6 @@ func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
 
 func (f *fetcher) getTopology() *topology { return f.topology.Load() }
 
-func (f *fetcher) setTopology(updated *topology) { f.topology.Store(updated) }
 
 func (f *fetcher) close() {
 	f.isClosed.Store(true)

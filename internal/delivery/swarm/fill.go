@@ -161,7 +161,7 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 			}
 			n.fills.charge(priority, len(batch)*estimatedChunkBytes)
 			for _, index := range batch {
-				if !n.fetcher.joinUnflushed(version, hashes[index], joining) {
+				if !n.fetcher.join(version, hashes[index], joining) {
 					joining.finish(nil, nil)
 				}
 			}

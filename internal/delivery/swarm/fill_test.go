@@ -58,7 +58,7 @@ func TestOwnerThatDroppedItsShareFetchesItFromItsPeers(t *testing.T) {
 	deployed := f.deploy(1, 256, 4<<10)
 	f.runReads(f.hosts, deployed, storeAhead)
 	for _, host := range f.hosts {
-		require.NoError(t, host.DropCache())
+		require.NoError(t, host.Cache().Clear())
 		f.runReads([]*testHost{host}, deployed, storeAhead)
 	}
 	require.LessOrEqual(t, f.getOriginRatio(deployed), originGoal)

@@ -80,7 +80,7 @@ func New(config Config) (*Node, error) {
 	n.fetcher = &fetcher{
 		self: config.Endpoint.Address(), cache: chunkCache, listStores: config.Router.Stores, metrics: n.metrics,
 	}
-	n.fetcher.setTopology(&topology{})
+	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
 	clientConfig.Pacer = n.fills.pacer
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
@@ -113,8 +113,3 @@ func (n *Node) HasChunk(hash chunk.Hash) bool {
 
 // Cache returns the host's disk cache.
 func (n *Node) Cache() *cache.Cache { return n.cache }
-
-// DropCache discards every cached chunk. To the origin that is an eviction like any other.
-func (n *Node) DropCache() error {
-	return n.cache.Clear()
-}

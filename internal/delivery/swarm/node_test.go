@@ -69,7 +69,7 @@ func TestSharedChunksAreReadOnce(t *testing.T) {
 	require.Zero(t, f.origin.GetReadBytes(second.id))
 }
 
-func TestDropCacheCostsOneMoreRead(t *testing.T) {
+func TestClearedCachesCostOneMoreRead(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 6})
 	deployed := f.deploy(1, 128, 4<<10)
 	for round := range 4 {
@@ -77,7 +77,7 @@ func TestDropCacheCostsOneMoreRead(t *testing.T) {
 		f.runReads(f.hosts, deployed, subscribeAll)
 		require.InDelta(t, 1.5, f.getOriginRatio(deployed)-before, 0.501, "round %d", round)
 		for _, host := range f.hosts {
-			require.NoError(t, host.DropCache())
+			require.NoError(t, host.Cache().Clear())
 			require.False(t, slices.ContainsFunc(deployed.Hashes, host.HasChunk))
 		}
 	}
@@ -95,7 +95,7 @@ func TestHostsWithConflictingViewsFinish(t *testing.T) {
 	f := startFleet(t, fleetConfig{hostCount: 12, cellSize: 6})
 	// Every host plans without three others, and without the memory of having seen them.
 	for index, host := range f.hosts {
-		host.fetcher.setTopology(&topology{plan: host.fetcher.getTopology().plan})
+		host.fetcher.topology.Store(&topology{plan: host.fetcher.getTopology().plan})
 		f.publishView(f.hosts[index:index+1], slices.Concat(f.hosts, f.hosts)[index:index+9])
 	}
 	deployed := f.deploy(1, 256, 4<<10)

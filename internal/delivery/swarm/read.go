@@ -63,6 +63,7 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 		if !n.fetcher.join(version, hash, newLocalWaiter(ctx, fetchMode, 0, arrivals)) {
 			continue
 		}
+		n.fetcher.flush()
 		select {
 		case arrived := <-arrivals:
 			if arrived.err != nil {
@@ -190,7 +191,7 @@ func (s *subscription) joinFetches(ctx context.Context, indexes []int) []int {
 		if s.routes != nil {
 			joining.route = s.routes[index]
 		}
-		return s.node.fetcher.joinUnflushed(s.version, s.hashes[index], joining)
+		return s.node.fetcher.join(s.version, s.hashes[index], joining)
 	})
 	s.pendingCount += len(indexes) - len(cachedIndexes)
 	return cachedIndexes

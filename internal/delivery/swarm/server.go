@@ -40,7 +40,7 @@ func (s *server) joinFetch(request exchange.Request) {
 		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
-	if !s.fetcher.joinUnflushed(request.Version, request.Hash, joining) {
+	if !s.fetcher.join(request.Version, request.Hash, joining) {
 		s.enqueueCached(request)
 	} else if !request.IsBulk && request.Level != tree.OriginLevel {
 		s.fetcher.metrics.forwardedFaults.Inc()

@@ -41,7 +41,7 @@ func TestOwnerCountsOnlyTheFaultsThatItPassesOn(t *testing.T) {
 	for range 2 {
 		f.runReads(others, deployed, faultAll)
 		f.waitUntil(func() bool { return owner.HasChunk(deployed.id) })
-		require.NoError(t, others[0].DropCache())
+		require.NoError(t, others[0].Cache().Clear())
 	}
 	require.EqualValues(t, 1, f.getMetric(owner, metric))
 }

@@ -105,7 +105,7 @@ func (n *Node) followMembers(ctx context.Context) {
 func (n *Node) updateTopology() <-chan struct{} {
 	changed := n.config.Members.Changed()
 	self := tree.Host{Name: n.config.Endpoint.Name(), Address: n.config.Endpoint.Address()}
-	n.fetcher.setTopology(n.fetcher.getTopology().update(n.config.Members.View(), self, n.config.Shape, time.Now()))
+	n.fetcher.topology.Store(n.fetcher.getTopology().update(n.config.Members.View(), self, n.config.Shape, time.Now()))
 	return changed
 }
 

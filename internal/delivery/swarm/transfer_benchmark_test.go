@@ -69,7 +69,7 @@ func BenchmarkSerialFault(b *testing.B) {
 	f := startFleet(b, fleetConfig{hostCount: 2})
 	deployed := f.deploy(1, 3*batchCount*batchSize, heapChunkBytes)
 	f.runReads(f.hosts[1:], deployed, fillCache)
-	require.NoError(b, f.hosts[0].DropCache())
+	require.NoError(b, f.hosts[0].Cache().Clear())
 	time.Sleep(time.Second) // lets the owner write its cache
 	nextIndex := 0
 	operations := map[string]func(){"tcp": startTCPProbe(b), "fault": func() {

@@ -180,14 +180,6 @@ func (p *Plan) listSources(stripe, position int) (sources []Source) {
 	return sources
 }
 
-// ListOwners returns the owner of a chunk in this host's cell, then its backup.
-func (p *Plan) ListOwners(hash chunk.Hash) []string {
-	if p.ownCell < 0 {
-		return nil
-	}
-	return p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
-}
-
 // ListNeighbors returns the hosts to connect to ahead of demand: those of this cell, and the first choices
 // for the stripes that this host owns. Only a host of a small cell in a large fleet has more than
 // MaxNeighborCount, and connects to the rest on demand.
@@ -230,7 +222,11 @@ func (p *Plan) ReadsOrigin() bool {
 // ListProxies returns the hosts to ask to read a chunk from the origin for this one: the stripe's owner, its
 // backup, the alternates, and then the cell's other hosts.
 func (p *Plan) ListProxies(hash chunk.Hash) (proxies []Source) {
-	for _, address := range slices.Concat(p.ListOwners(hash), p.GetStripe(hash).Alternates, p.listCellPeers()) {
+	var owners []string
+	if p.ownCell >= 0 {
+		owners = p.getLayout(p.ownCell).listOwners(p.getStripeIndex(hash))
+	}
+	for _, address := range slices.Concat(owners, p.GetStripe(hash).Alternates, p.listCellPeers()) {
 		proxy := Source{Address: address, Level: TopLevel}
 		if len(proxies) < maxProxyCount && address != p.self.Address && !slices.Contains(proxies, proxy) {
 			proxies = append(proxies, proxy)

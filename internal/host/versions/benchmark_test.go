@@ -50,13 +50,16 @@ func (d diskDelivery) Get(_ context.Context, hash chunk.Hash) ([]byte, error) {
 	return nil, chunk.ErrNotFound
 }
 
-func (d diskDelivery) Subscribe(_ context.Context, _ chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
-	index := 0
-	for batch := range slices.Chunk(hashes, 64) {
-		for _, stored := range d.cache.GetBatch(batch) {
-			deliver(index, stored)
-			index++
+func (d diskDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
+	for _, hash := range hashes {
+		d.cache.StartRead(hash)
+	}
+	for index, hash := range hashes {
+		stored, err := d.Get(ctx, hash)
+		if err != nil {
+			return err
 		}
+		deliver(index, stored)
 	}
 	return nil
 }

@@ -213,11 +213,11 @@ func (p *plan) findBestLocked() (best *planItem, leastPinnedPriority float32) {
 
 func (c *Cache) storeVersion(ctx context.Context, version *wire.Version) error {
 	hash := chunk.Hash(version.Manifest)
-	var hashes []chunk.Hash
-	if err := manifest.WalkChunks(ctx, c.config.Delivery.Source(hash), version, func(next chunk.Hash) { hashes = append(hashes, next) }); err != nil {
+	hashes, err := manifest.ListChunks(ctx, c.config.Delivery.Source(hash), version)
+	if err != nil {
 		return err
 	}
-	err := c.config.Delivery.StoreAhead(ctx, hash, hashes)
+	err = c.config.Delivery.StoreAhead(ctx, hash, hashes)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

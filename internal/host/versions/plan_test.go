@@ -58,9 +58,8 @@ func (f *planFixture) deploy(priority float32) PlanEntry {
 	_, err = uploader.Flush(f.Context())
 	require.NoError(f, err)
 	version := &wire.Version{Manifest: summary.Hash[:]}
-	require.NoError(f, manifest.WalkChunks(f.Context(), f.node.Source(summary.Hash), version, func(hash chunk.Hash) {
-		f.chunks[version] = append(f.chunks[version], hash)
-	}))
+	f.chunks[version], err = manifest.ListChunks(f.Context(), f.node.Source(summary.Hash), version)
+	require.NoError(f, err)
 	return PlanEntry{Version: version, Level: LevelStored, Priority: priority}
 }
 
@@ -112,6 +111,6 @@ func TestVersionIsStoredAgainAfterItsChunksAreLost(t *testing.T) {
 	entries := []PlanEntry{f.deploy(0)}
 	f.UpdatePlan(true, append(entries, missing))
 	f.waitStored(entries)
-	require.NoError(t, f.node.DropCache())
+	require.NoError(t, f.node.Cache().Clear())
 	f.waitStored(entries)
 }

@@ -144,7 +144,7 @@ func (e *entry) fill(priority swarm.Priority) error {
 func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priority swarm.Priority) error {
 	config, startedAt := &e.cache.config, time.Now()
 	fittingShare := min(1, float64(config.Disk.GetPinCapacityBytes())/float64(max(1, e.version.StoredBytes)))
-	fittingCount := int(fittingShare * float64(len(ranking.Weighted)+len(ranking.Unused)))
+	fittingCount := int(fittingShare * float64(e.volume.Manifest().DataChunkCount()))
 	_, code := e.volume.ListNeighbours()
 	hashes, _, err := e.volume.ListChunkHashes(ctx, slices.Concat(code, ranking.Weighted[:min(fittingCount, len(ranking.Weighted))]))
 	if err != nil {

@@ -8,37 +8,34 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// WalkChunks calls visit for every chunk of a version, first those of its manifest and working sets.
-// It may visit a chunk more than once. It reads the roots and the chunk table, but no data chunk.
-func WalkChunks(ctx context.Context, source chunk.Source, version *wire.Version, visit func(chunk.Hash)) error {
+// ListChunks returns every chunk of a version, first those of its manifest and working sets. It may list a chunk
+// more than once. It reads the roots and the chunk table, but no data chunk.
+func ListChunks(ctx context.Context, source chunk.Source, version *wire.Version) ([]chunk.Hash, error) {
 	hash, err := chunk.HashFromBytes(version.GetManifest())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	root, err := LoadRoot(ctx, source, hash)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	dataChunks, err := root.ListDataChunks(ctx, source)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hashes := slices.Concat([]chunk.Hash{hash}, root.TreeChunks, root.TableChunks, root.digestChunks)
 	for _, encoded := range version.GetWorkingSets() {
 		setHash, err := chunk.HashFromBytes(encoded)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		set, err := LoadWorkingSetRoot(ctx, source, setHash)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		hashes = slices.Concat(hashes, []chunk.Hash{setHash}, set.IndexChunks, set.PackChunks)
 	}
-	for _, hash := range append(hashes, dataChunks...) {
-		visit(hash)
-	}
-	return nil
+	return append(hashes, dataChunks...), nil
 }
 
 // ChunkSet holds the chunks of some versions. The zero value is empty. It is not safe for concurrent use.
@@ -63,12 +60,13 @@ func (s *ChunkSet) AddVersion(ctx context.Context, source chunk.Source, version 
 	if _, found := s.versions[key]; found {
 		return nil, nil
 	}
-	err = WalkChunks(ctx, source, version, func(hash chunk.Hash) {
+	hashes, err := ListChunks(ctx, source, version)
+	for _, hash := range hashes {
 		if !s.Has(hash) {
 			s.hashes[hash] = struct{}{}
 			added = append(added, hash)
 		}
-	})
+	}
 	if err == nil {
 		s.versions[key] = struct{}{}
 	}
