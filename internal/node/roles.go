@@ -9,6 +9,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/host"
+	"github.com/burst-runtime/burst/internal/host/cpuload"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/scheduler"
@@ -78,6 +79,7 @@ func (n *node) addStore() error {
 	}
 	originService, err := origin.New(origin.Config{
 		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
+		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization,
 	})
 	if err != nil {
 		return err

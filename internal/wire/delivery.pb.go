@@ -326,11 +326,13 @@ func (x *ReaderReport) GetSearched() bool {
 }
 
 type ChunkReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        ChunkStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ChunkStatus" json:"status,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Stored        []byte                 `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
-	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Status  ChunkStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ChunkStatus" json:"status,omitempty"`
+	Hash    []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Stored  []byte                 `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
+	Holders []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// For a bulk chunk: the share of CPU time in use on the busiest node that this request went through.
+	Utilization   float32 `protobuf:"fixed32,6,opt,name=utilization,proto3" json:"utilization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *ChunkReply) GetHolders() []string {
 	return nil
 }
 
+func (x *ChunkReply) GetUtilization() float32 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
+}
+
 // ChunkReplies is one frame from a server. One without replies answers a probe.
 type ChunkReplies struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -400,9 +409,7 @@ type ChunkReplies struct {
 	// Asks for a frame in return, even an empty one.
 	NeedsAcknowledgement bool `protobuf:"varint,2,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// All replies are to fill requests.
-	Fill bool `protobuf:"varint,3,opt,name=fill,proto3" json:"fill,omitempty"`
-	// With fill: the share of the server's processors that is in use, if it has work of its own.
-	Utilization   float32 `protobuf:"fixed32,4,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	Fill          bool `protobuf:"varint,3,opt,name=fill,proto3" json:"fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,13 +463,6 @@ func (x *ChunkReplies) GetFill() bool {
 		return x.Fill
 	}
 	return false
-}
-
-func (x *ChunkReplies) GetUtilization() float32 {
-	if x != nil {
-		return x.Utilization
-	}
-	return 0
 }
 
 type ChunkClaim struct {
@@ -953,18 +953,18 @@ const file_delivery_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x03 \x01(\rR\tsilenceMs\x12\x14\n" +
 	"\x05hedge\x18\x06 \x01(\bR\x05hedge\x12\x1a\n" +
-	"\bsearched\x18\x04 \x01(\bR\bsearchedJ\x04\b\x05\x10\x06\"\x87\x01\n" +
+	"\bsearched\x18\x04 \x01(\bR\bsearchedJ\x04\b\x05\x10\x06\"\xa9\x01\n" +
 	"\n" +
 	"ChunkReply\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.burst.v1.ChunkStatusR\x06status\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\fR\x06stored\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholdersJ\x04\b\x04\x10\x05\"\xa9\x01\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\x12 \n" +
+	"\vutilization\x18\x06 \x01(\x02R\vutilizationJ\x04\b\x04\x10\x05\"\x87\x01\n" +
 	"\fChunkReplies\x12.\n" +
 	"\areplies\x18\x01 \x03(\v2\x14.burst.v1.ChunkReplyR\areplies\x123\n" +
 	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\x12\x12\n" +
-	"\x04fill\x18\x03 \x01(\bR\x04fill\x12 \n" +
-	"\vutilization\x18\x04 \x01(\x02R\vutilization\"\xb4\x01\n" +
+	"\x04fill\x18\x03 \x01(\bR\x04fill\"\xb4\x01\n" +
 	"\n" +
 	"ChunkClaim\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +

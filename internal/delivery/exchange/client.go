@@ -29,8 +29,6 @@ type ClientConfig struct {
 	MinProbeTimeout time.Duration
 	// Congestion is shared by all clients of a node.
 	Congestion *Congestion
-	// Pacer learns how busy the senders of fills are.
-	Pacer *Pacer
 	// HashFailures counts replies that did not match their hash.
 	HashFailures prometheus.Counter
 }

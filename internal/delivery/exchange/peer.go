@@ -236,9 +236,6 @@ func (p *Peer) handleMessage(from *lane, message *wire.ChunkReplies, roundTrip t
 		other = &p.fault
 		p.client.window.observeReplies(now, message.Replies, roundTrip)
 	}
-	if message.Fill {
-		p.client.config.Pacer.observeSender(float64(message.Utilization))
-	}
 	if message.NeedsAcknowledgement {
 		from.getOutboxLocked()
 	}

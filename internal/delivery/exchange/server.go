@@ -45,8 +45,8 @@ type Server struct {
 	// HasFastLoads is set if load functions wait for nothing but the local disk. The goroutine that has read
 	// a fault then loads and sends its reply, while the reader's probes wait, and fill loads use runFillWork.
 	HasFastLoads bool
-	// Pacer, if set, tells the readers of fills how busy this node is.
-	Pacer *Pacer
+	// MeasureUtilization, if set, tells the readers of bulk chunks how busy this node is.
+	MeasureUtilization func() float64
 
 	window sendWindow
 }
@@ -127,11 +127,15 @@ func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies
 		lease := s.window.acquire(&from.isUrgent)
 		if s.LoadConcurrency <= 1 {
 			runFillWork(!from.isUrgent.Load() && s.HasFastLoads, func() {
-				if message.Fill = !from.isUrgent.Load(); message.Fill {
-					message.Utilization = float32(s.Pacer.getUtilization())
-				}
+				message.Fill = !from.isUrgent.Load()
 				message.Replies = from.loadReplies(buffer, lease.byteCount)
 			})
+		}
+		if s.MeasureUtilization != nil {
+			utilization := float32(s.MeasureUtilization())
+			for _, reply := range message.Replies {
+				reply.Utilization = max(reply.Utilization, utilization)
+			}
 		}
 		message.NeedsAcknowledgement = s.window.commit(lease, sumStoredBytes(message.Replies))
 	}

@@ -39,7 +39,7 @@ type server struct {
 func newServer(service *Service) *server {
 	return &server{
 		service:     service,
-		exchange:    exchange.Server{Handle: service.handleRequests},
+		exchange:    exchange.Server{Handle: service.handleRequests, MeasureUtilization: service.config.MeasureUtilization},
 		retainSlots: semaphore.NewWeighted(maxCoordinatedRetains),
 		uploadSlots: semaphore.NewWeighted(maxCoordinatedUploads),
 	}

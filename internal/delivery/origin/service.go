@@ -50,8 +50,10 @@ type Config struct {
 	// CollectionGrace is both the interval between collections, and how long after its last upload a
 	// chunk that no version references is kept. The default is one hour.
 	CollectionGrace time.Duration
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// MeasureUtilization, if set, makes the hosts' fills yield to the store's other work.
+	MeasureUtilization func() float64
+	Logger             *slog.Logger
+	Metrics            prometheus.Registerer
 }
 
 // backend is where the chunks of the whole origin are kept, as seen from one store.

@@ -36,7 +36,7 @@ type waiter struct {
 	route []tree.Source
 	// isPending and finish are called with the mutex of the fetch's shard held, and must not block.
 	isPending func() bool
-	finish    func(stored []byte, err error)
+	finish    func(reply *wire.ChunkReply, err error)
 }
 
 // fetch is the state of one chunk in flight. The mutex of its shard guards it.

@@ -171,7 +171,7 @@ func (f *fetcher) handleReplyLocked(current *fetch, peer *exchange.Peer, reply *
 	if reply.Status == wire.ChunkStatus_CHUNK_STATUS_OK {
 		f.metrics.addReceivedBytes(ended.isStore, len(reply.Stored))
 		f.cache.Put(hash, reply.Stored, f.getCacheClassLocked(current, ended.isStore))
-		f.finishLocked(current, reply.Stored, nil)
+		f.finishLocked(current, reply, nil)
 		return
 	}
 	if !found {
@@ -252,7 +252,7 @@ func (f *fetcher) reviewFetchLocked(current *fetch, now time.Time) {
 	f.advanceLocked(current)
 }
 
-func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
+func (f *fetcher) finishLocked(current *fetch, reply *wire.ChunkReply, err error) {
 	delete(f.getShard(current.hash).fetches, current.hash)
 	if current.retryTimer != nil {
 		current.retryTimer.Stop()
@@ -261,12 +261,11 @@ func (f *fetcher) finishLocked(current *fetch, stored []byte, err error) {
 		open.peer.Cancel(current.hash)
 	}
 	for _, finished := range current.waiters {
-		finished.finish(stored, err)
+		finished.finish(reply, err)
 	}
 }
 
 func (f *fetcher) getTopology() *topology { return f.topology.Load() }
-
 
 func (f *fetcher) close() {
 	f.isClosed.Store(true)

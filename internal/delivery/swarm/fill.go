@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,8 +14,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
-	"github.com/burst-runtime/burst/internal/delivery/exchange"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -28,13 +29,17 @@ const (
 	estimatedChunkBytes = 8 << 10
 	// chunksPerFault chunks in a fill cost the two hosts as much CPU time as one remote fault; see journal/fills-yield.md.
 	chunksPerFault = 10
+	// spareUtilization leaves enough idle time for a fault to find a free processor on each of its hops. Storing ahead
+	// leaves more, which a store needs to commit within the decision deadline.
+	spareUtilization = 0.75
+	aheadUtilization = 0.5
 )
 
 // Priority says what a fill may take. At every priority it goes after faults and subscriptions on each link.
 type Priority int
 
 const (
-	// fillAhead is for a version without demand. It is FillSpare within the store-ahead budget, and waits for other fills.
+	// fillAhead is for a version without demand. It stays within the store-ahead budget, and waits for other fills.
 	fillAhead Priority = iota
 	// FillSpare takes the CPU time that nothing else uses. It takes more only for a round of chunks whose remote
 	// faults have already cost as much as fetching the round, which bounds the loss against either choice to half.
@@ -45,26 +50,30 @@ const (
 
 // fillSet holds what a node's fills share.
 type fillSet struct {
-	pacer               *exchange.Pacer
-	aheadBytesPerSecond int64
+	measureUtilization     func() float64
+	sparePacer, aheadPacer pacer
 
 	mu sync.Mutex
 	// demanded holds the running fills above fillAhead.
 	demanded []*fill
-	// aheadTime is when the store-ahead budget has paid for the bytes requested so far.
-	aheadTime time.Time
 }
 
 func newFillSet(config Config) *fillSet {
-	return &fillSet{
-		pacer:               exchange.NewPacer(config.MeasureUtilization),
-		aheadBytesPerSecond: cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6) / 8,
+	s := &fillSet{
+		measureUtilization: config.MeasureUtilization,
+		sparePacer:         pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
+		aheadPacer:         pacer{targetUtilization: aheadUtilization, maxRate: float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8},
 	}
+	if s.measureUtilization == nil {
+		s.measureUtilization = func() float64 { return 0 }
+	}
+	return s
 }
 
 // fill is the state of one call of Fill.
 type fill struct {
 	priority Priority
+	pacer    *pacer
 	// rounds maps a chunk to its round, and faultCounts holds the remote faults of each round.
 	rounds      map[chunk.Hash]int32
 	faultCounts []atomic.Int32
@@ -72,8 +81,9 @@ type fill struct {
 
 // add registers a fill of hashes until remove is called.
 func (s *fillSet) add(priority Priority, hashes []chunk.Hash) (added *fill, remove func()) {
-	added = &fill{priority: priority, faultCounts: make([]atomic.Int32, len(hashes)/fillRoundCount+1)}
+	added = &fill{priority: priority, pacer: &s.sparePacer, faultCounts: make([]atomic.Int32, len(hashes)/fillRoundCount+1)}
 	if priority == fillAhead {
+		added.pacer = &s.aheadPacer
 		return added, func() {}
 	}
 	added.rounds = make(map[chunk.Hash]int32, len(hashes))
@@ -102,35 +112,16 @@ func (s *fillSet) countFault(hash chunk.Hash) {
 
 // getDelay returns zero if a fill may request a batch of a round of chunkCount chunks, and otherwise when to ask again.
 func (s *fillSet) getDelay(asking *fill, round, chunkCount int) time.Duration {
-	now := time.Now()
+	s.mu.Lock()
+	isOutranked := asking.priority == fillAhead && len(s.demanded) > 0
+	s.mu.Unlock()
 	switch {
+	case isOutranked:
+		return paceInterval
 	case asking.priority == FillNow, int(asking.faultCounts[round].Load())*chunksPerFault >= chunkCount:
 		return 0
-	case asking.priority == fillAhead:
-		s.mu.Lock()
-		delay := s.aheadTime.Sub(now)
-		if len(s.demanded) > 0 {
-			delay = exchange.PaceInterval
-		}
-		s.mu.Unlock()
-		if delay > 0 {
-			return delay
-		}
 	}
-	return s.pacer.GetDelay(now)
-}
-
-// charge accounts for byteCount bytes of a fill. A negative count corrects an estimate.
-func (s *fillSet) charge(priority Priority, byteCount int) {
-	s.pacer.Charge(byteCount)
-	if priority == fillAhead {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if earliest := time.Now().Add(-exchange.PaceInterval); s.aheadTime.Before(earliest) {
-			s.aheadTime = earliest
-		}
-		s.aheadTime = s.aheadTime.Add(time.Duration(int64(byteCount) * int64(time.Second) / s.aheadBytesPerSecond))
-	}
+	return asking.pacer.getDelay(time.Now(), s.measureUtilization())
 }
 
 // Fill brings chunks to the cache, in about the given order. Origin reads are counted for version.
@@ -144,11 +135,11 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 	joining := waiter{
 		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: true, flow: n.subscriptionCount.Add(1)},
 		isPending: func() bool { return ctx.Err() == nil },
-		finish: func(stored []byte, err error) {
+		finish: func(reply *wire.ChunkReply, err error) {
 			if err != nil {
 				cancel(err)
 			}
-			n.fills.charge(priority, len(stored)-estimatedChunkBytes)
+			current.pacer.observeReply(len(reply.GetStored())-estimatedChunkBytes, reply.GetUtilization())
 			pendingCount.Release(1)
 		},
 	}
@@ -159,7 +150,7 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 			if n.cache.WaitForRoom(ctx) != nil || pendingCount.Acquire(ctx, int64(len(batch))) != nil {
 				break
 			}
-			n.fills.charge(priority, len(batch)*estimatedChunkBytes)
+			current.pacer.charge(len(batch) * estimatedChunkBytes)
 			for _, index := range batch {
 				if !n.fetcher.join(version, hashes[index], joining) {
 					joining.finish(nil, nil)
@@ -181,8 +172,8 @@ func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chun
 	unpinnedBytes := n.cache.GetCapacityBytes() - n.cache.GetPinCapacityBytes()
 	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
 		// Listing and pinning a chunk costs about as much as receiving its hash.
-		n.fills.pacer.Charge(len(round) * chunk.HashSize)
-		waitUntilDue(ctx, func() time.Duration { return n.fills.pacer.GetDelay(time.Now()) })
+		n.fills.aheadPacer.charge(len(round) * chunk.HashSize)
+		waitUntilDue(ctx, func() time.Duration { return n.fills.aheadPacer.getDelay(time.Now(), n.fills.measureUtilization()) })
 		missing, err := n.cache.Pin(round)
 		if err == nil {
 			err = n.Fill(ctx, version, missing, fillAhead)
@@ -203,7 +194,7 @@ func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chun
 // waitUntilDue returns when getDelay returns zero, or ctx has ended.
 func waitUntilDue(ctx context.Context, getDelay func() time.Duration) {
 	for delay := getDelay(); delay > 0 && ctx.Err() == nil; delay = getDelay() {
-		time.Sleep(min(delay, exchange.PaceInterval))
+		time.Sleep(delay)
 	}
 }
 

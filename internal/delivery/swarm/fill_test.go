@@ -11,6 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/cache"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 )
 
 func storeAhead(ctx context.Context, host *testHost, deployed version) error {
@@ -64,6 +65,19 @@ func TestOwnerThatDroppedItsShareFetchesItFromItsPeers(t *testing.T) {
 	require.LessOrEqual(t, f.getOriginRatio(deployed), originGoal)
 }
 
+func TestFillsLearnTheUtilizationOfTheOriginThroughOwners(t *testing.T) {
+	f := startFleet(t, fleetConfig{hostCount: 2, origin: origintest.Config{MeasureUtilization: func() float64 { return 1 }}})
+	deployed := f.deploy(1, 1, 100)
+	owner := f.findTopRoot(deployed.id)
+	reader := f.listHostsExcept(owner)[0]
+	for _, expected := range []float64{1, 0} { // The second time, the owner has the chunk.
+		require.NoError(t, reader.Cache().Clear())
+		reader.fills.sparePacer = pacer{targetUtilization: spareUtilization}
+		require.NoError(t, reader.Fill(t.Context(), deployed.id, deployed.Hashes, FillNow))
+		require.Equal(t, expected, reader.fills.sparePacer.utilizationSum)
+	}
+}
+
 func TestOnlyARoundThatFaultsHavePaidForIgnoresThePacer(t *testing.T) {
 	fills, hashes := newFillSet(Config{}), chunktest.GenerateSet(1, 2*fillRoundCount, 8).Hashes
 	spare, remove := fills.add(FillSpare, hashes)
@@ -71,7 +85,7 @@ func TestOnlyARoundThatFaultsHavePaidForIgnoresThePacer(t *testing.T) {
 	require.Positive(t, fills.getDelay(ahead, 0, fillRoundCount), "a version in demand goes first")
 	require.Zero(t, fills.getDelay(spare, 0, fillRoundCount))
 
-	fills.charge(FillSpare, 1<<40)
+	fills.sparePacer.charge(1 << 40)
 	for _, hash := range hashes[:fillRoundCount/chunksPerFault+1] {
 		require.Positive(t, fills.getDelay(spare, 0, fillRoundCount))
 		fills.countFault(hash)

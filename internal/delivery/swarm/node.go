@@ -43,7 +43,8 @@ type Config struct {
 	CacheBytes int64
 	// StoreAheadBitsPerSecond limits StoreAhead. The default is DefaultStoreAheadMbit.
 	StoreAheadBitsPerSecond int64
-	// MeasureUtilization is the argument of exchange.NewPacer. Without it, fills do not yield to other work.
+	// MeasureUtilization returns the share of the processors' time that was recently in use, or zero if the host has no
+	// work of its own that a fill could delay. It is called for each message, and may be nil.
 	MeasureUtilization func() float64
 	// Shape defaults to tree.DefaultShape.
 	Shape   tree.Shape
@@ -82,7 +83,6 @@ func New(config Config) (*Node, error) {
 	}
 	n.fetcher.topology.Store(&topology{})
 	clientConfig := exchange.ClientConfig{Endpoint: config.Endpoint, Listener: n.fetcher, Congestion: &n.fetcher.congestion, HashFailures: hashFailures}
-	clientConfig.Pacer = n.fills.pacer
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.HostService, minHostProbeTimeout
 	n.fetcher.hosts = exchange.NewClient(clientConfig)
 	clientConfig.Service, clientConfig.MinProbeTimeout = exchange.StoreService, minStoreProbeTimeout
@@ -92,7 +92,7 @@ func New(config Config) (*Node, error) {
 	n.updateTopology()
 
 	service := &server{fetcher: n.fetcher}
-	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, Pacer: n.fills.pacer}
+	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: config.MeasureUtilization}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
 	return n, nil
 }

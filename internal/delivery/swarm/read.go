@@ -8,6 +8,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -33,7 +34,7 @@ func newLocalWaiter(ctx context.Context, fetchMode mode, index int, arrivals cha
 		level:     tree.LocalLevel,
 		mode:      fetchMode,
 		isPending: func() bool { return ctx.Err() == nil },
-		finish:    func(stored []byte, err error) { arrivals <- arrival{index, stored, err} },
+		finish:    func(reply *wire.ChunkReply, err error) { arrivals <- arrival{index, reply.GetStored(), err} },
 	}
 }
 

@@ -31,12 +31,12 @@ func (s *server) handleRequests(requests []exchange.Request) {
 }
 
 func (s *server) joinFetch(request exchange.Request) {
-	finish := func(stored []byte, err error) {
+	finish := func(reply *wire.ChunkReply, err error) {
 		request.Enqueue(func(context.Context, []byte) *wire.ChunkReply {
 			if errors.Is(err, errOriginUnreachable) {
 				return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
 			}
-			return s.buildReply(stored)
+			return s.buildReply(reply.GetStored(), reply.GetUtilization())
 		})
 	}
 	joining := waiter{level: request.Level, mode: mode{isBulk: request.IsBulk, isDirect: request.IsDirect, isFill: request.IsFill}, isPending: request.IsPending, finish: finish}
@@ -55,14 +55,14 @@ func (s *server) enqueueCached(request exchange.Request) {
 			s.handleRequests([]exchange.Request{request})
 			return nil
 		}
-		return s.buildReply(stored)
+		return s.buildReply(stored, 0)
 	})
 }
 
-func (s *server) buildReply(stored []byte) *wire.ChunkReply {
+func (s *server) buildReply(stored []byte, sourceUtilization float32) *wire.ChunkReply {
 	if stored == nil {
 		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_MISS}
 	}
 	s.fetcher.metrics.servedBytes.Add(float64(len(stored)))
-	return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored}
+	return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_OK, Stored: stored, Utilization: sourceUtilization}
 }

@@ -20,13 +20,13 @@ const (
 
 // Monitor is safe for concurrent use.
 type Monitor struct {
-	// GetIdleClassTime returns the total CPU time of the threads that yield to all others, which do not count.
+	// GetIdleClassTime, if set, returns the total CPU time of the threads that yield to all others, which do not count.
 	GetIdleClassTime func() time.Duration
 
-	mutex             sync.Mutex
-	sampledAt         time.Time
-	previous          sample
-	load, utilization float64
+	mutex                           sync.Mutex
+	sampledAt                       time.Time
+	previous                        sample
+	load, utilization, processShare float64
 }
 
 // sample holds CPU seconds since boot.
@@ -34,6 +34,7 @@ type sample struct {
 	// ownBusy and ownTotal cover the ownCount allowed CPUs, and machineBusy all CPUs and all threads.
 	ownBusy, ownTotal, machineBusy float64
 	ownCount                       int
+	processBusy                    float64
 	// runnableCount is the machine's running and waiting threads at that instant, without the reader.
 	runnableCount int
 }
@@ -55,12 +56,24 @@ func (m *Monitor) GetUtilization() float64 {
 	return m.utilization
 }
 
+// GetProcessUtilization is GetUtilization, but counts no more of other programs' time than this process has used. The
+// kernel's and a proxy's work for it are then included, and a neighbour that it cannot relieve is not.
+func (m *Monitor) GetProcessUtilization() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshLocked(0)
+	return min(m.utilization, 2*m.processShare)
+}
+
 func (m *Monitor) refreshLocked(maxAge time.Duration) {
 	if now := time.Now(); now.Sub(m.sampledAt) >= max(maxAge, minSampleInterval) {
 		current := readSample()
-		current.ownBusy -= m.GetIdleClassTime().Seconds()
+		if m.GetIdleClassTime != nil {
+			current.ownBusy -= m.GetIdleClassTime().Seconds()
+		}
 		if ownTime := current.ownTotal - m.previous.ownTotal; ownTime > 0 {
 			m.utilization = (current.ownBusy - m.previous.ownBusy) / ownTime
+			m.processShare = (current.processBusy - m.previous.processBusy) / ownTime
 		}
 		m.load, m.previous, m.sampledAt = computeLoad(m.previous, current), current, now
 	}
@@ -85,6 +98,9 @@ func readSample() (s sample) {
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return s
 	}
+	var processTime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processTime)
+	s.processBusy = time.Duration(processTime.Nano()).Seconds()
 	stat, _ := proc.Stat()
 	s.runnableCount = int(stat.ProcessesRunning) - 1
 	for index, cpu := range stat.CPU {

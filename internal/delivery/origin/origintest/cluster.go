@@ -29,8 +29,9 @@ const WaitTimeout = 60 * time.Second
 
 // Config configures a Cluster of three stores.
 type Config struct {
-	URL             string
-	CollectionGrace time.Duration
+	MeasureUtilization func() float64
+	URL                string
+	CollectionGrace    time.Duration
 }
 
 // Cluster implements origin.Router. Its catalog answers only ListRoots.
@@ -114,7 +115,7 @@ func (c *Cluster) Restart(index int) {
 	node.Endpoint = transporttest.NewEndpoint(c.t, fmt.Sprintf("store-%d", index), transporttest.WithLinkRate(c.linkBitsPerSecond))
 	node.Metrics = prometheus.NewRegistry()
 	service, err := origin.New(origin.Config{
-		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace,
+		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace, MeasureUtilization: c.config.MeasureUtilization,
 		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics,
 	})
 	require.NoError(c.t, err)

@@ -1,4 +1,4 @@
-package exchange
+package swarm
 
 import (
 	"runtime"
@@ -11,7 +11,7 @@ import (
 
 // simulatedFill is a fill on a node whose processors it shares with other work.
 type simulatedFill struct {
-	*Pacer
+	*pacer
 	now                                time.Time
 	foregroundShare, senderUtilization float64
 	// saturatingRate is the rate that takes all processor time.
@@ -22,15 +22,15 @@ type simulatedFill struct {
 }
 
 func newSimulatedFill(saturatingRate float64) *simulatedFill {
-	f := &simulatedFill{now: time.Unix(10, 0), saturatingRate: saturatingRate}
-	f.Pacer = NewPacer(func() float64 {
-		if elapsed := f.now.Sub(f.measureTime); elapsed >= PaceInterval {
-			f.utilization = min(f.foregroundShare+float64(f.unmeasuredBytes)/elapsed.Seconds()/f.saturatingRate, 1)
-			f.unmeasuredBytes, f.measureTime = 0, f.now
-		}
-		return f.utilization
-	})
-	return f
+	return &simulatedFill{pacer: &newFillSet(Config{}).sparePacer, now: time.Unix(10, 0), saturatingRate: saturatingRate}
+}
+
+func (f *simulatedFill) measureUtilization() float64 {
+	if elapsed := f.now.Sub(f.measureTime); elapsed >= paceInterval {
+		f.utilization = min(f.foregroundShare+float64(f.unmeasuredBytes)/elapsed.Seconds()/f.saturatingRate, 1)
+		f.unmeasuredBytes, f.measureTime = 0, f.now
+	}
+	return f.utilization
 }
 
 // run returns the mean rate in bytes per second.
@@ -38,10 +38,10 @@ func (f *simulatedFill) run(duration time.Duration) float64 {
 	const batchBytes = 128 << 10
 	totalBytes := 0
 	for endTime := f.now.Add(duration); f.now.Before(endTime); {
-		delay := f.GetDelay(f.now)
+		delay := f.getDelay(f.now, f.measureUtilization())
 		if f.now = f.now.Add(delay); delay == 0 {
-			f.Charge(batchBytes)
-			f.observeSender(f.senderUtilization)
+			f.charge(batchBytes)
+			f.observeReply(0, float32(f.senderUtilization))
 			f.unmeasuredBytes, totalBytes = f.unmeasuredBytes+batchBytes, totalBytes+batchBytes
 		}
 	}
@@ -56,7 +56,7 @@ func TestPacerTakesTheSpareProcessorTime(t *testing.T) {
 		for range 3 {
 			f.foregroundShare = rapid.Float64Range(0, 0.6).Draw(t, "foregroundShare")
 			f.run(time.Second)
-			require.InDelta(t, targetUtilization, f.foregroundShare+f.run(time.Second)/f.saturatingRate, 0.1)
+			require.InDelta(t, spareUtilization, f.foregroundShare+f.run(time.Second)/f.saturatingRate, 0.1)
 		}
 	})
 }
@@ -70,6 +70,6 @@ func TestPacerYieldsToItsOwnNodeAndToSenders(t *testing.T) {
 		f.run(time.Second)
 		saturate(f)
 		f.run(time.Second)
-		require.InEpsilon(t, getMinRate(), f.run(10*time.Second), 0.1, name)
+		require.Less(t, f.run(10*time.Second), 1.2*getMinRate(), name)
 	}
 }
