@@ -1,6 +1,7 @@
 package functionurl
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"strings"
@@ -11,7 +12,7 @@ import (
 )
 
 func relativize(requestPath, location string) string {
-	x := &exchange{r: httptest.NewRequest("GET", "/fn/shop"+requestPath, nil), function: "shop", rawPath: "/" + strings.TrimPrefix(requestPath, "/")}
+	x := &exchange{r: httptest.NewRequest(http.MethodGet, "/fn/shop"+requestPath, nil), function: "shop", rawPath: "/" + strings.TrimPrefix(requestPath, "/")}
 	return x.relativizeLocation(location)
 }
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -38,7 +39,8 @@ type Refusal struct {
 // admission keeps the queue of new requests in the sockets, where the kernel's timestamps measure it, and out of
 // Go's scheduler, where it would delay the goroutines that finish accepted work.
 //
-// Each account has an equal share of the handlers that may be runnable and not yet started. A request within its
+// Each account has an equal share of the handlers that have not reached their first wait. That includes those that
+// contend for a lock. A request within its
 // account's share is admitted however late it is, so shedding never leaves a core idle. Any other waits, and its
 // connection with it, until it is within the share or has waited for maxQueueDelay.
 type admission struct {
@@ -64,8 +66,8 @@ func (a *admission) getIndex(account string) uint64 {
 	return maphash.String(a.seed, account) % accountCount
 }
 
-// admit returns nil for a request that must be refused. Otherwise its handler must call markStarted.
-func (a *admission) admit(account string, arrivalTime time.Time) (markStarted func()) {
+// admit returns nil for a request that must be refused. Otherwise its handler must call leaveQueue at least once.
+func (a *admission) admit(account string, arrivalTime time.Time) (leaveQueue func()) {
 	count := &a.runnableCounts[a.getIndex(account)]
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -82,7 +84,11 @@ func (a *admission) admit(account string, arrivalTime time.Time) (markStarted fu
 	if *count++; *count == 1 {
 		a.activeCount++
 	}
+	var hasLeft atomic.Bool
 	return func() {
+		if hasLeft.Swap(true) {
+			return
+		}
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if *count--; *count == 0 {
@@ -95,7 +101,7 @@ func (a *admission) admit(account string, arrivalTime time.Time) (markStarted fu
 }
 
 // admitLocked returns nil if it has answered the request. It releases mu while the request waits.
-func (c *connection) admitLocked(request *http2.MetaHeadersFrame) (markStarted func()) {
+func (c *connection) admitLocked(request *http2.MetaHeadersFrame) (leaveQueue func()) {
 	account := c.shedder.GetAccount(request.PseudoValue("method"), request.PseudoValue("path"))
 	if account == "" {
 		return func() {}
@@ -103,14 +109,14 @@ func (c *connection) admitLocked(request *http2.MetaHeadersFrame) (markStarted f
 	c.mu.Unlock()
 	arrivalTime := c.timedSocket.GetArrivalTime()
 	var refusal Refusal
-	if markStarted = c.admission.admit(account, arrivalTime); markStarted == nil {
+	if leaveQueue = c.admission.admit(account, arrivalTime); leaveQueue == nil {
 		refusal = c.shedder.Refuse(request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }, time.Since(arrivalTime))
 	}
 	c.mu.Lock()
-	if markStarted == nil {
+	if leaveQueue == nil {
 		c.writeRefusalLocked(request, refusal)
 	}
-	return markStarted
+	return leaveQueue
 }
 
 // writeRefusalLocked needs no stream. Without a window for the body, it sends the headers alone.

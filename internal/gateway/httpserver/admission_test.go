@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -71,15 +72,20 @@ type lateConn struct{ net.Conn }
 
 func (lateConn) GetArrivalTime() time.Time { return time.Now().Add(-time.Hour) }
 
-func TestRefusalsShareAConnectionWithAdmittedRequests(t *testing.T) {
-	server := startServer(t, false, waitForCancellation)
-	s := &service{server: server.Config, handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), shedder: testShedder{}, admission: newAdmission()}
-	client := newClient(server, 1<<20)
+func newPipeClient(t *testing.T, s *service) *http.Client {
+	client := newClient(&httptest.Server{}, 1<<20)
 	client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
 		clientSide, serverSide := net.Pipe()
 		go s.newConnection(lateConn{serverSide}, serverSide).serve(t.Context())
 		return clientSide, nil
 	}
+	return client
+}
+
+func TestRefusalsShareAConnectionWithAdmittedRequests(t *testing.T) {
+	server := startServer(t, false, waitForCancellation)
+	s := &service{server: server.Config, handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), shedder: testShedder{}, admission: newAdmission()}
+	client := newPipeClient(t, s)
 	for _, size := range []int{0, 1, frameBytes, 2 * connectionWindowBytes} {
 		s.admission.mu.Lock()
 		saturate(s, "surge")
@@ -108,4 +114,24 @@ func TestPollerGateAdmitsEveryRequestUntilItStops(t *testing.T) {
 		require.True(t, gate.admit(t.Context()))
 	}
 	require.False(t, gate.admit(t.Context()))
+}
+
+func TestHandlerCountsAsQueuedUntilItsFirstWait(t *testing.T) {
+	isStarted, isUnlocked := make(chan struct{}), make(chan struct{})
+	s := &service{server: startServer(t, false, waitForCancellation).Config, shedder: testShedder{}, admission: newAdmission()}
+	s.handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		close(isStarted)
+		<-isUnlocked // stands for a contended lock
+		<-r.Context().Done()
+	})
+	go send(t.Context(), newPipeClient(t, s), "GET", "http://a/shed/f", nil, nil) //nolint:errcheck // ends with the test
+	isQueued := func() bool {
+		s.admission.mu.Lock()
+		defer s.admission.mu.Unlock()
+		return s.admission.activeCount > 0
+	}
+	<-isStarted
+	require.True(t, isQueued())
+	close(isUnlocked)
+	require.Eventually(t, func() bool { return !isQueued() }, time.Minute, time.Millisecond)
 }

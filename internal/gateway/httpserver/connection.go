@@ -221,10 +221,10 @@ func (c *connection) handleHeadersLocked(s *stream, frame *http2.MetaHeadersFram
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = frame.StreamID
-	if markStarted := c.admitLocked(frame); markStarted != nil {
-		s = c.newStream(frame)
+	if leaveQueue := c.admitLocked(frame); leaveQueue != nil {
+		s = c.newStream(frame, leaveQueue)
 		c.streams[s.id] = s
-		go s.serve(frame.Fields, frame.Truncated, markStarted)
+		go s.serve(frame.Fields, frame.Truncated)
 	}
 	return nil
 }

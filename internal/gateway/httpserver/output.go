@@ -82,7 +82,7 @@ func (c *connection) writePendingLocked() {
 	}
 	c.isFlushing = false
 	if c.isClosing {
-		go c.socket.Close() //nolint:errcheck // nothing is left to send
+		go c.socket.Close()
 	}
 }
 

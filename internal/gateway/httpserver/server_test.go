@@ -152,7 +152,7 @@ func TestHandlerAndClientSeeWhatNetHTTPWouldGive(t *testing.T) {
 			require.NoError(t, err)
 			require.NotEmpty(t, response.Header.Get("Date"))
 			response.Header.Del("Date")
-			seen[index] = fmt.Sprint(response.Status, response.Header, body)
+			seen[index] = fmt.Sprint(response.Status, response.Header, string(body))
 		}
 		require.Equal(t, seen[0], seen[1], request.method)
 	}

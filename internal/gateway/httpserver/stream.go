@@ -24,6 +24,8 @@ type stream struct {
 	id     uint32
 	ctx    context.Context
 	cancel context.CancelFunc
+	// leaveQueue tells admission that the handler waits for something other than CPU, or has returned.
+	leaveQueue func()
 	// declaredBytes is the request's Content-Length, or -1.
 	declaredBytes int64
 	hasBody       bool
@@ -49,9 +51,21 @@ type stream struct {
 	isQueued bool
 }
 
-func (c *connection) newStream(frame *http2.MetaHeadersFrame) *stream {
+// streamContext takes a handler's first call of Done as the start of its first wait.
+type streamContext struct {
+	context.Context
+	leaveQueue func()
+}
+
+func (c streamContext) Done() <-chan struct{} {
+	c.leaveQueue()
+	return c.Context.Done()
+}
+
+func (c *connection) newStream(frame *http2.MetaHeadersFrame, leaveQueue func()) *stream {
 	s := &stream{
-		conn: c, id: frame.StreamID, declaredBytes: getContentLength(frame), hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
+		conn: c, id: frame.StreamID, leaveQueue: leaveQueue,
+		declaredBytes: getContentLength(frame), hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
 		receiveWindow: receiveWindow{availableBytes: streamWindowBytes}, sendWindow: c.initialSendWindow,
 	}
 	s.ctx, s.cancel = context.WithCancel(c.baseContext)
@@ -61,8 +75,7 @@ func (c *connection) newStream(frame *http2.MetaHeadersFrame) *stream {
 }
 
 // serve runs the handler, and then ends the stream.
-func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool, markStarted func()) {
-	markStarted()
+func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
 	growStack(0)
 	failure := http2.ErrCodeInternal
 	defer func() {
@@ -97,6 +110,7 @@ func growStack(index int) byte {
 // finish completes the response, unless failure is an error code.
 func (s *stream) finish(failure http2.ErrCode) {
 	c := s.conn
+	s.leaveQueue()
 	s.cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -139,6 +153,7 @@ func (s *stream) waitLocked(condition *sync.Cond, deadline time.Time) error {
 		}
 		defer time.AfterFunc(remaining, func() { s.update(func() {}) }).Stop()
 	}
+	s.leaveQueue()
 	condition.Wait()
 	return nil
 }

@@ -67,17 +67,19 @@ func (c *caller) receive(deadline time.Time) *wire.InvocationState {
 		c.timer.Reset(time.Until(deadline))
 	}
 	defer c.timer.Stop()
+	var state *wire.InvocationState
 	select {
-	case state := <-c.replies:
-		return state
+	case state = <-c.replies:
 	case <-c.timer.C:
 	case <-c.ctx.Done():
 	}
-	// A goroutine that wakes late can have both.
-	if len(c.replies) > 0 {
-		return <-c.replies
+	if state == nil && len(c.replies) > 0 { // A goroutine that wakes late can have both.
+		state = <-c.replies
 	}
-	return nil
+	if state != nil && state.Status != statusAccepted {
+		c.cancel = nil // The call has ended.
+	}
+	return state
 }
 
 // backOff waits before the next try. It returns false if that would start after deadline.

@@ -16,7 +16,8 @@ var stateTermEnded = &wire.InvocationState{Status: wire.InvocationStatus_INVOCAT
 // connection holds the calls on the successive streams to one address.
 //
 // A call is open from startCall until its last reply, its cancellation, the end of its stream or the end of its
-// route. Each of these removes it from calls under mu, so it gets at most ACCEPTED and one other state.
+// route. Each of these removes it from calls under mu, so it gets at most ACCEPTED and one other state. Every
+// request takes mu, so calls are encoded and callers are woken outside it.
 type connection struct {
 	close context.CancelFunc
 	// stallTimeout is zero for a connection that never counts as stalled.
@@ -39,21 +40,31 @@ type openCall struct {
 }
 
 func (c *connection) startCall(route router.Route, call *wire.LedgerCall, replies chan<- *wire.InvocationState) bool {
+	stream := c.openCall(route, call, replies)
+	if stream == nil {
+		return false
+	}
+	isSent := stream.Send(&wire.LedgerCalls{Calls: []*wire.LedgerCall{call}})
+	if !isSent {
+		c.removeCall(call.Id)
+	}
+	return isSent
+}
+
+// openCall returns the stream on which to send call, or nil.
+func (c *connection) openCall(route router.Route, call *wire.LedgerCall, replies chan<- *wire.InvocationState) *transport.Stream {
+	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
-	if route.Current.Err() != nil || c.isStalledLocked(now) {
-		return false
+	if c.stream == nil || route.Current.Err() != nil || c.isStalledLocked(now) {
+		return nil
 	}
 	c.lastID++
 	call.Id, call.Term = c.lastID, route.Term
-	if !c.stream.Send(&wire.LedgerCalls{Calls: []*wire.LedgerCall{call}}) {
-		return false
-	}
 	c.calls[call.Id] = openCall{replies, route.Current, call.Submit.GetWait() || call.Get.GetWaitMs() > 0}
 	c.lastSendTime = now
 	c.health.ExpectMessage(now)
-	return true
+	return c.stream
 }
 
 // isStalledLocked reports whether a call would only queue behind others that have missed their deadline. Calls
@@ -62,18 +73,20 @@ func (c *connection) isStalledLocked(now time.Time) bool {
 	return c.health.GetSilence(now) > c.stallTimeout && now.Sub(c.lastSendTime) < c.stallTimeout
 }
 
-func (c *connection) cancelCall(id uint64) {
+// removeCall returns the call's stream, or nil if the call has ended.
+func (c *connection) removeCall(id uint64) *transport.Stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, isOpen := c.calls[id]; isOpen {
-		c.cancelLocked(id)
+	if _, isOpen := c.calls[id]; !isOpen {
+		return nil
 	}
+	delete(c.calls, id)
+	return c.stream
 }
 
-// cancelLocked may fail to tell a store whose stream is full. That store then sends a result that nobody reads.
-func (c *connection) cancelLocked(id uint64) {
-	delete(c.calls, id)
-	c.stream.Send(&wire.LedgerCalls{CancelledIds: []uint64{id}})
+// cancelCall may fail to tell a store whose stream is full. That store then sends a result that nobody reads.
+func (c *connection) cancelCall(id uint64) {
+	c.removeCall(id).Send(&wire.LedgerCalls{CancelledIds: []uint64{id}})
 }
 
 func (c *connection) endSupersededCalls() {
@@ -81,7 +94,8 @@ func (c *connection) endSupersededCalls() {
 	defer c.mu.Unlock()
 	for id, call := range c.calls {
 		if call.route.Err() != nil {
-			c.cancelLocked(id)
+			delete(c.calls, id)
+			c.stream.Send(&wire.LedgerCalls{CancelledIds: []uint64{id}})
 			call.replies <- stateTermEnded
 		}
 	}
@@ -104,20 +118,27 @@ func (c *connection) setStream(stream *transport.Stream) {
 }
 
 func (c *connection) deliverReplies(batch *wire.LedgerReplies) {
+	for index, replies := range c.matchReplies(batch) {
+		if replies != nil {
+			replies <- batch.Replies[index].State
+		}
+	}
+}
+
+// matchReplies returns each reply's channel, or nil for a call that has ended.
+func (c *connection) matchReplies(batch *wire.LedgerReplies) []chan<- *wire.InvocationState {
+	channels := make([]chan<- *wire.InvocationState, len(batch.Replies))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.health.ObserveMessage(time.Now())
-	for _, reply := range batch.Replies {
-		call, isOpen := c.calls[reply.CallId]
-		if !isOpen {
-			continue
-		}
-		if call.waitsForResult && reply.State.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
+	for index, reply := range batch.Replies {
+		call := c.calls[reply.CallId]
+		if channels[index] = call.replies; call.waitsForResult && reply.State.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
 			call.waitsForResult = false
 			c.calls[reply.CallId] = call
 		} else {
 			delete(c.calls, reply.CallId)
 		}
-		call.replies <- reply.State
 	}
+	return channels
 }

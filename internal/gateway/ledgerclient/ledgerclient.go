@@ -45,8 +45,7 @@ func New(endpoint *transport.Endpoint, shards Router, stallTimeout time.Duration
 
 // StartCall sends call to the leader of shard, and sets its Id and Term. It returns nil if nothing was sent.
 //
-// replies must have room for two states. The last one is TERM_ENDED if the stream breaks or another leader is
-// announced. None is added after cancel has returned.
+// replies must have room for two states. It gets TERM_ENDED if the stream breaks or another leader is announced.
 func (c *Client) StartCall(shard uint32, class transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
 	route, _ := c.router.GetRoute(shard)
 	conn := (*c.connections.Load())[connectionKey{route.Address, class}]
