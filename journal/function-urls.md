@@ -56,3 +56,37 @@ evicted. `TestStalledClientYieldsItsLoadedResult` found that.
 
 Not measured: the start latency that building the event adds. The one attempt ran at a load average of 82 on 32 cores, where
 the medians (20.7 ms native, 18.8 ms by URL) show only noise.
+
+## Second round: errors, keys and tokens
+
+An independent check found five faults. Each fix has a test that failed on `2f3ee6b`.
+
+**An error page after a purchase.** The 35 ms deadline gave 503, and the form's only retry was a new request. With three stores
+paused for 100 ms and for 1 s and one killed, 164 purchases ran for 158 successes.
+
+| Option | Verdict |
+| --- | --- |
+| Cancel the invocation at the deadline | A cancellation needs the same stalled store, and can lose to the acceptance. |
+| Redirect to a status page | Changes what every client of a URL sees. |
+| Repeat the submit each 35 ms | Every abandoned try stays open, so no later refusal is final. |
+| **Wait for the try's answer, for up to 30 s** | Chosen. A stall leaves no open try. After a failover, a refusal is final once it comes from a later term; see `gateway-admission.md`. |
+
+**Another user's response.** The hash covered headers whose names looked like credentials. It now covers all but a list. `Host`
+was the hard one: a retry on another gateway changes it. It is left out only where it is the gateway's own address. The hash's
+format is unchanged, so a saved request with only listed headers and credentials still matches after the upgrade.
+
+**Two runs after a revocation.** The ID's prefix depended on whether the token was valid. Deciding by the token's form would
+have kept old IDs, but not for a configured token that is rotated out. One prefix for all is the only choice that depends on
+nothing. The price: on a public URL, a stranger can occupy a token holder's predictable key, and a keyed request with a token
+first reads the old ID, so that it cannot run again after the upgrade.
+
+**Tokens in headers.** Splitting values into words missed every separator that a token or an encoding can contain. The search
+is now for substrings, after each of three rounds of percent-decoding and in base64 runs. `strings.Contains` would tell a
+stranger by its duration how much of a guess matched, so it is Rabin-Karp with a secret base.
+
+**Paths and memory.** `URL.EscapedPath` encodes a path again when it has a character such as `|`, and `ServeMux` redirects, so
+URLs use `RequestURI` in front of the mux. Eight posts of 5.9 MB of NUL allocated 2.36 GB in `encoding/json` before their 413;
+the size is now counted first.
+
+**Redirects.** Prefixing `/fn/NAME` would break the documented proxy, which maps a host name to that prefix, and nothing tells
+reliably whether there is one. A relative `Location` is right in both cases.

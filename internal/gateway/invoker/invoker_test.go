@@ -80,6 +80,16 @@ func submit(t *testing.T, i *Invoker, request Request, eventBytes int) string {
 	return strings.TrimPrefix(outcome.Status.String(), "INVOCATION_STATUS_")
 }
 
+// requireElapsed is exact, except for the random backoff of a script that repeats a try and meets no deadline.
+func requireElapsed(t *testing.T, start time.Time, expected time.Duration, script string) {
+	isRepeated := strings.Contains(script, "TERM_ENDED") || strings.Contains(script, "NOT_LEADER") || strings.Contains(script, "unsent")
+	if expected == 0 && isRepeated {
+		require.Less(t, time.Since(start), DecisionTimeout/2, script)
+	} else {
+		require.Equal(t, expected, time.Since(start), script)
+	}
+}
+
 func TestSubmit(t *testing.T) {
 	const wait = time.Minute
 	keyed, generated := Request{Wait: wait}, Request{Wait: wait, IsIDGenerated: true}
@@ -88,8 +98,8 @@ func TestSubmit(t *testing.T) {
 	for name, test := range map[string]struct {
 		request          Request
 		script, expected string
-		// The request takes from minElapsed to half a decision timeout more.
-		minElapsed time.Duration
+		// expectedElapsed is zero for a request that takes only its backoff.
+		expectedElapsed time.Duration
 	}{
 		"silent leader":                    {generated, "", "unconfirmed", DecisionTimeout},
 		"no leader":                        {keyed, noLeader, "unconfirmed", 0},
@@ -116,7 +126,7 @@ func TestSubmit(t *testing.T) {
 				i, _ := newScriptedInvoker(test.script)
 				start := time.Now()
 				require.Equal(t, test.expected, submit(t, i, test.request, 2))
-				require.WithinRange(t, time.Now(), start.Add(test.minElapsed), start.Add(test.minElapsed+DecisionTimeout/2))
+				requireElapsed(t, start, test.expectedElapsed, test.script)
 				require.EqualValues(t, budgetBytes, i.budget.freeBytes)
 			})
 		})
@@ -169,7 +179,7 @@ func TestLargeEventFollowsItsOfferAndOnlyThenGetsReplicationTime(t *testing.T) {
 			i, ledger := newScriptedInvoker(script)
 			start := time.Now()
 			require.Equal(t, test.expected, submit(t, i, Request{}, size), script)
-			require.WithinDuration(t, start.Add(test.expectedElapsed), time.Now(), DecisionTimeout/4, script)
+			requireElapsed(t, start, test.expectedElapsed, script)
 			var sizes []int
 			for _, sent := range ledger.submits {
 				require.EqualValues(t, size-len(sent.Event), sent.OfferedEventBytes)
