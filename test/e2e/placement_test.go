@@ -210,7 +210,7 @@ func TestDeployIsStoredOnEveryHostAndAgainAfterAWipe(t *testing.T) {
 }
 
 func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
-	const runningCount, hostCount = 16, 4
+	const runningCount, hostCount = 6, 4
 	c := startCluster(t, localcluster.Options{Hosts: hostCount, Slots: 100})
 	deploy := func(function, revision string) {
 		deployment := newPythonDeployment(t, function, "import time\ndef handler(event, context):\n    time.sleep(event)\n")
@@ -222,6 +222,11 @@ func TestTrafficFillsEveryHostAndARedeployInheritsTheSet(t *testing.T) {
 	for _, function := range functions {
 		deploy(function, "1")
 		require.Empty(t, c.listFilledHosts(t, function))
+		hosts := make(map[string]bool)
+		for range 3 {
+			hosts[c.invoke(t, function, "", "0").Host] = true
+		}
+		require.Less(t, len(hosts), 3, "sparse traffic stays where it has run")
 	}
 
 	// A few samples do not fix the shares, so either function may get one host or three.

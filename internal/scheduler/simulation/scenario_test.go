@@ -73,6 +73,8 @@ type outcome struct {
 	largeFillCount int
 	// largeOpenCount counts the large versions on all hosts, filled or not.
 	largeOpenCount int
+	// mostLargeOpenCount is the most that one host opened.
+	mostLargeOpenCount int
 }
 
 const (
@@ -196,7 +198,7 @@ var mixedScenario = scenario{fleet: denseFleet, run: func(w *world) (sale, tail 
 
 // newOnSaleScenario scales with the number of hosts: two functions go from 0.1 to 20 sandboxes a host,
 // over long-tail traffic. The first surgedCount of the two have surged before.
-func newOnSaleScenario(hostCount, versionCount, surgedCount int) scenario {
+func newOnSaleScenario(hostCount, versionCount int, isPreseeded bool, surgedCount int) scenario {
 	const (
 		warmupDuration      = 30 * time.Second
 		saleDuration        = 15 * time.Second
@@ -211,7 +213,7 @@ func newOnSaleScenario(hostCount, versionCount, surgedCount int) scenario {
 	return scenario{fleet: fleet{hostCount: hostCount, slotsPerHost: 25, coreCount: 2, planBytes: 512 << 20}, run: func(w *world) (sale, tail []*invocation) {
 		versions := appendVersions(appendVersions(nil, 2, saleWorkingSetBytes, largeStoredBytes), versionCount, tailWorkingSetBytes, smallStoredBytes)
 		w.storedUntil = warmupDuration / 2
-		w.deployVersions(versions, true, surgedCount)
+		w.deployVersions(versions, isPreseeded, surgedCount)
 		drawTail, drawSale := w.drawZipf(versions[2:]), w.drawUniform(versions[:2])
 		scale := func(perHost float64) int { return int(perHost * float64(hostCount)) }
 		w.addArrivals(scale(tailRatePerHost*warmupDuration.Seconds()), 0, warmupDuration, tailHandlerDuration, drawTail)
@@ -292,12 +294,14 @@ func simulate(install strategy, s scenario, seed uint64) outcome {
 		rejectedCount: w.rejectedCount, demandReportCount: w.demandReportCount, deliveredBytes: w.deliveredBytes,
 	}
 	for _, h := range w.hosts {
+		previousCount := result.largeOpenCount
 		for version, held := range h.holdings {
 			if version.StoredBytes > smallStoredBytes && (held.cached || held.runCount > 0) {
 				result.largeOpenCount++
 				result.largeFillCount += countIf(held.isFilled)
 			}
 		}
+		result.mostLargeOpenCount = max(result.mostLargeOpenCount, result.largeOpenCount-previousCount)
 	}
 	return result
 }

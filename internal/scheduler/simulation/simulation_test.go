@@ -25,7 +25,7 @@ var (
 
 func TestOnSaleBurstAt2000Hosts(t *testing.T) {
 	t.Parallel()
-	actual := simulate(defaultStrategy, newOnSaleScenario(2000, 6000, 0), 1)
+	actual := simulate(defaultStrategy, newOnSaleScenario(2000, 6000, false, 0), 1)
 	require.Zero(t, actual.sale.refusedPercent)
 	require.Zero(t, actual.tail.refusedPercent)
 	require.Zero(t, actual.rejectedCount, "a scheduler offered a slot that was not free")
@@ -35,8 +35,8 @@ func TestOnSaleBurstAt2000Hosts(t *testing.T) {
 
 func TestDeliveryAheadRemovesMostColdStarts(t *testing.T) {
 	t.Parallel()
-	with := simulate(defaultStrategy, newOnSaleScenario(512, 1000, 0), 2)
-	without := simulate(newProductionStrategy(placement.Options{DisableDeliveryAhead: true}), newOnSaleScenario(512, 1000, 0), 2)
+	with := simulate(defaultStrategy, newOnSaleScenario(512, 1000, false, 0), 2)
+	without := simulate(newProductionStrategy(placement.Options{DisableDeliveryAhead: true}), newOnSaleScenario(512, 1000, false, 0), 2)
 	require.Less(t, with.sale.coldPercent, without.sale.coldPercent/4)
 }
 
@@ -58,7 +58,8 @@ func TestColdAndMixedBursts(t *testing.T) {
 		require.Zero(t, actual.sale.refusedPercent)
 		require.Less(t, actual.sale.p99, 150*time.Millisecond)
 		require.Less(t, actual.sale.overheadP99, 500*time.Millisecond)
-		require.Less(t, float64(actual.largeOpenCount)/float64(s.hostCount), 1.35, "large versions opened on each host")
+		require.Less(t, float64(actual.largeOpenCount)/float64(s.hostCount), 1.2, "large versions opened on each host")
+		require.LessOrEqual(t, actual.mostLargeOpenCount, 2)
 	}
 }
 
@@ -84,29 +85,48 @@ func TestSteadyTrafficMovesNoVersionAgain(t *testing.T) {
 	require.Zero(t, simulate(defaultStrategy, periodicScenario, 1).largeFillCount)
 }
 
+// Each report follows a growth by a fixed share, so their number grows with the logarithm of the burst.
 func TestDemandReportsDoNotGrowWithTheBurst(t *testing.T) {
 	t.Parallel()
-	const startCount, duration = 20_000, 3 * time.Second
+	countReports := func(startCount int) int {
+		w := newWorld(defaultStrategy, denseFleet, 1)
+		versions := appendVersions(nil, 3, smallWorkingSetBytes, smallStoredBytes)
+		w.deployVersions(versions, false, 0)
+		w.addArrivals(startCount, time.Second, 2*time.Second, time.Hour, w.drawUniform(versions))
+		w.scheduleArrivals()
+		w.runUntil(3 * time.Second)
+		return w.demandReportCount
+	}
+	require.LessOrEqual(t, countReports(10_000), countReports(500)*3/2)
+}
+
+func TestHostsFillOneVersionEachWithin600Milliseconds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(defaultStrategy, denseFleet, 1)
-	versions := appendVersions(nil, 3, smallWorkingSetBytes, smallStoredBytes)
-	w.deployVersions(versions, true, 0)
-	w.addArrivals(startCount, 0, duration, time.Hour, w.drawUniform(versions))
+	versions := appendVersions(nil, 3, largeWorkingSetBytes, largeStoredBytes)
+	w.deployVersions(versions, false, 0)
+	w.addArrivals(runningCount, time.Second, time.Second, time.Hour, w.drawUniform(versions))
 	w.scheduleArrivals()
-	w.runUntil(duration)
-	require.Less(t, w.demandReportCount, schedulerCount*int(duration/placement.StepInterval)/4)
+	w.runUntil(time.Second + 600*time.Millisecond)
+	fillingCount := 0
+	for _, h := range w.hosts {
+		require.LessOrEqual(t, len(h.plan), 1)
+		fillingCount += len(h.plan)
+	}
+	require.GreaterOrEqual(t, fillingCount, 90, "only the hosts within the error of the shares wait")
 }
 
 func TestSameSeedGivesSameOutcome(t *testing.T) {
 	t.Parallel()
 	for _, each := range strategies {
-		require.Equal(t, simulate(each.install, newOnSaleScenario(128, 200, 0), 3), simulate(each.install, newOnSaleScenario(128, 200, 0), 3), each.name)
+		require.Equal(t, simulate(each.install, newOnSaleScenario(128, 200, false, 0), 3), simulate(each.install, newOnSaleScenario(128, 200, false, 0), 3), each.name)
 	}
 }
 
 // A stale view sends every arrival to the same few warm hosts, which then refuse work while slots are free.
 func TestStaleGreedyViewHerdsAndProductionDoesNot(t *testing.T) {
 	t.Parallel()
-	s := newOnSaleScenario(512, 1000, 0)
+	s := newOnSaleScenario(512, 1000, false, 0)
 	require.Greater(t, simulate(newGreedyStrategy, s, 4).rejectedCount, 1000)
 	require.Zero(t, simulate(defaultStrategy, s, 4).rejectedCount)
 }
@@ -118,9 +138,9 @@ func BenchmarkScenarios(b *testing.B) {
 	}
 	scenarios := []namedScenario{
 		{"mixed", mixedScenario}, {"compute", computeScenario}, {"steady", steadyScenario}, {"periodic", periodicScenario},
-		{"onsale_2000", newOnSaleScenario(2000, 6000, 0)},
-		{"onsale_2000_with_history", newOnSaleScenario(2000, 6000, 2)},
-		{"onsale_20000", newOnSaleScenario(20000, 6000, 0)},
+		{"onsale_2000", newOnSaleScenario(2000, 6000, true, 0)},
+		{"onsale_2000_with_history", newOnSaleScenario(2000, 6000, true, 2)},
+		{"onsale_20000", newOnSaleScenario(20000, 6000, true, 0)},
 	}
 	for _, hosts := range []fleet{denseFleet, sparseFleet} {
 		suffix := fmt.Sprintf("_%d_hosts", hosts.hostCount)
