@@ -3,11 +3,11 @@ package dispatch
 import (
 	"cmp"
 	"crypto/sha256"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/dispatch/coordinator"
+	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -20,50 +20,42 @@ var (
 	stateUnknownFunction = &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_FUNCTION}
 )
 
-// gatewayStream is the loop's state for one stream of wire.LedgerCalls.
+// gatewayStream is one stream of wire.LedgerCalls.
 type gatewayStream struct {
-	sendReply func(*wire.LedgerReply)
-	// calls holds those that expect another reply.
+	stream *transport.Stream
+	loop   *loop
+	// calls belongs to the loop, and holds those that expect another reply.
 	calls map[uint64]*call
 }
 
 // call connects a wire.LedgerCall to a coordinator.
 type call struct {
 	coordinator.Caller
-	id      uint64
+	message *wire.LedgerCall
 	gateway *gatewayStream
 	leader  *leader
 }
 
-func (c *call) sendState(state *wire.InvocationState) {
-	if c.IsFinal(state) {
-		delete(c.gateway.calls, c.id)
-	}
+func (c *call) buildReplies(state *wire.InvocationState) *wire.LedgerReplies {
 	if state.BodyReference != nil && len(state.Result.Body) > 0 {
 		// The result was saved before large bodies were stored in parts.
 		state = proto.CloneOf(state)
 		state.Result.Body = nil
 	}
-	c.gateway.sendReply(&wire.LedgerReply{CallId: c.id, State: state})
+	return &wire.LedgerReplies{Replies: []*wire.LedgerReply{{CallId: c.message.Id, State: state}}}
+}
+
+func (c *call) sendState(state *wire.InvocationState) {
+	if c.IsFinal(state) {
+		delete(c.gateway.calls, c.message.Id)
+	}
+	c.gateway.loop.send(c.gateway.stream, c.buildReplies(state))
 }
 
 func (s *Service) serveGateway(stream *transport.Stream) {
-	replies := &wire.LedgerReplies{Replies: make([]*wire.LedgerReply, 1)}
-	gateway := s.openGateway(func(reply *wire.LedgerReply) {
-		replies.Replies[0] = reply
-		s.loop.send(stream, replies)
-	})
-	defer s.closeGateway(gateway)
-	_ = transport.ReceiveBatches(stream, func(batch *wire.LedgerCalls) { s.postCalls(gateway, batch, stream.GetArrivalTime()) }) // The gateway reconnects.
-}
-
-func (s *Service) openGateway(sendReply func(*wire.LedgerReply)) *gatewayStream {
-	gateway := &gatewayStream{sendReply: sendReply, calls: map[uint64]*call{}}
+	gateway := &gatewayStream{stream: stream, loop: s.loop, calls: map[uint64]*call{}}
 	s.loop.postArrival(func() { s.gateways[gateway] = struct{}{} })
-	return gateway
-}
-
-func (s *Service) closeGateway(gateway *gatewayStream) {
+	_ = transport.ReceiveBatches(stream, func(batch *wire.LedgerCalls) { s.postCalls(gateway, batch) }) // The gateway reconnects.
 	s.loop.postArrival(func() {
 		delete(s.gateways, gateway)
 		for id := range gateway.calls {
@@ -72,28 +64,38 @@ func (s *Service) closeGateway(gateway *gatewayStream) {
 	})
 }
 
-// postCalls does the work that needs no state of the loop, such as hashing events, on the caller's goroutine.
-func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls, arrivalTime time.Time) {
-	calls := make([]*call, len(batch.Calls))
-	for index, message := range batch.Calls {
-		c := &call{id: message.Id, gateway: gateway}
-		if submit, get := message.Submit, message.Get; submit != nil {
-			c.Key, c.Wait, c.EventHash = ledger.Key{Function: submit.Function, InvocationID: submit.InvocationId}, submit.Wait, getEventHash(submit)
-		} else {
-			c.Key, c.Wait = ledger.Key{Function: get.GetFunction(), InvocationID: get.GetInvocationId()}, get.GetWaitMs() > 0
+// postCalls answers what needs no coordinator on the stream's goroutine, and posts the rest to the loop.
+func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls) {
+	calls, arrivalTime := make([]*call, 0, len(batch.Calls)), gateway.stream.GetArrivalTime()
+	for _, message := range batch.Calls {
+		c := newCall(gateway, message)
+		if state := s.findAnswer(c); state == nil {
+			calls = append(calls, c)
+		} else if !gateway.stream.Send(c.buildReplies(state)) {
+			gateway.stream.Close()
 		}
-		c.Reply, calls[index] = c.sendState, c
 	}
 	s.loop.postArrival(func() {
-		queueDelay := s.loop.now.Sub(arrivalTime)
+		queueDelay := max(s.loop.now.Sub(arrivalTime), 0)
 		s.stages.queue.Observe(queueDelay.Seconds())
-		for index, c := range calls {
-			s.startCall(c, batch.Calls[index], queueDelay)
+		for _, c := range calls {
+			s.startCall(c, uint32(queueDelay.Microseconds()))
 		}
 		for _, id := range batch.CancelledIds {
 			gateway.cancelCall(id)
 		}
 	})
+}
+
+func newCall(gateway *gatewayStream, message *wire.LedgerCall) *call {
+	c := &call{message: message, gateway: gateway}
+	if submit, get := message.Submit, message.Get; submit != nil {
+		c.Key, c.Wait, c.EventHash = ledger.Key{Function: submit.Function, InvocationID: submit.InvocationId}, submit.Wait, getEventHash(submit)
+	} else {
+		c.Key, c.Wait = ledger.Key{Function: get.GetFunction(), InvocationID: get.GetInvocationId()}, get.GetWaitMs() > 0
+	}
+	c.Reply = c.sendState
+	return c
 }
 
 func getEventHash(request *wire.SubmitRequest) []byte {
@@ -107,26 +109,41 @@ func getEventHash(request *wire.SubmitRequest) []byte {
 	return hash[:]
 }
 
-func (s *Service) startCall(c *call, message *wire.LedgerCall, queueDelay time.Duration) {
-	submit := message.Submit
-	l := s.findLeader(cmp.Or(submit.GetShard(), message.Get.GetShard()))
-	if l == nil || message.Term != 0 && message.Term != l.term {
-		c.sendState(stateNotLeader)
-		return
+// findAnswer sets c.leader, and returns nil unless the answer is known already. A saved result is final, and reading
+// one can take a disk access, so retries and reads of results never occupy the loop.
+func (s *Service) findAnswer(c *call) *wire.InvocationState {
+	submit := c.message.Submit
+	l := s.findLeader(cmp.Or(submit.GetShard(), c.message.Get.GetShard()))
+	if c.leader = l; l == nil || c.message.Term != 0 && c.message.Term != l.term {
+		return stateNotLeader
 	}
-	c.leader, c.gateway.calls[c.id] = l, c
-	switch timeoutUs, delayUs := int64(submit.GetDecisionTimeoutUs()), max(queueDelay.Microseconds(), 0); {
+	if kind := submit.GetCallerKind(); kind != wire.CallerKind_CALLER_KIND_UNSPECIFIED && !ledger.AdmitsCaller(l.ledger.GetVersion(c.Key.Function), kind) {
+		// Admission checks only new IDs, and a URL that is turned off returns no saved result either.
+		return stateUnknownFunction
+	}
+	var result *wire.LedgerResult
+	if submit.GetIsIdNew() || !l.readState(func(state kv.Reader) { result = l.ledger.FindResult(state, c.Key) }) || result == nil {
+		return nil
+	}
+	s.coordinatorMetrics.CountAttachment()
+	return c.DescribeResult(result)
+}
+
+func (s *Service) startCall(c *call, queueDelayUs uint32) {
+	submit := c.message.Submit
+	c.gateway.calls[c.message.Id] = c
+	switch timeoutUs := submit.GetDecisionTimeoutUs(); {
+	case !c.leader.isCurrent():
+		c.sendState(stateNotLeader)
 	case submit == nil:
-		l.coordinator.Get(&c.Caller)
-	case timeoutUs > 0 && delayUs >= timeoutUs:
+		c.leader.coordinator.Get(&c.Caller)
+	case timeoutUs > 0 && queueDelayUs >= timeoutUs:
 		s.shedCalls.Inc()
 		c.sendState(stateShed)
-	case submit.CallerKind != wire.CallerKind_CALLER_KIND_UNSPECIFIED && !ledger.AdmitsCaller(l.ledger.GetVersion(submit.Function), submit.CallerKind):
-		// Admission checks only new IDs, and a URL that is turned off returns no saved result either.
-		c.sendState(stateUnknownFunction)
 	default:
-		submit.DecisionTimeoutUs = uint32(max(timeoutUs-delayUs, 0))
-		l.coordinator.Submit(submit, &c.Caller)
+		submit.DecisionTimeoutUs -= min(queueDelayUs, timeoutUs)
+		c.leader.coordinator.Submit(submit, &c.Caller)
+		submit.Event = nil // The call outlives the event's part of the budget.
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package bytebudget is a store's admission control. It bounds the bytes that are admitted and not yet
 // committed, so that overload is refused before it queues in front of every commit. It performs no I/O.
 //
-// The limit follows Little's law. While commits take longer than targetDelay, it is what the store has been
-// measured to commit in that time; otherwise it grows. That covers a lack of CPU, a slow disk and a full link alike.
+// The limit follows Little's law. While commits are slow, it is what the store has been measured to commit in
+// somewhat less than their mean delay; otherwise it grows. That covers a lack of CPU, a slow disk and a full link alike.
 //
 // Fairness is a dynamic threshold (Choudhury and Hahne): a function may hold up to shareFactor times what is still
 // free, so those that overload the store always leave room for one that does not.
@@ -12,19 +12,23 @@ package bytebudget
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
-	// targetDelay is half of a gateway's decision timeout, which leaves room for the tail and the network.
+	// An interval is slow if more than slowShare of its commits exceed targetDelay. That is half of a gateway's
+	// decision timeout, which leaves room for the rest of the tail and for the network.
 	targetDelay = 18 * time.Millisecond
+	slowShare   = 0.05
 	// The limit is adjusted after each interval, and lowered from the slowIntervalCount-th slow one in succession,
 	// so that a single stall refuses nothing.
-	interval          = 3 * targetDelay
-	slowIntervalCount = 2
-	growthFactor      = 1.25
+	interval          = 2 * targetDelay
+	slowIntervalCount = 3
+	growthFactor      = 1.1
+	shrinkFactor      = 0.8
 	shareFactor       = 2
 
 	// overheadBytes is added to each payload. Its time on a link is about an invocation's time on a processor.
@@ -46,10 +50,10 @@ type Budget struct {
 	small, large       pool
 
 	// These describe the current interval.
-	startTime      time.Time
-	committedBytes int
-	delaySum       time.Duration
-	sampleCount    int
+	startTime              time.Time
+	committedBytes         int
+	delaySum               time.Duration
+	sampleCount, lateCount int
 	// slowCount is the number of slow intervals just before it.
 	slowCount int
 }
@@ -113,8 +117,11 @@ func (b *Budget) Release(r *Reservation, isCommitted bool) {
 // ObserveCommit records the delay of a log entry. The time that its own bytes need on the link is no queueing.
 func (b *Budget) ObserveCommit(now time.Time, delay time.Duration, entryBytes int) {
 	b.adjustLimit(now)
-	b.delaySum += max(0, delay-time.Duration(float64(entryBytes*sendCount)/b.linkBytesPerSecond*float64(time.Second)))
-	b.sampleCount++
+	delay = max(0, delay-time.Duration(float64(entryBytes*sendCount)/b.linkBytesPerSecond*float64(time.Second)))
+	b.delaySum += delay
+	if b.sampleCount++; delay > targetDelay {
+		b.lateCount++
+	}
 }
 
 func (b *Budget) adjustLimit(now time.Time) {
@@ -122,13 +129,14 @@ func (b *Budget) adjustLimit(now time.Time) {
 	if elapsed < interval || b.sampleCount == 0 && b.small.byteCount+b.large.byteCount > 0 {
 		return
 	}
-	if b.delaySum <= time.Duration(b.sampleCount)*targetDelay {
+	if float64(b.lateCount) <= slowShare*float64(b.sampleCount) {
 		b.slowCount = 0
-		b.limitBytes *= 1 + (growthFactor-1)*elapsed.Seconds()/interval.Seconds()
+		b.limitBytes *= math.Pow(growthFactor, elapsed.Seconds()/interval.Seconds())
 	} else if b.slowCount++; b.slowCount >= slowIntervalCount {
 		// One function alone holds shareFactor/(shareFactor+1) of the limit.
-		b.limitBytes = float64(b.committedBytes) * targetDelay.Seconds() / elapsed.Seconds() * (shareFactor + 1) / shareFactor
+		delay := shrinkFactor * min(b.delaySum/time.Duration(b.sampleCount), targetDelay).Seconds()
+		b.limitBytes = float64(b.committedBytes) * delay / elapsed.Seconds() * (shareFactor + 1) / shareFactor
 	}
 	b.limitBytes = min(max(b.limitBytes, minLimitBytes), maxLimitBytes)
-	b.startTime, b.committedBytes, b.delaySum, b.sampleCount = now, 0, 0, 0
+	b.startTime, b.committedBytes, b.delaySum, b.sampleCount, b.lateCount = now, 0, 0, 0, 0
 }

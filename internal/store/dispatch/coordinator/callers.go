@@ -39,14 +39,15 @@ func (caller *Caller) replyState(state *wire.InvocationState) {
 	}
 }
 
-func (caller *Caller) replyResult(result *wire.LedgerResult) {
+// DescribeResult returns the answer for a finished invocation, or for none if result is nil.
+func (caller *Caller) DescribeResult(result *wire.LedgerResult) *wire.InvocationState {
 	switch {
 	case result == nil:
-		caller.replyState(stateUnknownInvocation)
+		return stateUnknownInvocation
 	case caller.isMismatch(result.EventHash):
-		caller.replyState(stateEventMismatch)
+		return stateEventMismatch
 	default:
-		caller.replyState(result.State)
+		return result.State
 	}
 }
 
@@ -62,7 +63,7 @@ func (c *Coordinator) Get(caller *Caller) {
 	}
 	c.env.FindResult(caller.Key, func(result *wire.LedgerResult) {
 		if result != nil {
-			caller.replyResult(result)
+			caller.replyState(caller.DescribeResult(result))
 			return
 		}
 		c.env.ConfirmLeader(func() { caller.replyState(stateUnknownInvocation) })

@@ -62,6 +62,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	}
 }
 
+// CountAttachment counts a request that was answered from a saved result without a coordinator.
+func (m *Metrics) CountAttachment() { m.attachments.Inc() }
+
 func (m *Metrics) observeCompletion(state *wire.InvocationState) {
 	switch state.GetResult().GetFunctionError() {
 	case "":
