@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -123,7 +122,7 @@ func ReceiveBatches[T any, P interface {
 }
 
 // Send queues message, which it does not keep, without blocking. It returns false, and nothing is sent, if the
-// stream is nil, has ended or is full. It panics if message has a string that is not UTF-8.
+// stream is nil, has ended or is full, or if message has a string that is not UTF-8.
 func (s *Stream) Send(message proto.Message) bool {
 	isQueued := s.appendMessage(message, false)
 	if isQueued {
@@ -152,7 +151,7 @@ func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
 	}
 	pending, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(s.pending, message)
 	if err != nil {
-		panic(fmt.Sprintf("transport: encode %T: %v", message, err))
+		return false
 	}
 	s.pending = pending
 	if isDeferred && pendingBytes == 0 {

@@ -73,6 +73,7 @@ func TestDeferredMessageWaitsForTheNextOneOrItsLimit(t *testing.T) {
 func TestEndedStreamRefusesAndIsReplaced(t *testing.T) {
 	p := startStreamPair(t, transport.StreamOptions{})
 	first := <-p.streams
+	require.False(t, first.Send(&wire.RunID{Function: "\xff"}))
 	first.Close()
 	require.False(t, first.Send(buildItem(1)))
 
@@ -84,4 +85,19 @@ func TestEndedStreamRefusesAndIsReplaced(t *testing.T) {
 	})
 	second.Flush()
 	require.Equal(t, []uint32{2}, (<-p.batches).Nodes)
+}
+
+func TestStreamSplitsWhatExceedsAFrame(t *testing.T) {
+	const messageCount, itemCount = 5, 3 << 20
+	p := startStreamPair(t, transport.StreamOptions{MaxPendingBytes: 64 << 20, MaxDeferral: time.Hour})
+	stream := <-p.streams
+	for index := range uint32(messageCount) {
+		require.True(t, stream.SendDeferred(&wire.FaultSample{Nodes: []uint32{index}, PageIndexes: make([]uint32, itemCount)}))
+	}
+	stream.Flush()
+	var actual []uint32
+	for len(actual) < messageCount {
+		actual = append(actual, (<-p.batches).Nodes...)
+	}
+	require.Equal(t, []uint32{0, 1, 2, 3, 4}, actual)
 }

@@ -96,7 +96,8 @@ type RunCommands struct {
 	Releases []*ReleaseRequest `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
 	// Outcomes that have committed or are superseded.
 	AcknowledgedIds []uint64 `protobuf:"varint,3,rep,packed,name=acknowledged_ids,json=acknowledgedIds,proto3" json:"acknowledged_ids,omitempty"`
-	// Outcomes to send again, with the body that was withheld.
+	// Outcomes to send again, with the body that was withheld. One that another leader has acknowledged meanwhile
+	// is answered with its ID alone, so that the store frees its budget.
 	RequestedBodyIds []uint64 `protobuf:"varint,4,rep,packed,name=requested_body_ids,json=requestedBodyIds,proto3" json:"requested_body_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

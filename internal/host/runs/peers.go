@@ -77,10 +77,12 @@ func (t *Table[S]) ExecuteCommands(peer *Peer, batch *wire.RunCommands) {
 		}
 	}
 	for _, id := range batch.RequestedBodyIds {
+		outcome := &wire.CompleteRequest{Id: id}
 		if r := t.unacknowledged[id]; r != nil {
-			peer.sendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{r.outcome}})
-			peer.Flush()
+			outcome = r.outcome
 		}
+		peer.sendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{outcome}})
+		peer.Flush()
 	}
 }
 

@@ -261,6 +261,17 @@ func TestOutcomeIsResentAndHoldsNoSlot(t *testing.T) {
 	})
 }
 
+func TestRequestForTheBodyOfAnAcknowledgedOutcomeIsAnswered(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		f.release(newRequest("a"))
+		finishRuns()
+		f.ExecuteCommands(f.store.peer, &wire.RunCommands{RequestedBodyIds: []uint64{f.outcomes[0].Id}})
+		synctest.Wait()
+		require.Len(t, f.outcomes, 2)
+		require.True(t, proto.Equal(&wire.CompleteRequest{Id: f.outcomes[0].Id}, f.outcomes[1]))
+	})
+}
+
 func TestOmittedEventIsNeededOnlyForANewAssignment(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		repeat := newRequest("a")

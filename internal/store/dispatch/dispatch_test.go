@@ -345,6 +345,15 @@ func TestInvocationsFinishWhileStoresAndHostCannotReachEachOther(t *testing.T) {
 	require.EqualValues(t, 2*invocationCount, f.runCount.Load())
 }
 
+func TestSubmitThatHasMissedItsDeadlineRecordsNothing(t *testing.T) {
+	f := startFixture(t, 0, 0)
+	shard := f.router.ShardFor(testFunction, "late")
+	require.Equal(t, statusUnknownInvocation, f.get("late", 0).Status)
+	request := &wire.SubmitRequest{Shard: shard, Function: testFunction, InvocationId: "late", Event: make([]byte, 16<<10), DecisionTimeoutUs: 1}
+	require.Nil(t, f.sendCall(shard, &wire.LedgerCall{Submit: request}, false))
+	require.Equal(t, statusUnknownInvocation, f.get("late", 0).Status)
+}
+
 func TestLargeResultsCommitOnceAcrossAFailover(t *testing.T) {
 	const invocationCount = 12
 	f := startFixture(t, 0, 0)
