@@ -71,6 +71,8 @@ type Config struct {
 	Link             *link.Link
 	// PaceBitsPerSecond is the link rate that WaitToSend stays below. Zero turns pacing off.
 	PaceBitsPerSecond int64
+	// Aliases replaces addresses when they are dialed, so that a test can give nodes different routes.
+	Aliases map[string]string
 	// Logger is slog.Default by default.
 	Logger *slog.Logger
 }
@@ -248,7 +250,7 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	dialer := net.Dialer{Control: setSocketOptions}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", cmp.Or(e.config.Aliases[address], address))
 	if err != nil {
 		return nil, err
 	}

@@ -397,7 +397,7 @@ type SubmitRequest struct {
 	CallerKind CallerKind `protobuf:"varint,20,opt,name=caller_kind,json=callerKind,proto3,enum=burst.v1.CallerKind" json:"caller_kind,omitempty"`
 	// Compared in place of the event's hash, for an event that differs between the tries of one request.
 	RequestHash []byte `protobuf:"bytes,21,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	// The gateway drew the ID, and no other try has been sent, so a refusal needs no lookup and no quorum.
+	// The gateway drew the ID, and no other try has been sent, so a refusal needs no quorum.
 	IsIdNew bool `protobuf:"varint,22,opt,name=is_id_new,json=isIdNew,proto3" json:"is_id_new,omitempty"`
 	// The request has a hash and no event. A known ID is answered as usual, and any other is REFUSED.
 	IsLookupOnly bool `protobuf:"varint,24,opt,name=is_lookup_only,json=isLookupOnly,proto3" json:"is_lookup_only,omitempty"`

@@ -2,10 +2,12 @@ package dispatch_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,19 +48,22 @@ const (
 var testManifest = bytes.Repeat([]byte{1}, chunk.HashSize)
 
 // fixture is three real stores, a real table of runs as their only host, and a fake placer. The host
-// returns each event as its result once the gate is open. A real relay stands for its scheduler.
+// returns each event as its result once the gate is open. Real relays stand for its schedulers.
 type fixture struct {
 	tb      testing.TB
 	cluster *replicationtest.Cluster
 	router  *router.Router
 	members *membership.Watcher
 	// client is the endpoint of the gateway and the host.
-	client    *transport.Endpoint
-	runs      *runs.Table[*echoSandbox]
-	scheduler *wire.Member
-	stores    sync.Map // index to *transport.Endpoint
-	streams   sync.Map // address to *atomic.Pointer[transport.Stream]
-	calls     sync.Map // call ID to chan *wire.InvocationState
+	client *transport.Endpoint
+	runs   *runs.Table[*echoSandbox]
+	// hostAddress is the one in the view. The schedulers reach the host at refusedAddress too.
+	hostAddress, refusedAddress string
+	schedulers                  []*wire.Member
+	relays                      map[string]*transport.Endpoint
+	stores                      sync.Map // index to *transport.Endpoint
+	streams                     sync.Map // address to *atomic.Pointer[transport.Stream]
+	calls                       sync.Map // call ID to chan *wire.InvocationState
 
 	epoch, lastID atomic.Uint64
 	isFull        atomic.Bool
@@ -104,7 +109,7 @@ func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32)
 	})
 	f.client, f.router = f.cluster.NewClient("host")
 	f.startHost()
-	f.startScheduler()
+	f.startSchedulers()
 	f.startEpoch()
 
 	version := &wire.Version{Function: testFunction, Manifest: testManifest, Generation: 1, Config: &wire.FunctionConfig{MaxConcurrency: maxConcurrency}}
@@ -140,17 +145,25 @@ func (f *fixture) getLease() membership.State {
 func (*fixture) RecordStart(*wire.Version)                 {}
 func (*fixture) Test(context.Context, *wire.Version) error { return nil }
 
-func (f *fixture) startScheduler() {
-	endpoint, routes := f.cluster.NewClient("scheduler")
-	relay.Register(relay.Config{Endpoint: endpoint, Router: routes, Members: f.members})
-	transporttest.Start(f.tb, endpoint.Serve)
-	f.scheduler = &wire.Member{Name: endpoint.Name(), Role: wire.Role_ROLE_SCHEDULER, Address: endpoint.Address(), Epoch: f.epoch.Add(1)}
+func (f *fixture) startSchedulers() {
+	closed := transporttest.NewEndpoint(f.tb, "closed", transporttest.WithAddress("127.0.0.2:0"))
+	closed.Close()
+	f.hostAddress, f.refusedAddress, f.relays = f.client.Address(), closed.Address(), map[string]*transport.Endpoint{}
+	for _, name := range []string{"scheduler-0", "scheduler-1"} {
+		endpoint := transporttest.NewEndpoint(f.tb, name, func(config *transport.Config) {
+			config.Aliases = map[string]string{f.refusedAddress: f.hostAddress}
+		})
+		relay.Register(relay.Config{Endpoint: endpoint, Router: f.router, Members: f.members})
+		transporttest.Start(f.tb, endpoint.Serve)
+		f.relays[name] = endpoint
+		f.schedulers = append(f.schedulers, &wire.Member{Name: name, Role: wire.Role_ROLE_SCHEDULER, Address: endpoint.Address(), Epoch: f.epoch.Add(1)})
+	}
 }
 
 func (f *fixture) startEpoch() {
-	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.client.Address(), Epoch: f.epoch.Add(1)}
+	host := &wire.Member{Name: "host", Role: wire.Role_ROLE_HOST, Address: f.hostAddress, Epoch: f.epoch.Add(1)}
 	f.runs.SetLease(f.getLease())
-	f.members.SetView(membership.NewView([]*wire.Member{f.scheduler, host}))
+	f.members.SetView(membership.NewView(append(slices.Clip(f.schedulers), host)))
 }
 
 func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
@@ -158,7 +171,7 @@ func (f *fixture) Place(_ *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 		done(&wire.PlaceResponse{RetryAfterMs: 70, RefusalReason: "full"})
 		return
 	}
-	done(&wire.PlaceResponse{Placement: &wire.Placement{Address: f.client.Address(), HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
+	done(&wire.PlaceResponse{Placement: &wire.Placement{Address: f.members.View().Hosts()[0].Address, HostEpoch: f.epoch.Load(), ReservationId: f.lastID.Add(1)}})
 }
 
 func (*fixture) Cancel(*wire.Placement) {}
@@ -194,7 +207,7 @@ func (f *fixture) getStream(address string) *transport.Stream {
 	return current.Load()
 }
 
-// sendCall returns a call's final state, or nil if the call needs to be repeated.
+// sendCall returns a call's final state, an empty one after its wait, or nil if the call needs to be repeated.
 func (f *fixture) sendCall(shard uint32, call *wire.LedgerCall, wait bool) *wire.InvocationState {
 	route, isKnown := f.router.GetRoute(shard)
 	if !isKnown {
@@ -204,10 +217,13 @@ func (f *fixture) sendCall(shard uint32, call *wire.LedgerCall, wait bool) *wire
 	call.Id, call.Term = f.lastID.Add(1), route.Term
 	f.calls.Store(call.Id, states)
 	defer f.calls.Delete(call.Id)
+	timeout := time.After(cmp.Or(time.Duration(call.Get.GetWaitMs())*time.Millisecond, waitTimeout))
 	for isSent := stream.Send(&wire.LedgerCalls{Calls: []*wire.LedgerCall{call}}); isSent; {
 		select {
 		case <-stream.Context().Done():
 			return nil
+		case <-timeout:
+			return &wire.InvocationState{}
 		case state := <-states:
 			if state.Status >= wire.InvocationStatus_INVOCATION_STATUS_NOT_LEADER {
 				return nil
@@ -318,31 +334,48 @@ func TestOneTokenMovesBetweenShardsAndSurvivesItsOwner(t *testing.T) {
 	}
 }
 
-func TestInvocationsFinishWhileStoresAndHostCannotReachEachOther(t *testing.T) {
-	const invocationCount = 12
-	f := startFixture(t, 0, 0)
-	submitAll := func(prefix string) {
-		for index := range invocationCount {
-			require.Equal(t, statusAccepted, f.submit(fmt.Sprint(prefix, index), []byte{byte(index)}, false).Status)
-		}
-	}
-	submitAll("running")
-	f.waitForRuns(invocationCount)
+func (f *fixture) dropDirectPath() {
 	for _, endpoint := range f.stores.Range {
-		endpoint.(*transport.Endpoint).SetIsolatedFrom(f.client.Address(), true)
+		endpoint.(*transport.Endpoint).SetIsolatedFrom(f.hostAddress, true)
 	}
-	close(f.gate)
-	for _, prefix := range []string{"running", "later"} {
-		if prefix == "later" {
-			submitAll(prefix)
-		}
-		for index := range invocationCount {
-			result := f.get(fmt.Sprint(prefix, index), waitTimeout).GetResult()
-			require.Equal(t, []byte{byte(index)}, result.GetBody())
-			require.EqualValues(t, 1, result.GetAttempt())
-		}
+}
+
+func TestInvocationsFinishWhileStoresAndHostCannotReachEachOther(t *testing.T) {
+	for name, test := range map[string]struct{ beforeReleases, beforeResults func(*fixture) }{
+		"dropped": {beforeReleases: (*fixture).dropDirectPath},
+		"rejected": {beforeReleases: func(f *fixture) {
+			f.hostAddress = f.refusedAddress
+			f.startEpoch()
+		}},
+		"dropped during the runs": {beforeResults: (*fixture).dropDirectPath},
+		"dropped, with a silent scheduler": {beforeReleases: func(f *fixture) {
+			f.dropDirectPath()
+			f.relays[f.members.View().SchedulersFor("")[0].Name].SetIsolated(true)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const invocationCount = 12
+			f := startFixture(t, 0, 0)
+			if test.beforeReleases != nil {
+				test.beforeReleases(f)
+			}
+			for index := range invocationCount {
+				require.Equal(t, statusAccepted, f.submit(fmt.Sprint(index), []byte{byte(index)}, false).Status)
+			}
+			if test.beforeResults != nil {
+				f.waitForRuns(invocationCount)
+				test.beforeResults(f)
+			}
+			close(f.gate)
+			for index := range invocationCount {
+				result := f.get(fmt.Sprint(index), waitTimeout/2).GetResult()
+				require.Equal(t, []byte{byte(index)}, result.GetBody())
+				require.EqualValues(t, 1, result.GetAttempt())
+			}
+			require.EqualValues(t, invocationCount, f.runCount.Load())
+		})
 	}
-	require.EqualValues(t, 2*invocationCount, f.runCount.Load())
 }
 
 func TestSubmitThatHasMissedItsDeadlineRecordsNothing(t *testing.T) {

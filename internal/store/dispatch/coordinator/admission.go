@@ -102,10 +102,6 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		draft:           buildDraft(request, caller),
 	}
 	c.invocations[inv.key] = inv
-	if request.IsIdNew {
-		c.admitInvocation(inv)
-		return
-	}
 	c.env.FindResult(inv.key, func(result *wire.LedgerResult) {
 		if result != nil {
 			c.metrics.attachments.Inc()
@@ -197,11 +193,7 @@ func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state.stopTimer()
 	state.draft.Slot = call.getSlot()
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
-	proposalTime := c.env.Now()
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
-		if state.draft.EventBytes <= wire.SmallPayloadBytes {
-			c.commitLatency.addSample(min(c.env.Now().Sub(proposalTime), defaultDecisionTimeout))
-		}
 		state.endReservation()
 		c.cancelUnusedSlot(call, outcome)
 		if outcome.Record != nil {

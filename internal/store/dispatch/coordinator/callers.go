@@ -126,7 +126,7 @@ func (c *Coordinator) announceRefusal(inv *invocation, state *wire.InvocationSta
 	submitter, isIDNew := inv.admission.submitter, inv.admission.isIDNew
 	callers := c.removeInvocation(inv)
 	if isIDNew && state != stateUnknownFunction && len(callers) == 1 && callers[0] == submitter {
-		// No other leader can have heard of the ID. It may have heard of a deploy.
+		// While this call waits, no other leader can have heard of the ID. It may have heard of a deploy.
 		submitter.replyState(state)
 		return
 	}

@@ -90,8 +90,6 @@ type Coordinator struct {
 	unplacedCount int
 	// lastFullTime is when a scheduler last refused a placement.
 	lastFullTime time.Time
-	// commitLatency follows the acceptances of small events.
-	commitLatency latencyEstimator
 	// resultSizes is keyed by function.
 	resultSizes map[string]resultSizes
 

@@ -165,12 +165,11 @@ func TestCapHoldsAcrossFailoverOfEveryShard(t *testing.T) {
 	require.Equal(t, statusCounts{statusAccepted: 10, statusRefused: 90}, w.submitAndDecide(100, smallEvent))
 }
 
-func TestSlowCommitsOverlapPlacement(t *testing.T) {
-	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 4, slotCount: 100}, 0, time.Second)
-	w.schedulerDelay, w.commitDelay = 20*time.Millisecond, 32*time.Millisecond
-	require.Equal(t, statusCounts{0: 20}, w.submitAndDecide(20, smallEvent), "in series they miss the limit")
-	w.advanceTime(decisionLimit)
-	require.Equal(t, statusCounts{statusAccepted: 100}, w.submitAndDecide(100, smallEvent))
+func TestSlowCommitsAcceptNothingWithoutASlot(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 30}, 0, time.Second)
+	w.schedulerDelay, w.commitDelay = 5*time.Millisecond, 32*time.Millisecond
+	require.Equal(t, statusCounts{statusAccepted: 20}, w.submitAndDecide(20, smallEvent))
+	require.Equal(t, statusCounts{statusAccepted: 10, statusRefused: 90}, w.submitAndDecide(100, smallEvent))
 }
 
 func TestNewLeaderFirstReleasesWhatItsPredecessorDidNot(t *testing.T) {
@@ -191,4 +190,21 @@ func TestOfferKeepsItsSlotForTheEvent(t *testing.T) {
 	w.offerShare = 1
 	require.Equal(t, statusCounts{statusAccepted: 5, statusRefused: 15}, w.submitAndDecide(20, smallEvent))
 	require.Equal(t, 20, w.placeCount)
+}
+
+// The first submit of a generated ID can arrive after its client has had a 503, and a result through another gateway.
+func TestDelayedSubmitOfANewIDHidesNoResult(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 0, time.Second)
+	key := w.submitEvents(1, smallEvent)[0].key
+	w.advanceTime(2 * time.Second)
+	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+
+	w.schedulerDelay = 10 * time.Millisecond
+	w.sendRequestWithNewID(key, smallEvent, false, true)
+	w.advanceTime(w.schedulerDelay / 2)
+	requests := []*simRequest{w.sendRequest(key, nil, false), w.sendRequest(key, smallEvent, false)}
+	w.advanceTime(decisionLimit)
+	for _, request := range requests {
+		require.Equal(t, statusCompleted, request.getLastReply().GetStatus())
+	}
 }

@@ -31,7 +31,7 @@ type simRequest struct {
 	replies []*wire.InvocationState
 	// These describe the committed state when the request was sent.
 	wasAccepted, wasCompleted bool
-	// isIDNew is set for the only submit of an ID, and isLookupOnly by an overloaded gateway.
+	// isIDNew is set for the first submit of an ID, and isLookupOnly by an overloaded gateway.
 	isIDNew, isLookupOnly bool
 	deployedGeneration    uint64
 }

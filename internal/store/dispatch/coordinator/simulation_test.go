@@ -123,8 +123,7 @@ func (w *world) scheduleRequests() {
 	for index := 0; index < simRequestCount; {
 		key := ledger.Key{Function: simFunctions[w.random.IntN(len(simFunctions))].name, InvocationID: fmt.Sprint(index)}
 		delay := w.drawDelay(simLoadTime)
-		requestCount := 1 + w.random.IntN(4)
-		for range requestCount {
+		for requestIndex := range 1 + w.random.IntN(4) {
 			index++
 			event := []byte("event " + key.InvocationID)
 			if w.drawChance(0.2) {
@@ -132,7 +131,7 @@ func (w *world) scheduleRequests() {
 			} else if w.drawChance(0.1) {
 				event = []byte("another event")
 			}
-			w.schedule(delay, func() { w.sendRequestWithNewID(key, event, w.drawChance(0.5), requestCount == 1) })
+			w.schedule(delay, func() { w.sendRequestWithNewID(key, event, w.drawChance(0.5), requestIndex == 0) })
 			delay += w.drawDelay([]time.Duration{2 * time.Millisecond, 200 * time.Millisecond}[w.random.IntN(2)])
 		}
 	}
