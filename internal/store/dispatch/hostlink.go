@@ -62,7 +62,11 @@ func (s *Service) getHostLink(epoch uint64, address string) *hostLink {
 		}
 		link.ctx, link.cancel = context.WithCancel(s.ctx)
 		s.hosts[epoch] = link
-		s.startDialing(link, 0, false)
+		if usesScheduler {
+			go s.connectThroughScheduler(link)
+		} else {
+			s.startDialing(link, 0, false)
+		}
 	}
 	return link
 }
@@ -187,7 +191,7 @@ func (s *Service) sweepLinks() {
 		if link.stream != nil && link.isDetour {
 			detourCount++
 		}
-		if !link.hasRuns {
+		if !link.hasRuns || usesScheduler {
 			continue
 		}
 		link.health.ExpectMessage(s.sweepTime)
