@@ -45,8 +45,6 @@ type StreamOptions struct {
 //
 // A message is delivered at most once and in order. Once the stream has ended, any suffix may have been lost.
 type Stream struct {
-	parent  *Stream
-	wrap    func(proto.Message) proto.Message
 	conn    *FrameConn
 	options StreamOptions
 	ctx     context.Context
@@ -140,9 +138,6 @@ func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
 	if s == nil || s.ctx.Err() != nil {
 		return false
 	}
-	if s.parent != nil {
-		return s.parent.appendMessage(s.wrap(message), isDeferred)
-	}
 	byteCount := proto.Size(message)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -179,9 +174,6 @@ func (s *Stream) SetCollector(collect func()) {
 func (s *Stream) Flush() {
 	if s == nil {
 		return
-	}
-	if s.parent != nil {
-		s = s.parent
 	}
 	s.flushCount.Add(1)
 	select {

@@ -612,111 +612,6 @@ func (x *CompleteRequest) GetWithheldBodyBytes() uint32 {
 	return 0
 }
 
-// RelayBatch carries encoded RunCommands or RunReports between a store and a scheduler.
-type RelayBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*RelayItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayBatch) Reset() {
-	*x = RelayBatch{}
-	mi := &file_runs_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayBatch) ProtoMessage() {}
-
-func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_runs_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
-func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_runs_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RelayBatch) GetItems() []*RelayItem {
-	if x != nil {
-		return x.Items
-	}
-	return nil
-}
-
-type RelayItem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HostAddress   string                 `protobuf:"bytes,1,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	IsDeferred    bool                   `protobuf:"varint,3,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayItem) Reset() {
-	*x = RelayItem{}
-	mi := &file_runs_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayItem) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayItem) ProtoMessage() {}
-
-func (x *RelayItem) ProtoReflect() protoreflect.Message {
-	mi := &file_runs_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayItem.ProtoReflect.Descriptor instead.
-func (*RelayItem) Descriptor() ([]byte, []int) {
-	return file_runs_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RelayItem) GetHostAddress() string {
-	if x != nil {
-		return x.HostAddress
-	}
-	return ""
-}
-
-func (x *RelayItem) GetPayload() []byte {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
-}
-
-func (x *RelayItem) GetIsDeferred() bool {
-	if x != nil {
-		return x.IsDeferred
-	}
-	return false
-}
-
 var File_runs_proto protoreflect.FileDescriptor
 
 const file_runs_proto_rawDesc = "" +
@@ -775,15 +670,7 @@ const file_runs_proto_rawDesc = "" +
 	"\x0eplatform_error\x18\x04 \x01(\tR\rplatformError\x12\"\n" +
 	"\ris_host_fault\x18\x05 \x01(\bR\visHostFault\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12.\n" +
-	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes\"7\n" +
-	"\n" +
-	"RelayBatch\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.burst.v1.RelayItemR\x05items\"i\n" +
-	"\tRelayItem\x12!\n" +
-	"\fhost_address\x18\x01 \x01(\tR\vhostAddress\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1f\n" +
-	"\vis_deferred\x18\x03 \x01(\bR\n" +
-	"isDeferred*\xc8\x01\n" +
+	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +
@@ -805,7 +692,7 @@ func file_runs_proto_rawDescGZIP() []byte {
 }
 
 var file_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_runs_proto_goTypes = []any{
 	(ReleaseStatus)(0),      // 0: burst.v1.ReleaseStatus
 	(*RunCommands)(nil),     // 1: burst.v1.RunCommands
@@ -814,30 +701,27 @@ var file_runs_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),  // 4: burst.v1.ReleaseRequest
 	(*ReleaseResponse)(nil), // 5: burst.v1.ReleaseResponse
 	(*CompleteRequest)(nil), // 6: burst.v1.CompleteRequest
-	(*RelayBatch)(nil),      // 7: burst.v1.RelayBatch
-	(*RelayItem)(nil),       // 8: burst.v1.RelayItem
-	nil,                     // 9: burst.v1.RunProbe.TermsEntry
-	(*RunID)(nil),           // 10: burst.v1.RunID
-	(*Version)(nil),         // 11: burst.v1.Version
-	(*Result)(nil),          // 12: burst.v1.Result
+	nil,                     // 7: burst.v1.RunProbe.TermsEntry
+	(*RunID)(nil),           // 8: burst.v1.RunID
+	(*Version)(nil),         // 9: burst.v1.Version
+	(*Result)(nil),          // 10: burst.v1.Result
 }
 var file_runs_proto_depIdxs = []int32{
 	3,  // 0: burst.v1.RunCommands.probes:type_name -> burst.v1.RunProbe
 	4,  // 1: burst.v1.RunCommands.releases:type_name -> burst.v1.ReleaseRequest
 	5,  // 2: burst.v1.RunReports.answers:type_name -> burst.v1.ReleaseResponse
 	6,  // 3: burst.v1.RunReports.outcomes:type_name -> burst.v1.CompleteRequest
-	9,  // 4: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
-	10, // 5: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
-	11, // 6: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
+	7,  // 4: burst.v1.RunProbe.terms:type_name -> burst.v1.RunProbe.TermsEntry
+	8,  // 5: burst.v1.ReleaseRequest.run:type_name -> burst.v1.RunID
+	9,  // 6: burst.v1.ReleaseRequest.version:type_name -> burst.v1.Version
 	0,  // 7: burst.v1.ReleaseResponse.status:type_name -> burst.v1.ReleaseStatus
-	10, // 8: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
-	12, // 9: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
-	8,  // 10: burst.v1.RelayBatch.items:type_name -> burst.v1.RelayItem
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 8: burst.v1.CompleteRequest.run:type_name -> burst.v1.RunID
+	10, // 9: burst.v1.CompleteRequest.result:type_name -> burst.v1.Result
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_runs_proto_init() }
@@ -852,7 +736,7 @@ func file_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_runs_proto_rawDesc), len(file_runs_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,6 @@ func Register(config Config) {
 	config.Endpoint.ServeDetours(func(targetAddress string) bool {
 		return slices.ContainsFunc(config.Members.View().Hosts(), func(host *wire.Member) bool { return host.Address == targetAddress })
 	})
-	registerBatching(config.Endpoint)
 	wire.RegisterRunRelayServer(config.Endpoint, server{router: config.Router})
 }
 

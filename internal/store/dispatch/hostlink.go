@@ -62,11 +62,7 @@ func (s *Service) getHostLink(epoch uint64, address string) *hostLink {
 		}
 		link.ctx, link.cancel = context.WithCancel(s.ctx)
 		s.hosts[epoch] = link
-		if usesScheduler {
-			go s.connectThroughScheduler(link)
-		} else {
-			s.startDialing(link, 0, false)
-		}
+		s.startDialing(link, 0, false)
 	}
 	return link
 }
@@ -191,7 +187,7 @@ func (s *Service) sweepLinks() {
 		if link.stream != nil && link.isDetour {
 			detourCount++
 		}
-		if !link.hasRuns || usesScheduler {
+		if !link.hasRuns {
 			continue
 		}
 		link.health.ExpectMessage(s.sweepTime)

@@ -99,7 +99,6 @@ type Service struct {
 	// resultQueues is keyed by function.
 	resultQueues map[string]*resultQueue
 
-	schedulers sync.Map
 	// leaders maps a shard's group ID to its *leader while this node leads it.
 	leaders sync.Map
 	// shards maps every shard's group ID to its *shard.
