@@ -1,5 +1,7 @@
 # Reserving slots ahead of arrivals
 
+[Credits](credits.md) have replaced this mechanism.
+
 ## Problem
 
 On 21 separate virtual machines (104 hosts, a round trip of 2 ms idle and about 4 ms loaded), a burst of

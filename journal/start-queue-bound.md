@@ -1,5 +1,7 @@
 # Refusing when hosts are out of CPU
 
+[Credits](credits.md) have replaced this mechanism.
+
 ## Problem
 
 Admission counted slots. With short handlers, CPU runs out long before slots do, so past the ceiling

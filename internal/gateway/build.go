@@ -43,8 +43,8 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 	for _, host := range hosts {
 		sharedFeatures &= host.CpuFeatures
 	}
-	showsMore := func(host *wire.Member) bool { return host.CpuFeatures != sharedFeatures && !host.CanHideCpuFeatures }
-	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), showsMore); len(baselineHosts) > 0 {
+	exposesExtraFeatures := func(host *wire.Member) bool { return host.CpuFeatures != sharedFeatures && !host.CanHideCpuFeatures }
+	if baselineHosts := slices.DeleteFunc(slices.Clone(hosts), exposesExtraFeatures); len(baselineHosts) > 0 {
 		hosts = baselineHosts
 	}
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })

@@ -56,6 +56,8 @@ type Budget struct {
 	running map[*function]struct{}
 	// accounts holds every open *Account, least recently sampled first.
 	accounts list.List
+	// isIdle is set while the next sample is idleInterval away.
+	isIdle bool
 }
 
 type function struct {
@@ -86,7 +88,9 @@ type Account struct {
 	element *list.Element
 	// isDelivered is set from the first event on. Earlier samples say nothing about the handler.
 	isRunning, isDelivered bool
-	usedBytes, peakBytes   int64
+	// isStale is set unless the sandbox was sampled after its last run. An idle one is frozen, and does not change.
+	isStale              bool
+	usedBytes, peakBytes int64
 	// grownAt is when peakBytes last grew, and stallAtGrowth the sandbox's StallTime then.
 	grownAt       time.Time
 	stallAtGrowth time.Duration
@@ -149,11 +153,9 @@ func (b *Budget) GetFreeBytes(runCounts map[*wire.Version]int) int64 {
 func (b *Budget) Open(version *wire.Version, sandbox Sandbox) *Account {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	a := &Account{budget: b, function: b.getFunctionLocked(version), sandbox: sandbox}
+	a := &Account{budget: b, function: b.getFunctionLocked(version), sandbox: sandbox, isStale: true}
 	a.function.accountCount++
-	if a.element = b.accounts.PushBack(a); b.accounts.Len() == 1 {
-		b.requestSample()
-	}
+	a.element = b.accounts.PushBack(a)
 	return a
 }
 
@@ -184,9 +186,9 @@ func (a *Account) BeginRun(ctx context.Context) error {
 		}
 		b.changed.Wait()
 	}
-	a.isRunning, b.running[a.function] = true, struct{}{}
+	a.isRunning, a.isStale, b.running[a.function] = true, true, struct{}{}
 	// A run that needs a noticeable part of the capacity may need it before the next periodic sample.
-	if a.function.runningCount++; !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
+	if a.function.runningCount++; b.isIdle || !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
 		b.requestSample()
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The period of sampling is learningInterval while an unmeasured function runs, and idleInterval without sandboxes.
+	// The period of sampling is learningInterval while an unmeasured function runs, and idleInterval while nothing does.
 	learningInterval = 20 * time.Millisecond
 	sampleInterval   = 250 * time.Millisecond
 	idleInterval     = 5 * time.Second
@@ -70,13 +70,15 @@ func (b *Budget) listDueAccounts() (due []*Account, interval time.Duration) {
 		a := element.Value.(*Account)
 		if a.isRunning && !a.function.isMeasured {
 			due, interval = append(due, a), learningInterval
-		} else if len(due) < samplesPerRound {
+		} else if (a.isRunning || a.isStale) && len(due) < samplesPerRound {
 			due, interval = append(due, a), min(interval, sampleInterval)
 		}
 	}
 	for _, a := range due {
+		a.isStale = a.isRunning
 		b.accounts.MoveToBack(a.element)
 	}
+	b.isIdle = len(due) == 0
 	return due, interval
 }
 

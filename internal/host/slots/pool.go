@@ -18,12 +18,13 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/host/expiring"
+	"github.com/burst-runtime/burst/internal/scheduler/policy"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
 	// ReservationTimeout is how long a reservation waits for its release.
-	ReservationTimeout = 2 * time.Second
+	ReservationTimeout = policy.CreditTimeout
 	// IdleTimeout is how long a sandbox that has run an invocation waits for another.
 	IdleTimeout = 5 * time.Minute
 	// UnusedTimeout is how long the sandbox of an abandoned reservation waits for another.

@@ -145,7 +145,7 @@ func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
 		c.settleCredit(id)
 	}
 	c.updateHost(h, func() { h.load = report.Load })
-	h.Host.ApplyReport(report, now)
+	h.ApplyReport(report, now)
 	for _, estimate := range report.MemoryEstimates {
 		c.shares.setMemoryEstimate(estimate.Function, int64(estimate.Bytes), now)
 	}
