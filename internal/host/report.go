@@ -36,7 +36,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 	counts, cache := h.slots.GetCounts(), h.swarm.Cache()
 	cpuLoad := h.cpu.GetLoad(0)
 	load := &wire.HostLoad{
-		BusyCount: uint32(counts.Running), RestoringCount: uint32(counts.Restoring), FreeMemoryBytes: uint64(h.getFreeMemory()),
+		BusyCount: uint32(counts.Running), RestoringCount: uint32(counts.Restoring + h.versions.CountStarting()), FreeMemoryBytes: uint64(h.getFreeMemory()),
 		CoreCount: uint32(runtime.NumCPU()), CpuLoad: float32(cpuLoad), ResidencyBytes: uint64(h.residencyBytes.Load()),
 		CacheBytes: uint64(cache.GetCapacityBytes()), PlanBytes: uint64(h.versions.GetPlanCapacity()),
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(),

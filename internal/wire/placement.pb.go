@@ -406,7 +406,8 @@ func (x *DemandReport) GetDemands() map[string]float32 {
 type HostLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Running slots. Reserved ones count at their scheduler, as credits.
-	BusyCount      uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	BusyCount uint32 `protobuf:"varint,1,opt,name=busy_count,json=busyCount,proto3" json:"busy_count,omitempty"`
+	// Restores in progress, up to the entry of the handler if their invocation has arrived.
 	RestoringCount uint32 `protobuf:"varint,2,opt,name=restoring_count,json=restoringCount,proto3" json:"restoring_count,omitempty"`
 	// The host has no valid lease.
 	IsSuspended bool `protobuf:"varint,3,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`

@@ -100,11 +100,12 @@ const (
 
 // Cache is safe for concurrent use. Every Version passed to it must have a well-formed manifest hash.
 type Cache struct {
-	config       Config
-	goroutines   sync.WaitGroup
-	memoryBudget atomic.Int64
-	plan         plan
-	stopStoring  context.CancelFunc
+	config        Config
+	goroutines    sync.WaitGroup
+	startingCount atomic.Int32
+	memoryBudget  atomic.Int64
+	plan          plan
+	stopStoring   context.CancelFunc
 
 	mutex   sync.Mutex
 	entries map[chunk.Hash]*entry

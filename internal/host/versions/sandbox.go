@@ -30,7 +30,7 @@ type Sandbox struct {
 func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) (runtimeapi.Result, error) {
 	s.entry.volume.CountInvocation()
 	if !s.isUsed {
-		s.measureStart(&invocation)
+		defer s.measureStart(&invocation)()
 	}
 	s.isUsed = true
 	s.entry.usage.runCount.Add(1)
@@ -38,17 +38,6 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.replaceMeter(s.entry.volume.StartStallMeter(s.Sandbox))
 	defer s.replaceMeter(nil)
 	return s.Sandbox.Invoke(ctx, invocation)
-}
-
-// measureStart records the time of the restore when invocation is delivered.
-func (s *Sandbox) measureStart(invocation *runtimeapi.Invocation) {
-	onDelivered := invocation.OnDelivered
-	invocation.OnDelivered = func(deliveredAt time.Time) {
-		s.entry.usage.starts.add(s.launchTime + s.takeCPUTime())
-		if onDelivered != nil {
-			onDelivered(deliveredAt)
-		}
-	}
 }
 
 func (s *Sandbox) replaceMeter(meter *imagefs.StallMeter) {

@@ -1,10 +1,12 @@
 package versions
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -38,6 +40,25 @@ func (c *Cache) GetUsage(manifest chunk.Hash) *wire.VersionUsage {
 		totals.StallUs = uint64(e.volume.GetLoadTime().Microseconds())
 	}
 	return totals
+}
+
+// CountStarting returns the restored sandboxes that have an invocation and have not entered its handler.
+func (c *Cache) CountStarting() int { return int(c.startingCount.Load()) }
+
+// measureStart counts the sandbox as starting until invocation is delivered or end is called.
+func (s *Sandbox) measureStart(invocation *runtimeapi.Invocation) (end func()) {
+	cache, onDelivered := s.entry.cache, invocation.OnDelivered
+	cache.startingCount.Add(1)
+	end = sync.OnceFunc(func() { cache.startingCount.Add(-1) })
+	invocation.OnDelivered = func(deliveredAt time.Time) {
+		if onDelivered != nil {
+			onDelivered(deliveredAt)
+		}
+		s.entry.usage.starts.add(s.launchTime + s.takeCPUTime())
+		end()
+		cache.config.OnChange(s.entry.manifest)
+	}
+	return end
 }
 
 // recordRun counts an invocation that has ended.
