@@ -98,3 +98,9 @@ has been launched, and on a saturated host that can be half a second before the 
 
 On the separate machines one store used it for none of 50,000 invocations at 10,000 a second and 31 of 125,000 at 25,000, but for thousands beyond
 capacity, where it doubles their commits. It remains useful as the fallback for a silent scheduler. No run compared the two directly.
+
+## Callers
+
+A caller holds its slot while it waits. At first each calling function left a quarter of its own use, and each nested caller one slot. The independent
+check deadlocked a chain of four with no fault: 32 of 32 invocations timed out, because depth 1 took all slots but one. Twelve calling
+functions did the same to a chain of three. The room is now counted over all callers, and falls strictly with the depth, as in a structured buffer pool.

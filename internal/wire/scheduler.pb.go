@@ -138,8 +138,8 @@ type PlaceRequest struct {
 	AvoidEpochs []uint64 `protobuf:"varint,4,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	// Hosts that failed this invocation repeatedly. It waits for any other host of the cell, even a full one.
 	ExcludedAddresses []string `protobuf:"bytes,6,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
-	// A running handler waits for this invocation.
-	Nested        bool `protobuf:"varint,7,opt,name=nested,proto3" json:"nested,omitempty"`
+	// The number of running handlers that wait for this invocation.
+	CallDepth     uint32 `protobuf:"varint,7,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,11 +202,11 @@ func (x *PlaceRequest) GetExcludedAddresses() []string {
 	return nil
 }
 
-func (x *PlaceRequest) GetNested() bool {
+func (x *PlaceRequest) GetCallDepth() uint32 {
 	if x != nil {
-		return x.Nested
+		return x.CallDepth
 	}
-	return false
+	return 0
 }
 
 // Placement is a credit: the right to start one invocation on one host.
@@ -372,6 +372,7 @@ type CreditRequest struct {
 	// As in PlaceRequest.
 	AvoidEpochs       []uint64 `protobuf:"varint,8,rep,packed,name=avoid_epochs,json=avoidEpochs,proto3" json:"avoid_epochs,omitempty"`
 	ExcludedAddresses []string `protobuf:"bytes,9,rep,name=excluded_addresses,json=excludedAddresses,proto3" json:"excluded_addresses,omitempty"`
+	CallDepth         uint32   `protobuf:"varint,10,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *CreditRequest) GetExcludedAddresses() []string {
 		return x.ExcludedAddresses
 	}
 	return nil
+}
+
+func (x *CreditRequest) GetCallDepth() uint32 {
+	if x != nil {
+		return x.CallDepth
+	}
+	return 0
 }
 
 type CreditGrant struct {
@@ -1516,13 +1524,14 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xc1\x01\n" +
+	"\x0fscheduler.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\x0fplacement.proto\"\xc8\x01\n" +
 	"\fPlaceRequest\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1a\n" +
 	"\baccepted\x18\x03 \x01(\bR\baccepted\x12!\n" +
 	"\favoid_epochs\x18\x04 \x03(\x04R\vavoidEpochs\x12-\n" +
-	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\x12\x16\n" +
-	"\x06nested\x18\a \x01(\bR\x06nested\"\xb9\x01\n" +
+	"\x12excluded_addresses\x18\x06 \x03(\tR\x11excludedAddresses\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\a \x01(\rR\tcallDepth\"\xb9\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1534,7 +1543,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rPlaceResponse\x121\n" +
 	"\tplacement\x18\x01 \x01(\v2\x13.burst.v1.PlacementR\tplacement\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xd4\x02\n" +
+	"\x0erefusal_reason\x18\x03 \x01(\tR\rrefusalReason\"\xf3\x02\n" +
 	"\rCreditRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12+\n" +
@@ -1545,7 +1554,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"spareCount\x12,\n" +
 	"\x12spares_may_restore\x18\a \x01(\bR\x10sparesMayRestore\x12!\n" +
 	"\favoid_epochs\x18\b \x03(\x04R\vavoidEpochs\x12-\n" +
-	"\x12excluded_addresses\x18\t \x03(\tR\x11excludedAddresses\"\xc5\x01\n" +
+	"\x12excluded_addresses\x18\t \x03(\tR\x11excludedAddresses\x12\x1d\n" +
+	"\n" +
+	"call_depth\x18\n" +
+	" \x01(\rR\tcallDepth\"\xc5\x01\n" +
 	"\vCreditGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +

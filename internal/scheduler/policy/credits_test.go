@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -90,16 +91,27 @@ func TestReservedSlotsAreKeptAcrossCells(t *testing.T) {
 	for range 3 {
 		w.submitAll(&wire.PlaceRequest{Version: other}, 100)
 	}
-	require.Equal(t, ReasonFairShare, w.submitAll(&wire.PlaceRequest{Version: other, Nested: true}, 1).lastReason)
+	require.Equal(t, ReasonFairShare, w.submitAll(&wire.PlaceRequest{Version: other, CallDepth: 1}, 1).lastReason)
 	require.Equal(t, 30-7, w.countRuns(other))
 	require.Equal(t, 7, w.submitAll(&wire.PlaceRequest{Version: reserved}, 7).acceptedCount)
 }
 
-func TestCallersLeaveSlotsForTheirCallees(t *testing.T) {
-	w, caller := newWorld(t, 1, 2, 10), newTestVersion("caller")
-	caller.Config.AllowInvoke = []string{"callee"}
-	require.Equal(t, 16, w.submitAll(&wire.PlaceRequest{Version: caller}, 100).acceptedCount)
-	require.Equal(t, 4, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("callee"), Nested: true}, 100).acceptedCount)
+// Several functions at each depth take all that they can and never end, as if they waited for their callees.
+func TestCallersLeaveSlotsForEveryDeeperCall(t *testing.T) {
+	for slots, chainLength := range map[uint32]uint32{2: 2, 4: 4, 5: 4, 24: 4, 40: 6, 120: api.MaxCallChainLength, 1000: api.MaxCallChainLength} {
+		w := newWorld(t, 1, 1, slots)
+		for depth := range chainLength {
+			acceptedCount := 0
+			for index := range 3 {
+				version := newTestVersion(fmt.Sprintf("%d-%d", depth, index))
+				if depth < chainLength-1 {
+					version.Config.AllowInvoke = []string{"callee"}
+				}
+				acceptedCount += w.submitAll(&wire.PlaceRequest{Version: version, CallDepth: depth, Accepted: index == 2}, int(slots)).acceptedCount
+			}
+			require.Positive(t, acceptedCount, "%d slots, depth %d", slots, depth)
+		}
+	}
 }
 
 func TestMemoryLimitsCredits(t *testing.T) {

@@ -59,7 +59,7 @@ type grant struct {
 // RequestCredits calls reply with as many credits as the cell can give. If accepted invocations get none, it
 // calls reply with IsQueued, and again from a later method of the Cell.
 func (c *Cell) RequestCredits(request *wire.CreditRequest, reply func(*wire.CreditGrant), now time.Time) {
-	c.shares.recordRequest(request.Version.Function, now)
+	c.shares.recordRequest(request.Version, now)
 	answer := c.grantCredits(request, now)
 	if len(answer.Credits) == 0 && request.Priority == wire.Priority_PRIORITY_ACCEPTED {
 		c.queued = append(c.queued, queuedRequest{request, reply, now.Add(QueueTimeout)})

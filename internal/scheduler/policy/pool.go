@@ -26,8 +26,9 @@ const (
 
 // poolKey names the invocations that can use each other's credits.
 type poolKey struct {
-	manifest string
-	priority wire.Priority
+	manifest  string
+	priority  wire.Priority
+	callDepth uint32
 	// avoided encodes the hosts that a rerun avoids.
 	avoided string
 }
@@ -80,7 +81,7 @@ func (f *Fleet) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)
 }
 
 func (f *Fleet) getPool(request *wire.PlaceRequest, now time.Time) *pool {
-	key := poolKey{manifest: string(request.Version.Manifest), priority: getPriority(request)}
+	key := poolKey{manifest: string(request.Version.Manifest), priority: getPriority(request), callDepth: request.CallDepth}
 	if slices.ContainsFunc(request.AvoidEpochs, func(epoch uint64) bool { return !f.view.IsEpochEnded(epoch) }) || len(request.ExcludedAddresses) > 0 {
 		key.avoided = fmt.Sprint(request.AvoidEpochs, request.ExcludedAddresses)
 	}
@@ -100,7 +101,7 @@ func getPriority(request *wire.PlaceRequest) wire.Priority {
 	switch {
 	case request.Accepted:
 		return wire.Priority_PRIORITY_ACCEPTED
-	case request.Nested:
+	case request.CallDepth > 0:
 		return wire.Priority_PRIORITY_NESTED
 	}
 	return wire.Priority_PRIORITY_ARRIVAL
@@ -158,7 +159,8 @@ func (f *Fleet) startRound(p *pool, now time.Time) {
 		index := slices.IndexFunc(requests, func(r *request) bool { return r.cell == cell })
 		if index < 0 {
 			index, requests = len(requests), append(requests, &request{pool: p, cell: cell, message: &wire.CreditRequest{
-				Version: version, Priority: getPriority(p.latest), AvoidEpochs: p.latest.AvoidEpochs, ExcludedAddresses: p.latest.ExcludedAddresses,
+				Version: version, Priority: getPriority(p.latest), CallDepth: p.latest.CallDepth,
+				AvoidEpochs: p.latest.AvoidEpochs, ExcludedAddresses: p.latest.ExcludedAddresses,
 				// Reuses justify no restore, so a client that calls in sequence stays on one sandbox.
 				SparesMayRestore: p.isRestoring(now),
 			}})

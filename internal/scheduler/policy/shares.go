@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A function must leave free this fraction of what it uses: when it is alone, when functions compete, and
-	// when its runs wait for nested calls that need slots too.
-	loneDivisor, contendedDivisor, callerDivisor = 50, 20, 4
+	// A function must leave free this fraction of what it uses: when it is alone, and when functions compete.
+	loneDivisor, contendedDivisor = 50, 20
+	// Callers leave one slot in calleeDivisor to their callees, and one more for each level that a chain of calls may
+	// have: one level for every slotsPerCallLevel slots, but minCallLevels at least.
+	calleeDivisor, slotsPerCallLevel, minCallLevels = 5, 8, 3
 	// minKeptSlots lets a few arrivals of other functions overlap.
 	minKeptSlots = 3
 	// contentionWindow is how long a function counts as competing after its last request.
@@ -45,6 +47,8 @@ type shares struct {
 	// unusedSlots and unusedBytes sum the reservations that their functions do not use.
 	unusedSlots int
 	unusedBytes int64
+	// reservedSlots sums all reservations, and callerSlots what callers use beyond theirs.
+	reservedSlots, callerSlots int
 	// lastRequester and contendedUntil detect requests that interleave.
 	lastRequester  *function
 	contendedUntil time.Time
@@ -55,6 +59,8 @@ type shares struct {
 type function struct {
 	// busyCount counts runs and unsettled credits.
 	busyCount, reservedCount int
+	// isCaller is set while any of its runs may call other functions.
+	isCaller bool
 	// memoryBytes is the last estimate that a host has reported, or zero.
 	memoryBytes int64
 	granted     decay.Sum
@@ -75,13 +81,20 @@ func (s *shares) getFunction(name string) *function {
 	return f
 }
 
-// updateFunction runs change and keeps the sums of unused reservations up to date.
+// updateFunction runs change and keeps the sums over the functions up to date.
 func (s *shares) updateFunction(f *function, change func()) {
-	unusedCount := max(0, f.reservedCount-f.busyCount)
-	s.unusedSlots, s.unusedBytes = s.unusedSlots-unusedCount, s.unusedBytes-int64(unusedCount)*f.memoryBytes
+	s.addToSums(f, -1)
 	change()
-	unusedCount = max(0, f.reservedCount-f.busyCount)
+	s.addToSums(f, 1)
+}
+
+func (s *shares) addToSums(f *function, sign int) {
+	unusedCount := sign * max(0, f.reservedCount-f.busyCount)
 	s.unusedSlots, s.unusedBytes = s.unusedSlots+unusedCount, s.unusedBytes+int64(unusedCount)*f.memoryBytes
+	s.reservedSlots += sign * f.reservedCount
+	if f.isCaller {
+		s.callerSlots += sign * max(0, f.busyCount-f.reservedCount)
+	}
 }
 
 func (s *shares) addBusy(name string, count int) {
@@ -94,8 +107,9 @@ func (s *shares) setMemoryEstimate(name string, bytes int64, now time.Time) {
 	s.updateFunction(f, func() { f.memoryBytes, f.activeAt = bytes, now })
 }
 
-func (s *shares) recordRequest(name string, now time.Time) {
-	f := s.getFunction(name)
+func (s *shares) recordRequest(version *wire.Version, now time.Time) {
+	f := s.getFunction(version.Function)
+	s.updateFunction(f, func() { f.isCaller = isCaller(version) || f.isCaller && f.busyCount > 0 })
 	if s.lastRequester != f && now.Sub(f.requestedAt) < contentionWindow {
 		s.contendedUntil = now.Add(contentionWindow)
 	}
@@ -115,11 +129,7 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	}
 	var keptCount int
 	var keptShare float64
-	switch isCaller := len(request.Version.GetConfig().GetAllowInvoke()) > 0 && free.slots > 1; {
-	case isCaller && request.Priority == wire.Priority_PRIORITY_NESTED:
-		keptCount = 1
-	case isCaller:
-		keptCount, keptShare = usedCount/callerDivisor+1, 1.0/callerDivisor
+	switch {
 	case request.Priority != wire.Priority_PRIORITY_ARRIVAL:
 	case now.Before(s.contendedUntil):
 		keptCount, keptShare = usedCount/contendedDivisor, 1.0/contendedDivisor
@@ -131,7 +141,24 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 		keptCount, keptShare = usedCount/loneDivisor, 1.0/loneDivisor
 	}
 	keptBytes := int64(keptShare*float64(usedCount)) * bytes
+	if isCaller(request.Version) {
+		if !s.hasRoomForCallees(int(request.CallDepth), free.slots) {
+			return false
+		}
+		keptBytes = max(keptBytes, int64(s.callerSlots)*bytes/(calleeDivisor-1)>>request.CallDepth)
+	}
 	return free.freeSlots > s.unusedSlots+keptCount && max(0, free.freeBytes-bytes) >= s.unusedBytes+keptBytes
+}
+
+func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAllowInvoke()) > 0 }
+
+// hasRoomForCallees reports whether another caller may start at a depth. Callers hold their slots while they wait, so
+// all of them together leave a number of slots that falls strictly with the depth. The deepest waiting caller
+// therefore always finds room for its callee, once the runs that call nothing have ended.
+func (s *shares) hasRoomForCallees(depth, slots int) bool {
+	slots -= s.reservedSlots
+	levelCount := min(max(slots/slotsPerCallLevel, minCallLevels), api.MaxCallChainLength-1, slots-1)
+	return slots-s.callerSlots > max(0, levelCount-depth)+(slots/calleeDivisor)>>depth
 }
 
 // getCPUFactor returns the multiple of a host's CPU limit up to which f gets credits: from 1 for a function

@@ -142,7 +142,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
-	case c.isWaitingForCapacity(state.version):
+	case !state.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
@@ -172,7 +172,7 @@ func (state *admission) endReservation() {
 
 func (c *Coordinator) placeArrival(inv *invocation) {
 	inv.admission.stage = stagePlacement
-	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, Nested: inv.admission.isNested}, func(call *placement) {
+	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, CallDepth: inv.admission.draft.CallDepth}, func(call *placement) {
 		switch {
 		case call.response == nil:
 			c.refuseInvocation(inv, causeScheduler, nil)

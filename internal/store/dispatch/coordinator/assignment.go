@@ -206,7 +206,7 @@ func (c *Coordinator) findSlot(inv *invocation) {
 		inv.awaitPlacement(done)
 		return
 	}
-	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, ExcludedAddresses: inv.run.excludedAddresses}
+	request := &wire.PlaceRequest{Version: record.Version, Accepted: true, CallDepth: record.CallDepth, ExcludedAddresses: inv.run.excludedAddresses}
 	if inv.run.avoidEpoch != 0 {
 		request.AvoidEpochs = []uint64{inv.run.avoidEpoch}
 	}

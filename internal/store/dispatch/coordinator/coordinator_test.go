@@ -98,6 +98,18 @@ func TestRerunsOutrankNewArrivalsAndDoNotPollEach(t *testing.T) {
 	require.Equal(t, 200, w.hosts[0].runningCount)
 }
 
+func TestNestedCallAsksForASlotWhileRerunsWait(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 0, time.Minute)
+	w.submitAndDecide(1, smallEvent)
+	w.crashHost(0, 0, 10*time.Second)
+	w.advanceTime(time.Second)
+
+	placeCount := w.placeCount
+	w.callDepth = 1
+	w.submitAndDecide(20, smallEvent)
+	require.GreaterOrEqual(t, w.placeCount-placeCount, 20)
+}
+
 func TestRerunReportsFirstStartAndSecondAttempt(t *testing.T) {
 	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 1}, 0, time.Second)
 	request := w.submitEvents(1, smallEvent)[0]

@@ -131,7 +131,7 @@ func (w *world) deliverRequest(request *simRequest, wait, isOffer bool) {
 		Function: key.Function, InvocationId: key.InvocationID, Event: request.event, ClientContext: request.name, ArrivalUnixNs: int64(w.now),
 	}
 	submit.IsAsync = w.asyncShare > 0 && w.drawChance(w.asyncShare)
-	submit.IsIdNew, submit.IsLookupOnly = request.isIDNew, request.isLookupOnly
+	submit.IsIdNew, submit.IsLookupOnly, submit.CallDepth = request.isIDNew, request.isLookupOnly, w.callDepth
 	if isOffer || request.isLookupOnly {
 		submit.Event, submit.OfferedEventHash = nil, request.event
 		submit.OfferedEventBytes = uint32(len(request.event) + w.extraEventBytes)

@@ -56,6 +56,8 @@ type world struct {
 	// drawRunTime returns the duration of a handler.
 	drawRunTime func() time.Duration
 	checker     *checker
+	// callDepth is that of every request.
+	callDepth uint32
 }
 
 func newWorld(t testing.TB, config worldConfig, metrics *Metrics) *world {
