@@ -20,7 +20,9 @@ const getTimeNs = () => (Date.now() + 1) * 1e6;
 function useCpu(durationMs) {
   const before = process.cpuUsage();
   let used = { user: 0, system: 0 };
-  while (used.user + used.system < durationMs * 1000) used = process.cpuUsage(before);
+  while (used.user + used.system < durationMs * 1000) {
+    used = process.cpuUsage(before);
+  }
 }
 
 /** Returns a handler that answers with the checksum of the lines for the event's key. */
@@ -33,7 +35,9 @@ function createHandler(readLines) {
     const workNs = Number(process.hrtime.bigint() - startedAt);
     const faultCount = process.resourceUsage().majorPageFault - reportedFaultCount;
     reportedFaultCount += faultCount;
-    if (spinMs) useCpu(spinMs);
+    if (spinMs) {
+      useCpu(spinMs);
+    }
     await sleep(holdMs);
     return {
       invocation_id: context.awsRequestId,
