@@ -31,7 +31,7 @@ type observer struct {
 	cluster  *client.Client
 	scraper  *scraper
 	deployer *workload.Deployer
-	// versions gains the first version that is deployed under load.
+	// versions are those whose origin reads are still to be read. The first belongs to the function that is deployed under load.
 	versions     []api.Version
 	observations report.Observations
 }
@@ -112,6 +112,15 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 	var durations []time.Duration
 	for index, replacement := range listReplacements(settings) {
 		sleepUntil(ctx, start.Add(o.spreadOverLoad(time.Duration(deployFraction*float64(settings.Duration)), index, settings.DeployCount)))
+		if index > 0 {
+			// The cluster retains only a few versions, so the oldest is read while it exists.
+			use, err := ReadVersionUse(ctx, o.cluster, o.versions[0])
+			if err != nil {
+				return err
+			}
+			o.observations.Versions = append(o.observations.Versions, use)
+			o.versions[0], o.versions = o.versions[len(o.versions)-1], o.versions[:len(o.versions)-1]
+		}
 		began := time.Since(start)
 		version, err := o.deployer.Deploy(ctx, replacement)
 		if err != nil {
@@ -120,8 +129,8 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 		acknowledged := time.Since(start)
 		if durations = append(durations, acknowledged-began); index == 0 {
 			o.observations.Deploy = &report.Deploy{BeganMs: report.ToMilliseconds(began), AcknowledgedMs: report.ToMilliseconds(acknowledged)}
-			o.versions = append(o.versions, version)
 		}
+		o.versions = append(o.versions, version)
 	}
 	o.observations.DeployTime = report.Summarize(durations)
 	return nil
@@ -131,16 +140,17 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 func (o *observer) finish(ctx context.Context, start time.Time) (report.Observations, error) {
 	o.scraper.scrapeAll(ctx)
 	o.observations.Usage = o.scraper.summarizeUsage(start.Add(o.options.Settings.Duration * 2 / 3))
-	o.observations.Versions = make([]report.VersionUse, len(o.versions))
+	uses := make([]report.VersionUse, len(o.versions))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelVersionCount)
 	for index, version := range o.versions {
 		group.Go(func() (err error) {
-			o.observations.Versions[index], err = ReadVersionUse(ctx, o.cluster, version)
+			uses[index], err = ReadVersionUse(ctx, o.cluster, version)
 			return err
 		})
 	}
 	err := group.Wait()
+	o.observations.Versions = append(o.observations.Versions, uses...)
 	return o.observations, err
 }
 
