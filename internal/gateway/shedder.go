@@ -30,20 +30,21 @@ var (
 // a read, so a result stays available. The zero value, for a node that is no gateway, refuses nothing.
 type Shedder struct{ invoker *invoker.Invoker }
 
-// GetAccount implements httpserver.Shedder. The account is the function.
-func (s Shedder) GetAccount(method, path string) string {
+// Classify implements httpserver.Shedder. The account is the function. A function URL's request with a key may
+// repeat one that has run, so it must not get an error page without a lookup.
+func (s Shedder) Classify(method, path string, getHeader func(string) string) (account string, isRefusable bool) {
 	if s.invoker == nil {
-		return ""
+		return "", false
 	}
 	path, _, _ = strings.Cut(path, "?")
 	if rest, isURL := strings.CutPrefix(path, api.URLPathPrefix); isURL {
 		function, _, _ := strings.Cut(rest, "/")
-		return function
+		return function, getHeader("idempotency-key") == ""
 	}
 	if function, isSubmit := strings.CutSuffix(path, "/invocations"); isSubmit && method == http.MethodPost {
-		return strings.TrimPrefix(strings.TrimPrefix(function, nativePathPrefix), lambdaPathPrefix)
+		return strings.TrimPrefix(strings.TrimPrefix(function, nativePathPrefix), lambdaPathPrefix), true
 	}
-	return ""
+	return "", false
 }
 
 // Refuse implements httpserver.Shedder. A request with its own ID gets 503, because that ID may have been accepted.

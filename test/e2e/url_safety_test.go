@@ -95,6 +95,18 @@ func TestFunctionURLErrorMeansThatTheHandlerDidNotRun(t *testing.T) {
 	require.EqualValues(t, servedCount.Load(), recordedCount)
 }
 
+// A proxy repeats a request with its key on another gateway, which has not looked up the URL before.
+func TestRepeatOfACompletedRequestOutlastsAStall(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 1, Stores: 1})
+	urls, ctx, key := c.deployWeb(t, "web", api.URLPublic), newContext(t), newHeader("Idempotency-Key", "1")
+	first := urlRequest{"POST", urls[0], "", key}.expect(t, 200)
+	require.NoError(t, c.Pause(ctx, "store-0"))
+	time.AfterFunc(1500*time.Millisecond, func() { assert.NoError(t, c.Resume(ctx, "store-0")) })
+	repeat, err := urlRequest{"POST", urls[1], "", key}.sendOnce(ctx)
+	require.NoError(t, err)
+	require.Equal(t, first.body, repeat.body)
+}
+
 func TestFunctionURLKeepsRequestsAndSecretsApart(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Hosts: 1, CombineRoles: true})
 	webURL, gateways, token := c.deployWeb(t, "web", api.URLPublic)[0], c.ClientConfig().Endpoints, c.ClientConfig().Token

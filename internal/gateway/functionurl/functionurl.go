@@ -12,9 +12,11 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
@@ -102,7 +104,7 @@ func (x *exchange) serve() (err error) {
 		return err
 	}
 	if isPreflight(x.r) || x.checkAccess() != nil {
-		if err := x.refreshSettings(); err != nil {
+		if err := x.retryLookup(x.refreshSettings); err != nil {
 			return err
 		}
 	}
@@ -117,11 +119,23 @@ func (x *exchange) serve() (err error) {
 		return err
 	}
 	deleteHopByHopHeaders(x.r.Header)
-	id, err := x.chooseInvocationID()
-	if err != nil {
+	var id string
+	if err := x.retryLookup(func() (err error) { id, err = x.chooseInvocationID(); return err }); err != nil {
 		return err
 	}
 	return invoker.DescribeUnconfirmed(x.w, id, x.invoke(x.r.Context(), id))
+}
+
+// retryLookup outlasts a short outage for a request with a key, which may repeat one that has run. lookup fails only
+// with an *invoker.UnconfirmedError.
+func (x *exchange) retryLookup(lookup func() error) error {
+	for startTime := time.Now(); ; {
+		err := lookup()
+		unconfirmed, hasFailed := errors.AsType[*invoker.UnconfirmedError](err)
+		if !hasFailed || x.getKey() == "" || time.Since(startTime) > invoker.OutageTimeout || !clock.Sleep(x.r.Context(), unconfirmed.RetryAfter) {
+			return err
+		}
+	}
 }
 
 // checkTarget refuses a URL that the handler cannot be given unchanged.

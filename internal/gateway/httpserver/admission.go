@@ -23,8 +23,9 @@ const (
 
 // Shedder tells which requests may be refused for lack of CPU. The connection's reader calls it, so it must not block.
 type Shedder interface {
-	// GetAccount returns what the request shares the CPU by, or "" for a request that is never refused.
-	GetAccount(method, path string) string
+	// Classify returns what the request shares the CPU by, or "" for a request that never waits. One that is not
+	// refusable is served however long it has waited.
+	Classify(method, path string, getHeader func(lowerCaseName string) string) (account string, isRefusable bool)
 	// Refuse returns the response to a request that has waited for queueDelay.
 	Refuse(path string, getHeader func(lowerCaseName string) string, queueDelay time.Duration) Refusal
 }
@@ -67,7 +68,7 @@ func (a *admission) getIndex(account string) uint64 {
 }
 
 // admit returns nil for a request that must be refused. Otherwise its handler must call leaveQueue at least once.
-func (a *admission) admit(account string, arrivalTime time.Time) (leaveQueue func()) {
+func (a *admission) admit(account string, isRefusable bool, arrivalTime time.Time) (leaveQueue func()) {
 	count := &a.runnableCounts[a.getIndex(account)]
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -76,7 +77,7 @@ func (a *admission) admit(account string, arrivalTime time.Time) (leaveQueue fun
 		if now.Sub(a.queueEnd) > transientDuration {
 			a.queueStart = now
 		}
-		if a.queueEnd = now; now.Sub(a.queueStart) > transientDuration && now.Sub(arrivalTime) > maxQueueDelay {
+		if a.queueEnd = now; isRefusable && now.Sub(a.queueStart) > transientDuration && now.Sub(arrivalTime) > maxQueueDelay {
 			return nil
 		}
 		a.drained.Wait()
@@ -102,15 +103,16 @@ func (a *admission) admit(account string, arrivalTime time.Time) (leaveQueue fun
 
 // admitLocked returns nil if it has answered the request. It releases mu while the request waits.
 func (c *connection) admitLocked(request *http2.MetaHeadersFrame) (leaveQueue func()) {
-	account := c.shedder.GetAccount(request.PseudoValue("method"), request.PseudoValue("path"))
+	path, getRequestHeader := request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }
+	account, isRefusable := c.shedder.Classify(request.PseudoValue("method"), path, getRequestHeader)
 	if account == "" {
 		return func() {}
 	}
 	c.mu.Unlock()
 	arrivalTime := c.timedSocket.GetArrivalTime()
 	var refusal Refusal
-	if leaveQueue = c.admission.admit(account, arrivalTime); leaveQueue == nil {
-		refusal = c.shedder.Refuse(request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }, time.Since(arrivalTime))
+	if leaveQueue = c.admission.admit(account, isRefusable, arrivalTime); leaveQueue == nil {
+		refusal = c.shedder.Refuse(path, getRequestHeader, time.Since(arrivalTime))
 	}
 	c.mu.Lock()
 	if leaveQueue == nil {

@@ -18,9 +18,9 @@ import (
 // testShedder may refuse the requests below /shed/.
 type testShedder struct{}
 
-func (testShedder) GetAccount(_, path string) string {
-	_, account, _ := strings.Cut(path, "/shed/")
-	return account
+func (testShedder) Classify(_, path string, _ func(string) string) (account string, isRefusable bool) {
+	_, account, _ = strings.Cut(path, "/shed/")
+	return account, true
 }
 
 func (testShedder) Refuse(_ string, getHeader func(string) string, _ time.Duration) Refusal {
@@ -31,11 +31,11 @@ func TestOnlyALateRequestBeyondItsShareOfAStandingQueueIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, longAgo := newAdmission(), time.Now().Add(-time.Hour)
 		a.maxRunnable = 2
-		started := []func(){a.admit("surge", longAgo), a.admit("surge", longAgo)}
-		verdicts := make(chan func(), 1)
+		started := []func(){a.admit("surge", true, longAgo), a.admit("surge", true, longAgo)}
+		verdicts, isRefusable := make(chan func(), 1), true
 		// waitInQueue reports whether a request waited, and was admitted once the earlier ones had started.
 		waitInQueue := func(arrivalTime time.Time) bool {
-			go func() { verdicts <- a.admit("surge", arrivalTime) }()
+			go func() { verdicts <- a.admit("surge", isRefusable, arrivalTime) }()
 			if synctest.Wait(); len(verdicts) > 0 {
 				require.Nil(t, <-verdicts)
 				return false
@@ -50,12 +50,15 @@ func TestOnlyALateRequestBeyondItsShareOfAStandingQueueIsRefused(t *testing.T) {
 		}
 		require.True(t, waitInQueue(time.Now().Add(-maxQueueDelay)))
 		require.False(t, waitInQueue(longAgo))
+		isRefusable = false
+		require.True(t, waitInQueue(longAgo))
+		isRefusable = true
 
 		other := "other"
 		for a.getIndex(other) == a.getIndex("surge") {
 			other += "x"
 		}
-		a.admit(other, longAgo)()
+		a.admit(other, true, longAgo)()
 		time.Sleep(2 * transientDuration)
 		require.True(t, waitInQueue(longAgo), "the queue is new")
 	})

@@ -62,7 +62,7 @@ func (g *pollerGate) admit(ctx context.Context) bool {
 
 func (s *service) serveHTTP1(w http.ResponseWriter, r *http.Request) {
 	startTime := time.Now()
-	if s.shedder.GetAccount(r.Method, r.RequestURI) == "" || s.gate.admit(r.Context()) {
+	if account, isRefusable := s.shedder.Classify(r.Method, r.RequestURI, r.Header.Get); account == "" || s.gate.admit(r.Context()) || !isRefusable {
 		s.handler.ServeHTTP(w, r)
 		return
 	}

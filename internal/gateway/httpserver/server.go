@@ -1,5 +1,5 @@
 // Package httpserver adds two things to an http.Server: admission, which keeps a gateway that is short of CPU at its
-// full throughput, and HTTP/2 at a fraction of net/http's cost.
+// full throughput, and an HTTP/2 server that can refuse a request before it has a handler.
 //
 // net/http passes every HTTP/2 frame through three goroutines, and writes a response's headers and body with separate
 // system calls. Here one goroutine reads a connection, and each handler appends its frames to the connection's

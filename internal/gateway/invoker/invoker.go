@@ -27,8 +27,8 @@ const (
 	DecisionTimeout = 35 * time.Millisecond
 	// readTimeout is how long a read may wait for a leader, beyond the wait that it asked for.
 	readTimeout = time.Second
-	// outageTimeout is how long a shard may stay unreachable before a request that may have run gets an error.
-	outageTimeout = 30 * time.Second
+	// OutageTimeout is how long a shard may stay unreachable before a request that may have run gets an error.
+	OutageTimeout = 30 * time.Second
 	// meanRetryAfter is about half of a leader election.
 	meanRetryAfter = 100 * time.Millisecond
 )

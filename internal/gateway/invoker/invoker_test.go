@@ -82,7 +82,8 @@ func submit(t *testing.T, i *Invoker, request Request, eventBytes int) string {
 
 // requireElapsed is exact, except for the random backoff of a script that repeats a try and meets no deadline.
 func requireElapsed(t *testing.T, start time.Time, expected time.Duration, script string) {
-	isRepeated := strings.Contains(script, "TERM_ENDED") || strings.Contains(script, "NOT_LEADER") || strings.Contains(script, "unsent")
+	isRepeated := strings.Contains(script, "TERM_ENDED") || strings.Contains(script, "NOT_LEADER") || strings.Contains(script, "unsent") ||
+		strings.Contains(script, "SHED ")
 	if expected == 0 && isRepeated {
 		require.Less(t, time.Since(start), DecisionTimeout/2, script)
 	} else {
@@ -94,6 +95,7 @@ func TestSubmit(t *testing.T) {
 	const wait = time.Minute
 	keyed, generated := Request{Wait: wait}, Request{Wait: wait, IsIDGenerated: true}
 	form := Request{Wait: wait, IsIDGenerated: true, CallerKind: wire.CallerKind_CALLER_KIND_ANONYMOUS_URL}
+	keyedForm := Request{Wait: wait, CallerKind: wire.CallerKind_CALLER_KIND_ANONYMOUS_URL}
 	noLeader := strings.Repeat("unsent ", 20)
 	for name, test := range map[string]struct {
 		request          Request
@@ -114,8 +116,9 @@ func TestSubmit(t *testing.T) {
 		"result from the next leader":      {keyed, "ACCEPTED,TERM_ENDED +ACCEPTED,TERM_ENDED +COMPLETED", "COMPLETED", 0},
 		"no result within the wait":        {keyed, "ACCEPTED", "ACCEPTED", wait},
 		"no leader after acceptance":       {keyed, "ACCEPTED,TERM_ENDED", "ACCEPTED", wait + readTimeout},
-		"form with a silent leader":        {form, "", "unconfirmed", outageTimeout},
+		"form with a silent leader":        {form, "", "unconfirmed", OutageTimeout},
 		"form that is refused":             {form, "REFUSED", "REFUSED", 0},
+		"form with a key that is shed":     {keyedForm, "SHED SHED COMPLETED", "COMPLETED", 0},
 		"form refused in an open term":     {form, "TERM_ENDED REFUSED COMPLETED", "COMPLETED", 0},
 		"form shed after an open try":      {form, "TERM_ENDED +SHED REFUSED", "REFUSED", 0},
 		"URL closed after an acceptance":   {form, "TERM_ENDED UNKNOWN_FUNCTION ACCEPTED COMPLETED", "COMPLETED", 0},

@@ -55,7 +55,7 @@ func (i *Invoker) newPartRequest(function, id string, reference *wire.BodyRefere
 }
 
 func (i *Invoker) readPart(ctx context.Context, request *wire.ReadResultPartRequest) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, OutageTimeout)
 	defer cancel()
 	value, _ := i.partWindows.LoadOrStore(request.Shard, semaphore.NewWeighted(maxPartsInFlight))
 	window := value.(*semaphore.Weighted)

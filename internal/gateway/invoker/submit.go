@@ -95,21 +95,26 @@ type submission struct {
 // mustResolve reports whether the request waits for its decision past the deadline. A browser's form cannot retry
 // under the same ID, so an error from a function URL must mean that the request will not run.
 func (s *submission) mustResolve() bool {
-	return s.CallerKind != wire.CallerKind_CALLER_KIND_UNSPECIFIED && !s.Event.IsShed()
+	return s.CallerKind != wire.CallerKind_CALLER_KIND_UNSPECIFIED
 }
 
 func (s *submission) decide(ctx context.Context) (*wire.InvocationState, error) {
 	if s.Event.IsShed() && s.IsIDGenerated {
 		return nil, errGatewayBusy
 	}
-	if s.invoker.config.Router.ShardCount() == 0 {
-		return nil, errNoStore
+	timeout := DecisionTimeout
+	if s.mustResolve() {
+		if timeout = OutageTimeout; s.Event.IsShed() { // The budget does not bound the number of these.
+			timeout = readTimeout
+		}
+	}
+	deadline := s.Event.receivedAt.Add(timeout)
+	for s.ctx = ctx; s.invoker.config.Router.ShardCount() == 0; {
+		if !s.backOff(deadline.Add(-DecisionTimeout / 2)) {
+			return nil, errNoStore
+		}
 	}
 	s.caller = s.invoker.newCaller(ctx, s.Function, s.ID)
-	deadline := s.Event.receivedAt.Add(DecisionTimeout)
-	if s.mustResolve() {
-		deadline = s.Event.receivedAt.Add(outageTimeout)
-	}
 	for isFirst := true; ; isFirst = false {
 		state := s.sendTry(deadline)
 		cause, isRepeatable := errNoLeader, true
@@ -119,9 +124,9 @@ func (s *submission) decide(ctx context.Context) (*wire.InvocationState, error) 
 		case status == statusUnknownFunction && s.openTerm != 0 && s.mustResolve():
 			return s.resolveDenial(state)
 		case status == statusShed:
-			// A busy store sheds at once, and a stalled one only after the deadline.
+			// A busy store sheds at once, and a stalled one only after the deadline. A caller's key may have run before.
 			wasStalled := isFirst && time.Since(s.Event.receivedAt) > DecisionTimeout
-			cause, isRepeatable = errStoreBusy, s.mustResolve() && (s.openTerm != 0 || wasStalled)
+			cause, isRepeatable = errStoreBusy, s.mustResolve() && (s.openTerm != 0 || wasStalled || !s.IsIDGenerated)
 		case (status == statusRefused || status == statusUnknownFunction) && s.openTerm != 0 && s.term <= s.openTerm:
 			cause, isRepeatable = errTryOpen, s.mustResolve()
 		case isAnswer(state):
