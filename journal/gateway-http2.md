@@ -26,6 +26,17 @@ with either server, three alternating runs:
 | One gateway on the idle EPYC, known IDs, 5,000 a second | 357, 343, 340 µs | 244, 238, 249 µs | 30% |
 | The same, 25,000 a second | 194, 200, 197 µs | 136, 137, 135 µs | 31% |
 
+That gain alone would not justify replacing a library on a public port. Overload does. The alternative is `net/http` behind the
+gate that HTTP/1.1 uses (`gateway-admission.md`), refusing after 10 ms. With `GOMAXPROCS=2` and 60,000 requests a second offered
+for 3 s, on the busy machine, alternating:
+
+| | Served a second | Median response | p99 |
+| --- | --- | --- | --- |
+| `net/http` and the gate | 2,700; 3,100; 2,700 | 3.5; 2.6; 2.2 s | 6.9; 5.3; 4.5 s |
+| Ours | 23,500; 25,500; 25,000 | 18; 18; 19 ms | 56; 56; 61 ms |
+
+A refusal through `net/http` costs nearly as much as an acceptance, so the refusals alone exceed the gateway's capacity.
+
 Two smaller changes are included in "ours", and were seen only as shares of a profile: growing the handler's stack once (6%), and
 keeping unique header values out of the compression table (3%). Not built: skipping the wake-up at acceptance, which would help
 only handlers shorter than the deadline.
