@@ -120,6 +120,9 @@ func (v *Volume) installPacks(packs []blockKey, isStart bool, workSlots chan str
 			defer v.clearPendingPages(key)
 			hash := key.set.PackChunks[key.index]
 			v.source.waitDelivery(ctx, hash)
+			if !isStart && v.source.isOnDisk(hash) { // all packs are ready at once, and a start waits for the first
+				_ = waitClosed(ctx, v.startable)
+			}
 			workSlots <- struct{}{}
 			defer func() { <-workSlots }()
 			if ctx.Err() != nil {

@@ -4,7 +4,6 @@ package threadstate
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,7 +42,14 @@ func isVforkParent(threadID int) bool {
 	return number == unix.SYS_VFORK || number == unix.SYS_CLONE
 }
 
+// readThreadFile makes three system calls, and os.ReadFile nine.
 func readThreadFile(threadID int, name string) []byte {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/%s", threadID, name))
-	return content
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/%s", threadID, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	content := make([]byte, 64) // holds the fields that Read uses
+	length, _ := unix.Read(descriptor, content)
+	return content[:max(0, length)]
 }
