@@ -1,0 +1,50 @@
+# A version's first invocation on a host
+
+## Problem
+
+With every chunk on disk and nothing in the page cache, p99 start was 130 ms and p99 overhead 300 ms. A host in that burst starts 200 sandboxes of three
+versions, so its first starts are 1.5% of all, and the p99 is the time of a first start.
+
+Figures are from two-core AMD EPYC virtual machines with Linux 7.3, from `BenchmarkFirstInvocation` in `internal/host/versions`.
+
+| At first, medians of 5 | To the first restore | To the handler | To the result | Host CPU | Working set | Faults | Allocated |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `inventory` (Python) | 17 ms | 23 ms | 67 ms | 56 ms | 3.7 MB | 171 | 7.4 MB |
+| `loyalty` (Node.js) | 27 ms | 37 ms | 87 ms | 81 ms | 9 MB | 207 | 11.1 MB |
+
+One version alone meets the goals. Three at once need about 175 ms of the host's CPU on two cores, beside the sandboxes and the fills.
+
+## The profile
+
+For `loyalty`: context switches 20%, decompression 17%, disk reads 14%, stores into the page cache 10%, SHA-256 8%, and the runtime's monitor 8%. The work that
+cannot go is about half: 12 MB to decompress, hash and copy, and 190 disk reads in series.
+
+## Changes
+
+| Change | Effect |
+| --- | --- |
+| A chunk on disk is read into a pooled buffer, and bypasses the subscription. The tree had waited behind 2 MB of packs. | The manifest takes 2.4 ms instead of 6.3, and an opening allocates 5.4 MB instead of 11.1. |
+| Only the packs of `process.json` stay in memory until the first start. | Up to 4 MB less of buffers, by arithmetic. |
+| The mounts are built while the working set is installed. | The first restore call takes 0.2 ms instead of 2. |
+
+KNOBS
+
+## What failed
+
+- **`RWF_DONTCACHE` for chunk reads.** I expected fresh pages to dominate, at 5 ms for each MB. It read 10.5 MB instead of 7.0, since records share pages,
+  and the result came 17% later (seven machines). Compacting memory and pausing 5 s before each opening added only about 10%, so this benchmark does not reproduce that price.
+- **Installing the neighbours of the working set**, rejected by arithmetic: about 700 chunks at 0.1 ms to save 110 faults at 0.4 ms.
+
+## The start header
+
+For Go, `Burst-Start-Latency-Ms` ends when the client reads the event. With 3 ms added to each fault, the handler of `cards` began 29 to 40 ms later, in 8 of 8 first
+invocations. The cause is 7 or 8 faults in the executable between the two, which the deploy's dry run does not reach. By their offsets, I take them for code that decodes the
+event's own fields, and the handler's first page.
+
+| Option | Verdict |
+| --- | --- |
+| Pad the header to the client's buffer size, so that its last read is of the body | No change: 29 to 34 ms. |
+| Add the JSON decoder to the working set | Not built. It would remove about half of the faults. |
+| A breakpoint or a patch at the handler | Not built. A stop in each start, or a change to the user's code, for one header. |
+
+So the error remains for `provided` runtimes, as the API's page says.
