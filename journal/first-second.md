@@ -27,12 +27,26 @@ cannot go is about half: 12 MB to decompress, hash and copy, and 190 disk reads 
 | Only the packs of `process.json` stay in memory until the first start. | Up to 4 MB less of buffers, by arithmetic. |
 | The mounts are built while the working set is installed. | The first restore call takes 0.2 ms instead of 2. |
 
-KNOBS
+Those three did not bring the handler's entry forward: for `loyalty` it took 48 ms instead of 44, on seven machines. Nor did any of these, interleaved with
+20 openings each on the same machines, which all gave 47 to 52 ms: 2 or 4 workers, starting only after all packs, and asking the disk for all packs at once.
+
+That no setting mattered was the clue. A start waits for 64 of Node.js's 135 packs, but the workers that installed the rest took both cores, at a higher priority than
+the sandbox. One worker now installs the later packs that are on disk. Alone, that took the entry from 51 to 38 ms, for about 25 more faults on pages that were
+still pending. Starting after 48, 80 or 96 packs gave 38, 41 and 43 ms.
+
+| `loyalty`, two pinned cores of a shared 32-core machine, three alternating runs of 31 | To the handler, ms | To the result | Host CPU |
+| --- | --- | --- | --- |
+| Before | 55, 58, 52 | 118, 127, 120 | 111, 117, 117 |
+| With all four changes | 39, 39, 38 | 106, 108, 105 | 107, 114, 113 |
+
+Python's and Go's working sets have under 64 packs, and their times did not change measurably. Before the last change, a `silent` burst on three hosts had a p99 start of
+287 ms and a p99 overhead of 388 ms, in one run of 600 starts. Nearly all of that was on one host, whose openings took three to eight times as long as the fastest host's. I did not find why.
 
 ## What failed
 
 - **`RWF_DONTCACHE` for chunk reads.** I expected fresh pages to dominate, at 5 ms for each MB. It read 10.5 MB instead of 7.0, since records share pages,
   and the result came 17% later (seven machines). Compacting memory and pausing 5 s before each opening added only about 10%, so this benchmark does not reproduce that price.
+- **Reading the working set's neighbours ahead from the disk** brought the result 3% earlier and the entry 9% later.
 - **Installing the neighbours of the working set**, rejected by arithmetic: about 700 chunks at 0.1 ms to save 110 faults at 0.4 ms.
 
 ## The start header

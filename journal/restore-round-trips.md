@@ -51,9 +51,23 @@ The host's context switches did not fall (50 and 55, counted on a loaded machine
 | A spare's descriptors join the poller only when it starts. | Its "prepared" message wakes nobody. |
 | A cgroup's counters stay open. | Reading them was 11 to 12% of the host's profile. |
 
-Only the second was measured apart from the rest. Three rounds, alternating:
+Only the second was measured apart from the rest. Nine alternating rounds, as the median and the worst:
 
-RESULTS
+| | p50, ms | CPU of host and sandbox, ms |
+| --- | --- | --- |
+| `5f5ce0b` | 2.85 (3.37) | |
+| `2f3ee6b` | 3.31 (3.86) | 5.42 (6.59) |
+| All but the second change | 2.75 (3.26) | 5.15 (6.09) |
+| All | 2.74 (3.13) | 5.09 (5.94) |
+
+The last row beat `5f5ce0b` in seven of the nine rounds. The second change is within the noise: it won six. Without it, in three alternating runs of
+`BenchmarkSupervision` with two processors:
+
+| Median p50, ms, before and after | Python | Go | Node.js |
+| --- | --- | --- | --- |
+| Restore | 2.93, 2.62 | 4.09, 3.62 | 4.05, 3.45 |
+| Reuse at once | 0.32, 0.22 | 0.75, 0.63 | 0.40, 0.31 |
+| Reuse after a freeze | 0.84, 0.66 | 1.27, 1.20 | 0.98, 0.90 |
 
 On ten 8-core machines at 5,000 restores a second, a host's process used 1.83 ms for each (one run, with the flat-array functions). That includes the
 change from calls to streams between nodes. Its profile is flat: the tracer 18%, Go's scheduler 12%, spares 10%, reaping 9%.

@@ -52,12 +52,24 @@ func (v *Volume) installInitialSets(roots []*manifest.WorkingSetRoot) {
 	close(v.indexed)
 	startCount := min(len(packs), startPackCount)
 	workSlots := make(chan struct{}, packConcurrency)
-	go func() {
-		defer close(v.startable)
-		v.installPacks(packs[:startCount], true, workSlots)
-	}()
-	v.installPacks(packs[startCount:], false, workSlots)
-	<-v.startable
+	var onDisk, remote []blockKey
+	for _, key := range packs[startCount:] {
+		if v.source.isOnDisk(key.set.PackChunks[key.index]) {
+			onDisk = append(onDisk, key)
+		} else {
+			remote = append(remote, key)
+		}
+	}
+	var group sync.WaitGroup
+	group.Go(func() { v.installPacks(remote, false, workSlots) })
+	v.installPacks(packs[:startCount], true, workSlots)
+	close(v.startable)
+	// Packs on disk are all ready at once. This process outranks its sandboxes, so installing several at a time
+	// would keep the first one from running until the last was done.
+	for index := range onDisk {
+		v.installPacks(onDisk[index:index+1], false, workSlots)
+	}
+	group.Wait()
 	close(v.installed)
 	time.AfterFunc(tableDelay, v.prefetchTable)
 }
@@ -120,9 +132,6 @@ func (v *Volume) installPacks(packs []blockKey, isStart bool, workSlots chan str
 			defer v.clearPendingPages(key)
 			hash := key.set.PackChunks[key.index]
 			v.source.waitDelivery(ctx, hash)
-			if !isStart && v.source.isOnDisk(hash) { // all packs are ready at once, and a start waits for the first
-				_ = waitClosed(ctx, v.startable)
-			}
 			workSlots <- struct{}{}
 			defer func() { <-workSlots }()
 			if ctx.Err() != nil {
