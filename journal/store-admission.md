@@ -33,6 +33,23 @@ refusal needs a quorum too, and no admission rule shortens that. The goals of 99
 
 `burst bench overload` (1 MB events, 40 slots, 20 s): goodput 89%, the second function 97.5%, 5 503s and no late decision at the gateway.
 
+## A slow store, and a retry storm
+
+A second, slower set of machines gave much worse results (18 hosts, 6 generators, 20 s, one run each). 2f3ee6b completed 5,500 of 10,000 a
+second there. One store's syncs took 4 to 11 ms instead of 1.3, and its machine was 70 to 80% busy.
+
+| Stores, gateways | Offered a second | Completed a second | First try | Decision p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| 3, 2 | 25,000; 35,000 | 12,800; 10,600 | 26%; 23% | 184 / 1,287; 174 / 1,400 |
+| 6, 4 | 50,000; 70,000 | 5,500; 8,400, averaged until the retries ended | 22%; 46% | 33 / 2,911; 26 / 3,285 |
+| 3, 2, one retry at once | 90,000; the same with a store killed | 28,200; 21,000 | 18%; 15% | 69 / 525; 77 / 477 |
+
+The slow store's commits took 17 to 30 ms whatever it admitted, so the budget fell to its floor of 64 invocations and it accepted 2,000 a
+second. The clients of the first two rows retry for minutes, so it then refused 67,000 a second, and their retries saturated the gateways and the
+generators. Little's law had been applied to a delay that was no queue. The sign was in every overloaded run: a leader confirmation, which waits behind
+no command, took 70 to 90% as long as a commit. The floor is now 48 invocations for each processor. In the model of the tests that admits all of
+8,300 a second at 22 ms; **it was not measured on machines**, and neither was scale-out without such a store. Moving leaderships off a slow store would be the better remedy.
+
 ## Acceptance without a slot
 
 The leader used to shorten its wait for a slot as commits slowed. With credits that was used for 0.02% of the invocations at 25,000 a second,

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,7 +128,7 @@ func New(config Config) (*Service, error) {
 		activity:           activity.NewTable(),
 		coordinatorMetrics: coordinator.NewMetrics(config.Metrics),
 		loop:               newLoop(),
-		budget:             bytebudget.New(config.LinkBitsPerSecond),
+		budget:             bytebudget.New(config.LinkBitsPerSecond, runtime.GOMAXPROCS(0)),
 		gateways:           map[*gatewayStream]struct{}{},
 		hosts:              map[uint64]*hostLink{},
 		largeResults:       map[outcomeKey]*largeResult{},

@@ -33,8 +33,10 @@ const (
 
 	// overheadBytes is added to each payload. Its time on a link is about an invocation's time on a processor.
 	overheadBytes = 4 << 10
-	minLimitBytes = 64 * overheadBytes
-	maxLimitBytes = 4096 * overheadBytes
+	// The limit's floor is what the processors can commit in targetDelay. Fewer commands in flight are no queue, so the
+	// delay then has another cause, such as a slow disk, and refusals would only add their retries to it.
+	minLimitBytesPerProcessor = 48 * overheadBytes
+	maxLimitBytes             = 4096 * overheadBytes
 
 	// A payload is sent sendCount times: to two followers, and to or from a host.
 	sendCount            = 3
@@ -45,9 +47,9 @@ const (
 //
 // Small and large payloads fill separate pools, so that one event of several megabytes refuses no small one.
 type Budget struct {
-	linkBytesPerSecond float64
-	limitBytes         float64
-	small, large       pool
+	linkBytesPerSecond        float64
+	limitBytes, minLimitBytes float64
+	small, large              pool
 
 	// These describe the current interval.
 	startTime              time.Time
@@ -71,10 +73,11 @@ type Reservation struct {
 }
 
 // New returns the budget of a store. A linkBitsPerSecond of zero means that the rate of its link is unknown.
-func New(linkBitsPerSecond int64) *Budget {
+func New(linkBitsPerSecond int64, processorCount int) *Budget {
 	return &Budget{
 		linkBytesPerSecond: float64(cmp.Or(linkBitsPerSecond, defaultBitsPerSecond)) / 8, limitBytes: maxLimitBytes,
-		small: pool{functionByteCounts: map[string]int{}}, large: pool{functionByteCounts: map[string]int{}},
+		minLimitBytes: float64(processorCount * minLimitBytesPerProcessor),
+		small:         pool{functionByteCounts: map[string]int{}}, large: pool{functionByteCounts: map[string]int{}},
 	}
 }
 
@@ -137,6 +140,6 @@ func (b *Budget) adjustLimit(now time.Time) {
 		delay := shrinkFactor * min(b.delaySum/time.Duration(b.sampleCount), targetDelay).Seconds()
 		b.limitBytes = float64(b.committedBytes) * delay / elapsed.Seconds() * (shareFactor + 1) / shareFactor
 	}
-	b.limitBytes = min(max(b.limitBytes, minLimitBytes), maxLimitBytes)
+	b.limitBytes = min(max(b.limitBytes, b.minLimitBytes), maxLimitBytes)
 	b.startTime, b.committedBytes, b.delaySum, b.sampleCount, b.lateCount = now, 0, 0, 0, 0
 }

@@ -9,17 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	stepTime  = 250 * time.Microsecond
-	baseDelay = 5 * time.Millisecond
-)
+const stepTime = 250 * time.Microsecond
 
 // modelStore commits reservations in order, at most capacity of them in a second and each after baseDelay.
 type modelStore struct {
 	*Budget
-	random   *rand.Rand
-	now      time.Time
-	capacity float64
+	random    *rand.Rand
+	now       time.Time
+	capacity  float64
+	baseDelay time.Duration
 	// busyUntil is when the last queued reservation leaves the bottleneck.
 	busyUntil time.Time
 	queue     []queuedCommit
@@ -37,7 +35,7 @@ type queuedCommit struct {
 }
 
 func newModelStore(capacity float64) *modelStore {
-	return &modelStore{Budget: New(0), random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(1e9, 0), capacity: capacity}
+	return &modelStore{Budget: New(0, 1), baseDelay: 5 * time.Millisecond, random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(1e9, 0), capacity: capacity}
 }
 
 // runLoad offers random arrivals at the rate of each function, and counts from zero.
@@ -62,7 +60,7 @@ func (m *modelStore) offerEvent(function string) {
 	if reservation := m.Reserve(m.now, function, 100, false); reservation != nil {
 		m.admitted[function]++
 		m.busyUntil = slices.MaxFunc([]time.Time{m.now, m.busyUntil}, time.Time.Compare).Add(time.Duration(float64(time.Second) / m.capacity))
-		m.queue = append(m.queue, queuedCommit{reservation, m.now, m.busyUntil.Add(baseDelay)})
+		m.queue = append(m.queue, queuedCommit{reservation, m.now, m.busyUntil.Add(m.baseDelay)})
 	}
 }
 
@@ -94,6 +92,13 @@ func TestOverloadByManyFunctionsIsBounded(t *testing.T) {
 	require.Less(t, slices.Max(m.delays), 2*targetDelay)
 }
 
+func TestSlowDiskRefusesNothingThatTheProcessorsCanCommit(t *testing.T) {
+	m := newModelStore(20_000)
+	m.Budget, m.baseDelay = New(0, 8), 22*time.Millisecond
+	m.runLoad(5*time.Second, []string{"f"}, 8300)
+	require.Equal(t, m.offered, m.admitted)
+}
+
 func TestOneStallRefusesNothing(t *testing.T) {
 	m := newModelStore(20_000)
 	m.runLoad(time.Second, []string{"f"}, 8000)
@@ -103,7 +108,7 @@ func TestOneStallRefusesNothing(t *testing.T) {
 }
 
 func TestLargePayloadsRefuseNoSmallOrNestedOnes(t *testing.T) {
-	b, now := New(1e9), time.Unix(1e9, 0)
+	b, now := New(1e9, 1), time.Unix(1e9, 0)
 	largest := b.Reserve(now, "f", 6<<20, false)
 	require.NotNil(t, largest)
 	require.Nil(t, b.Reserve(now, "other", 1<<20, false))

@@ -205,7 +205,7 @@ func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool)
 		return func(bool) {}
 	}
 	if l.byteBudget == nil {
-		l.byteBudget = bytebudget.New(l.world.linkBitsPerSecond)
+		l.byteBudget = bytebudget.New(l.world.linkBitsPerSecond, 1)
 	}
 	reservation := l.byteBudget.Reserve(l.Now(), function, eventBytes, isNested)
 	if reservation == nil {
