@@ -29,3 +29,6 @@ routes each chunk, where it had drawn stripes.
 Readers agree on relays only if they have the same list. Samples and readahead differ between hosts, so each would draw its own
 relays and double its bytes. Only manifests and working sets of more than 96 uncached chunks use it. A lone reader of such a set pays one
 more hop. Fills do not need it: a round gives every owner about 32 chunks, and the pacer, not a link, sets their time.
+
+On 30 two-core virtual machines, `burst bench broadcast --working-set-mb 24` took 1,196 ms with the relays and 1,381 ms without (one run each).
+One link needs 192 ms, but each host used 1.1 s of CPU, so those machines cannot show the goal of 1.3x.

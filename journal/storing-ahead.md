@@ -30,3 +30,22 @@ Mistakes that tests found:
 
 An owner that had lost its share got a second origin read without looking for it. A bulk request that the origin redirects to its own host
 now searches first. Fifteen wipes of three hosts in turn, under load, leave origin reads at 1.0x.
+
+## What it costs
+
+`burst bench silent --starts 6000` on 30 two-core virtual machines (AMD EPYC), three versions of 75, 134 and 118 MB stored. One host received
+318 MB in 26 s, in messages of 192 kB, and relayed 234 MB. Above idle, its process used 4.8 s of CPU, 15 ms for each MB, and the machine
+10 s with its network tunnel. Origin reads were 1.0x.
+
+| Extrapolated: 100 deploys a day | 110 MB of new chunks each | 2 MB each (an assumed small function) |
+| --- | --- | --- |
+| Received, written and relayed by each host with room | 11 GB, 0.1% of a 1 Gbit/s link | 0.2 GB |
+| Its CPU time | 165 s in the process, 350 s in all: 0.2% of two cores | 3 to 6 s |
+| Its disk | The current versions; replaced ones fill the cache and go first | The same |
+| 2,000 hosts | 22 TB a day, and 4 to 8 cores | 0.4 TB |
+
+## Reading it back
+
+After a minute of silence the chunks are not in the page cache. A subscription read runs of adjacent records one after another, but a
+ranked list has few such runs. It now announces 32 reads to the kernel and then makes them, which is also less code. Alternating runs of
+`silent`, p99 start / p99 overhead in ms: 70 / 307 and 74 / 268 before, 78 / 233 and 44 / 174 after.

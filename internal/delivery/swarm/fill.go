@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	fillBatchCount = 40
 	// estimatedChunkBytes is charged to the pacer until a chunk has arrived.
 	estimatedChunkBytes = 8 << 10
-	// chunksPerFault chunks in a fill cost the two hosts as much CPU time as one remote fault; see journal/fills-yield.md.
-	chunksPerFault = 10
 	// spareUtilization leaves enough idle time for a fault to find a free processor on each of its hops. Storing ahead
 	// leaves more, which a store needs to commit within the decision deadline.
 	spareUtilization = 0.75
@@ -41,8 +38,8 @@ type Priority int
 const (
 	// fillAhead is for a version without demand. It stays within the store-ahead budget, and waits for other fills.
 	fillAhead Priority = iota
-	// FillSpare takes the CPU time that nothing else uses. It takes more only for a round of chunks whose remote
-	// faults have already cost as much as fetching the round, which bounds the loss against either choice to half.
+	// FillSpare takes the CPU time that nothing else uses. Taking more saves some faults and slows the others by
+	// as much; see journal/fills-yield.md.
 	FillSpare
 	// FillNow is for a version that a running handler is reading whole.
 	FillNow
@@ -52,10 +49,8 @@ const (
 type fillSet struct {
 	measureUtilization     func() float64
 	sparePacer, aheadPacer pacer
-
-	mu sync.Mutex
-	// demanded holds the running fills above fillAhead.
-	demanded []*fill
+	// demandedCount is the number of running fills above fillAhead.
+	demandedCount atomic.Int32
 }
 
 func newFillSet(config Config) *fillSet {
@@ -70,68 +65,37 @@ func newFillSet(config Config) *fillSet {
 	return s
 }
 
-// fill is the state of one call of Fill.
-type fill struct {
-	priority Priority
-	pacer    *pacer
-	// rounds maps a chunk to its round, and faultCounts holds the remote faults of each round.
-	rounds      map[chunk.Hash]int32
-	faultCounts []atomic.Int32
-}
-
-// add registers a fill of hashes until remove is called.
-func (s *fillSet) add(priority Priority, hashes []chunk.Hash) (added *fill, remove func()) {
-	added = &fill{priority: priority, pacer: &s.sparePacer, faultCounts: make([]atomic.Int32, len(hashes)/fillRoundCount+1)}
+func (s *fillSet) getPacer(priority Priority) *pacer {
 	if priority == fillAhead {
-		added.pacer = &s.aheadPacer
-		return added, func() {}
+		return &s.aheadPacer
 	}
-	added.rounds = make(map[chunk.Hash]int32, len(hashes))
-	for index, hash := range hashes {
-		added.rounds[hash] = int32(index / fillRoundCount)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.demanded = append(s.demanded, added)
-	return added, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.demanded = slices.DeleteFunc(s.demanded, func(other *fill) bool { return other == added })
-	}
+	return &s.sparePacer
 }
 
-func (s *fillSet) countFault(hash chunk.Hash) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, running := range s.demanded {
-		if round, found := running.rounds[hash]; found {
-			running.faultCounts[round].Add(1)
+// waitForTurn returns when a fill may request a batch, or ctx has ended.
+func (s *fillSet) waitForTurn(ctx context.Context, priority Priority) {
+	for priority != FillNow && ctx.Err() == nil {
+		delay := paceInterval
+		if priority != fillAhead || s.demandedCount.Load() == 0 {
+			delay = s.getPacer(priority).getDelay(time.Now(), s.measureUtilization())
 		}
+		if delay == 0 {
+			return
+		}
+		time.Sleep(delay)
 	}
-}
-
-// getDelay returns zero if a fill may request a batch of a round of chunkCount chunks, and otherwise when to ask again.
-func (s *fillSet) getDelay(asking *fill, round, chunkCount int) time.Duration {
-	s.mu.Lock()
-	isOutranked := asking.priority == fillAhead && len(s.demanded) > 0
-	s.mu.Unlock()
-	switch {
-	case isOutranked:
-		return paceInterval
-	case asking.priority == FillNow, int(asking.faultCounts[round].Load())*chunksPerFault >= chunkCount:
-		return 0
-	}
-	return asking.pacer.getDelay(time.Now(), s.measureUtilization())
 }
 
 // Fill brings chunks to the cache, in about the given order. Origin reads are counted for version.
 func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority) error {
 	hashes = slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)
-	current, remove := n.fills.add(priority, hashes)
-	defer remove()
+	if priority != fillAhead {
+		n.fills.demandedCount.Add(1)
+		defer n.fills.demandedCount.Add(-1)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pendingCount := semaphore.NewWeighted(fillRoundCount)
+	fillPacer, pendingCount := n.fills.getPacer(priority), semaphore.NewWeighted(fillRoundCount)
 	joining := waiter{
 		level: tree.LocalLevel, mode: mode{isBulk: true, isFill: true, flow: n.subscriptionCount.Add(1)},
 		isPending: func() bool { return ctx.Err() == nil },
@@ -139,18 +103,17 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 			if err != nil {
 				cancel(err)
 			}
-			current.pacer.observeReply(len(reply.GetStored())-estimatedChunkBytes, reply.GetUtilization())
+			fillPacer.observeReply(len(reply.GetStored())-estimatedChunkBytes, reply.GetUtilization())
 			pendingCount.Release(1)
 		},
 	}
 	for start := 0; start < len(hashes) && ctx.Err() == nil; start += fillRoundCount {
-		end := min(start+fillRoundCount, len(hashes))
-		for _, batch := range n.listBatches(hashes, start, end) {
-			waitUntilDue(ctx, func() time.Duration { return n.fills.getDelay(current, start/fillRoundCount, end-start) })
+		for _, batch := range n.listBatches(hashes, start, min(start+fillRoundCount, len(hashes))) {
+			n.fills.waitForTurn(ctx, priority)
 			if n.cache.WaitForRoom(ctx) != nil || pendingCount.Acquire(ctx, int64(len(batch))) != nil {
 				break
 			}
-			current.pacer.charge(len(batch) * estimatedChunkBytes)
+			fillPacer.charge(len(batch) * estimatedChunkBytes)
 			for _, index := range batch {
 				if !n.fetcher.join(version, hashes[index], joining) {
 					joining.finish(nil, nil)
@@ -173,7 +136,7 @@ func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chun
 	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
 		// Listing and pinning a chunk costs about as much as receiving its hash.
 		n.fills.aheadPacer.charge(len(round) * chunk.HashSize)
-		waitUntilDue(ctx, func() time.Duration { return n.fills.aheadPacer.getDelay(time.Now(), n.fills.measureUtilization()) })
+		n.fills.waitForTurn(ctx, fillAhead)
 		missing, err := n.cache.Pin(round)
 		if err == nil {
 			err = n.Fill(ctx, version, missing, fillAhead)
@@ -189,13 +152,6 @@ func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chun
 		}
 	}
 	return nil
-}
-
-// waitUntilDue returns when getDelay returns zero, or ctx has ended.
-func waitUntilDue(ctx context.Context, getDelay func() time.Duration) {
-	for delay := getDelay(); delay > 0 && ctx.Err() == nil; delay = getDelay() {
-		time.Sleep(delay)
-	}
 }
 
 // listBatches divides the indexes from start until end by owner. The order is random, so that hosts which fill

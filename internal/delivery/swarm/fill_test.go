@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -78,20 +79,21 @@ func TestFillsLearnTheUtilizationOfTheOriginThroughOwners(t *testing.T) {
 	}
 }
 
-func TestOnlyARoundThatFaultsHavePaidForIgnoresThePacer(t *testing.T) {
-	fills, hashes := newFillSet(Config{}), chunktest.GenerateSet(1, 2*fillRoundCount, 8).Hashes
-	spare, remove := fills.add(FillSpare, hashes)
-	ahead, _ := fills.add(fillAhead, hashes)
-	require.Positive(t, fills.getDelay(ahead, 0, fillRoundCount), "a version in demand goes first")
-	require.Zero(t, fills.getDelay(spare, 0, fillRoundCount))
-
-	fills.sparePacer.charge(1 << 40)
-	for _, hash := range hashes[:fillRoundCount/chunksPerFault+1] {
-		require.Positive(t, fills.getDelay(spare, 0, fillRoundCount))
-		fills.countFault(hash)
-	}
-	require.Zero(t, fills.getDelay(spare, 0, fillRoundCount))
-	require.Positive(t, fills.getDelay(spare, 1, fillRoundCount))
-	remove()
-	require.Empty(t, fills.demanded)
+func TestOnlyAScanIgnoresThePacerAndStoringAheadGoesLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fills := newFillSet(Config{})
+		getsTurn := func(priority Priority) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			fills.waitForTurn(ctx, priority)
+			return ctx.Err() == nil
+		}
+		require.True(t, getsTurn(fillAhead))
+		fills.demandedCount.Add(1)
+		require.False(t, getsTurn(fillAhead))
+		require.True(t, getsTurn(FillSpare))
+		fills.sparePacer.charge(1 << 40)
+		require.False(t, getsTurn(FillSpare))
+		require.True(t, getsTurn(FillNow))
+	})
 }

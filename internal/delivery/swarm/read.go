@@ -72,7 +72,6 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 			}
 			if !fetchMode.isBulk {
 				n.metrics.faultSeconds.Observe(time.Since(startTime).Seconds())
-				n.fills.countFault(hash)
 			}
 			return arrived.stored, nil
 		case <-ctx.Done():
