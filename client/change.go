@@ -25,20 +25,14 @@ func (c *change) send(ctx context.Context, method, endpoint, path string, header
 	}
 	fullHeader := http.Header{}
 	maps.Copy(fullHeader, header)
-	if c.id != 0 {
-		fullHeader.Set(api.HeaderChangeID, strconv.FormatUint(c.id, 10))
-	}
+	fullHeader.Set(api.HeaderChangeID, strconv.FormatUint(c.id, 10))
 	return c.client.send(ctx, method, endpoint, path, fullHeader, body)
 }
 
-// requestID leaves the ID zero if the gateway or the stores are not upgraded yet.
 func (c *change) requestID(ctx context.Context, endpoint string) error {
 	response, err := c.client.send(ctx, http.MethodPost, endpoint, "/v1/changes", nil, nil)
 	if err != nil {
 		return err
-	}
-	if response.StatusCode == http.StatusNotFound {
-		return response.Body.Close()
 	}
 	var issued api.Change
 	err = decodeResponse(response, &issued)
