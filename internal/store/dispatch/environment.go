@@ -67,6 +67,8 @@ func (l *leader) ReserveBytes(function string, eventBytes int, isNested bool) fu
 	}
 }
 
+func (l *leader) GetOverloadFactor() float64 { return l.service.budget.GetOverloadFactor() }
+
 func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 	startTime := l.Now()
 	l.service.config.Placer.Place(request, func(response *wire.PlaceResponse) {

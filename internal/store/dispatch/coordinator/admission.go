@@ -145,7 +145,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	case !state.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
-		c.refuseInvocation(inv, causeOverload, nil)
+		c.refuseInvocation(inv, causeOverload, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(uint64(baseRetryAfterMs * c.env.GetOverloadFactor()))})
 	default:
 		c.startAdmissionTimer(inv)
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {

@@ -47,6 +47,8 @@ type Environment interface {
 	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
 	// what the coordinator has not.
 	ReserveBytes(function string, eventBytes int, isNested bool) (release func(isCommitted bool))
+	// GetOverloadFactor is that of the store's byte budget.
+	GetOverloadFactor() float64
 
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))

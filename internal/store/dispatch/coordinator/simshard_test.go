@@ -200,6 +200,8 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 
 func (*simLeader) GetSpaceShortage() string { return "" }
 
+func (l *simLeader) GetOverloadFactor() float64 { return l.byteBudget.GetOverloadFactor() }
+
 func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {
 	if l.world.linkBitsPerSecond == 0 {
 		return func(bool) {}
