@@ -1,5 +1,7 @@
 # Replica sets and placement by expected stall
 
+[measured-placement.md](measured-placement.md) has since replaced the constants, the demand reports and the fill delays described here.
+
 ## Problem
 
 Placement knew only whether a host had a version's working set. A function that keeps ordinary objects makes 58 to 129

@@ -40,6 +40,9 @@ func (h *Host) askPeers(version *wire.Version, addresses []string) {
 }
 
 func (h schedulerInterface) UpdatePlan(update *wire.PlanUpdate) {
+	if update.PauseStoringMs > 0 {
+		h.versions.PauseStoring(time.Duration(update.PauseStoringMs) * time.Millisecond)
+	}
 	var entries []versions.PlanEntry
 	for _, entry := range update.Entries {
 		if h.canRun(entry.Version) {

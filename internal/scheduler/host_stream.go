@@ -33,6 +33,10 @@ func (h *hostStream) UpdatePlan(entry *wire.PlanEntry) {
 	h.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{cmp.Or(entry, &wire.PlanEntry{})}})
 }
 
+func (h *hostStream) PauseStoring(duration time.Duration) {
+	h.Send(&wire.HostCommands{PauseStoringMs: uint32(duration.Milliseconds())})
+}
+
 // serveHost grants credits for a host while its stream lasts.
 func (s *Scheduler) serveHost(stream *transport.Stream) {
 	h := &hostStream{stream: stream}

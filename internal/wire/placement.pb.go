@@ -822,10 +822,12 @@ func (x *PlanEntry) GetPriority() float32 {
 type PlanUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if entries replaces the whole plan.
-	IsReset       bool         `protobuf:"varint,1,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
-	Entries       []*PlanEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReset bool         `protobuf:"varint,1,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	Entries []*PlanEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// As in HostCommands.
+	PauseStoringMs uint32 `protobuf:"varint,3,opt,name=pause_storing_ms,json=pauseStoringMs,proto3" json:"pause_storing_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlanUpdate) Reset() {
@@ -870,6 +872,13 @@ func (x *PlanUpdate) GetEntries() []*PlanEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *PlanUpdate) GetPauseStoringMs() uint32 {
+	if x != nil {
+		return x.PauseStoringMs
+	}
+	return 0
 }
 
 // Prefetch opens a version.
@@ -1086,11 +1095,12 @@ const file_placement_proto_rawDesc = "" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x02R\bpriority\"V\n" +
+	"\bpriority\x18\x03 \x01(\x02R\bpriority\"\x80\x01\n" +
 	"\n" +
 	"PlanUpdate\x12\x19\n" +
 	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.burst.v1.PlanEntryR\aentries\"\x9b\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.burst.v1.PlanEntryR\aentries\x12(\n" +
+	"\x10pause_storing_ms\x18\x03 \x01(\rR\x0epauseStoringMs\"\x9b\x01\n" +
 	"\bPrefetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +

@@ -1044,9 +1044,11 @@ type HostCommands struct {
 	Plan       []*PlanEntry `protobuf:"bytes,3,rep,name=plan,proto3" json:"plan,omitempty"`
 	Prefetches []*Prefetch  `protobuf:"bytes,4,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
 	// Asks for nothing but the report.
-	IsProbe       bool `protobuf:"varint,5,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe bool `protobuf:"varint,5,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// Stops storing versions ahead for this time. Fills of resident versions go on.
+	PauseStoringMs uint32 `protobuf:"varint,20,opt,name=pause_storing_ms,json=pauseStoringMs,proto3" json:"pause_storing_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostCommands) Reset() {
@@ -1112,6 +1114,13 @@ func (x *HostCommands) GetIsProbe() bool {
 		return x.IsProbe
 	}
 	return false
+}
+
+func (x *HostCommands) GetPauseStoringMs() uint32 {
+	if x != nil {
+		return x.PauseStoringMs
+	}
+	return 0
 }
 
 type PrewarmCellRequest struct {
@@ -1606,7 +1615,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x14\n" +
 	"\x05peers\x18\x03 \x03(\tR\x05peers\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12.\n" +
-	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xfd\x01\n" +
+	"\x13promised_idle_count\x18\x05 \x01(\rR\x11promisedIdleCount\"\xa7\x02\n" +
 	"\fHostCommands\x12:\n" +
 	"\x19cancelled_reservation_ids\x18\x01 \x03(\x06R\x17cancelledReservationIds\x129\n" +
 	"\freservations\x18\x02 \x03(\v2\x15.burst.v1.ReservationR\freservations\x12'\n" +
@@ -1614,7 +1623,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"prefetches\x18\x04 \x03(\v2\x12.burst.v1.PrefetchR\n" +
 	"prefetches\x12\x19\n" +
-	"\bis_probe\x18\x05 \x01(\bR\aisProbe\"\x93\x01\n" +
+	"\bis_probe\x18\x05 \x01(\bR\aisProbe\x12(\n" +
+	"\x10pause_storing_ms\x18\x14 \x01(\rR\x0epauseStoringMs\"\x93\x01\n" +
 	"\x12PrewarmCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12#\n" +

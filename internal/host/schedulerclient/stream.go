@@ -116,6 +116,9 @@ func (s *schedulerStream) executeCommands(commands *wire.HostCommands) {
 	for _, reservation := range commands.Reservations {
 		host.Reserve(reservation)
 	}
+	if commands.PauseStoringMs > 0 {
+		host.UpdatePlan(&wire.PlanUpdate{PauseStoringMs: commands.PauseStoringMs})
+	}
 	if len(commands.Plan) > 0 {
 		update := &wire.PlanUpdate{}
 		for _, entry := range commands.Plan {

@@ -50,6 +50,7 @@ type plan struct {
 	isFull, isStale bool
 	// hasUnreleased is set from the start of a generation until nothing more can be pinned in it.
 	hasUnreleased bool
+	pausedUntil   time.Time
 }
 
 type planItem struct {
@@ -64,6 +65,18 @@ type planItem struct {
 func (c *Cache) UpdatePlan(isReset bool, entries []PlanEntry) {
 	c.plan.update(isReset, entries)
 	c.openResidentVersions(time.Now())
+}
+
+// PauseStoring interrupts storing ahead for duration. Fills of resident versions go on.
+func (c *Cache) PauseStoring(duration time.Duration) {
+	c.plan.mutex.Lock()
+	defer c.plan.mutex.Unlock()
+	c.plan.pausedUntil = time.Now().Add(duration)
+	for _, item := range c.plan.items {
+		if item.stopStoring != nil {
+			item.stopStoring()
+		}
+	}
 }
 
 // GetPlanCapacity returns the bytes of distinct chunks that the plan's versions may take on disk.
@@ -179,6 +192,9 @@ func (c *Cache) storeNextVersion(ctx context.Context) bool {
 func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, version *wire.Version, shouldRelease bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if time.Now().Before(p.pausedUntil) {
+		return nil, nil, false
+	}
 	next, leastPinnedPriority := p.findBestLocked()
 	isOutranked := p.isFull && next != nil && next.Priority > leastPinnedPriority
 	if !p.hasUnreleased && (isOutranked || p.isStale && (p.isFull || disk.SizeBytes() > disk.GetPinCapacityBytes())) {

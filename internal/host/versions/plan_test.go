@@ -114,3 +114,17 @@ func TestVersionIsStoredAgainAfterItsChunksAreLost(t *testing.T) {
 	require.NoError(t, f.node.Cache().Clear())
 	f.waitStored(entries)
 }
+
+func TestStoringResumesAfterAPause(t *testing.T) {
+	const pause = 300 * time.Millisecond
+	f := newPlanFixture(t)
+	entries := []PlanEntry{f.deploy(0)}
+	hash := chunk.Hash(entries[0].Version.Manifest)
+	expected := f.origin.GetReadBytes(hash)
+	f.PauseStoring(time.Hour)
+	f.UpdatePlan(true, entries)
+	time.Sleep(pause)
+	require.Equal(t, expected, f.origin.GetReadBytes(hash))
+	f.PauseStoring(0)
+	f.waitStored(entries)
+}

@@ -35,6 +35,8 @@ type Commander interface {
 	Prefetch(*wire.Prefetch)
 	// UpdatePlan adds entry to the host's plan, or empties the plan if it is nil.
 	UpdatePlan(entry *wire.PlanEntry)
+	// PauseStoring stops the host's storing ahead for duration.
+	PauseStoring(duration time.Duration)
 }
 
 // Cell is what the hosts of one cell hold, as they have reported it.
@@ -58,8 +60,9 @@ type Cell struct {
 
 	sets map[*function]*replicaSet
 	// recentStall sums the seconds for which recent runs are expected to wait for pages.
-	recentStall   decay.Sum
-	areHomesStale bool
+	recentStall     decay.Sum
+	storingPausedAt time.Time
+	areHomesStale   bool
 }
 
 // Host is one host's session with a Cell.
@@ -81,6 +84,8 @@ type Host struct {
 	// load, and loadLag what its moving average has yet to follow.
 	placedWork, loadLag decay.Sum
 	unexplainedLoad     float64
+	// localStall sums the seconds for which the host has lately served faults from its disk.
+	localStall decay.Sum
 
 	sets []*replicaSet
 	storagePlan
@@ -143,7 +148,7 @@ func (c *Cell) setActive(isActive bool) {
 	}
 	clear(c.sets)
 	for _, h := range c.hosts {
-		h.sets, h.planned = nil, nil
+		h.sets, h.planned, h.isReset = nil, nil, false
 		h.markStale()
 	}
 	c.planner.markChanged()

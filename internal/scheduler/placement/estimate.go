@@ -92,6 +92,7 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 	settledCount := held.unsettledRuns.Add(runCount, reportWindow, now)
 	// This is a least-squares fit of stall to exposure, so a host that has the version says little about one that does not.
 	exposure, stall := held.getExposure(), secondsPerMicrosecond*subtract((*wire.VersionUsage).GetStallUs)
+	h.localStall.Add(stall*(1-held.getMissingShare()), cpuWindow, now)
 	f.costs.stall.add(exposure*stall/h.getSlowdown(now), exposure*exposure*settledCount)
 
 	p := h.cell.planner
@@ -112,7 +113,9 @@ func (h *Host) recordLoad(now time.Time) {
 // getSlowdown returns the factor by which the host's load stretches further work. Placements count at once, and
 // not only when the host has measured them, so a batch does not go to the one host that last looked idle.
 func (h *Host) getSlowdown(now time.Time) float64 {
-	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now) + float64(h.CountRestores())
+	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now)
+	// Threads that wait for the disk use no CPU, but further ones queue behind them.
+	load += float64(h.CountRestores()) + h.localStall.GetRate(cpuWindow, now)
 	coreCount := float64(max(1, h.load.GetCoreCount()))
 	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
 	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount)
@@ -150,8 +153,9 @@ func (h *Host) estimateCost(v *Version, costs *versionCosts, set *replicaSet, no
 		cost += costs.opening + (costs.opening+stall)*(1+reservedHostFactor*h.getReservedShare())
 	}
 	// Under processor sharing, an arrival that is slowed by a factor adds the square of it to the total delay.
-	slowdown := h.getSlowdown(now)
-	return (cost + work) * slowdown * slowdown, work
+	// A remote fault mostly waits, which delays no other thread.
+	slowdown, remoteStall := h.getSlowdown(now), min(stall, costs.stall*held.getMissingShare())
+	return (cost+work-remoteStall)*slowdown*slowdown + remoteStall*slowdown, work
 }
 
 // Candidate is a type that embeds *Host.

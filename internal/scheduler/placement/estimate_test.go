@@ -41,6 +41,22 @@ func TestUnreportedPlacementsSpillFromTheOnlyCopy(t *testing.T) {
 	require.Less(t, counts[f.hosts[0]], 20)
 }
 
+func TestStartsLeaveACopyWhoseRunsWaitForPages(t *testing.T) {
+	for name, isRestoring := range map[string]bool{"before the handler": true, "in the handler": false} {
+		f := newFixture(1, 2, 1)
+		version := f.deploy(1)[0]
+		state := &wire.VersionReport{State: wire.VersionState_VERSION_STATE_OPEN, StoredPermille: 1000}
+		f.hosts[0].report(version, state)
+		if isRestoring {
+			f.hosts[0].hostLoad.RestoringCount = 20
+		} else {
+			state.Usage = &wire.VersionUsage{StallUs: 2_000_000}
+		}
+		f.hosts[0].report(version, state)
+		require.Contains(t, f.place(version, 1), f.hosts[1], name)
+	}
+}
+
 func TestSmallBatchOpensOneHost(t *testing.T) {
 	f := newFixture(1, 20, 0)
 	version := f.deploy(1)[0]

@@ -20,11 +20,12 @@ const (
 // testHost keeps its plan, and reports only when the test says so.
 type testHost struct {
 	*Host
-	fixture    *fixture
-	hostLoad   *wire.HostLoad
-	plan       map[VersionKey]*wire.PlanEntry
-	received   []*wire.Prefetch
-	entryCount int
+	fixture     *fixture
+	hostLoad    *wire.HostLoad
+	plan        map[VersionKey]*wire.PlanEntry
+	received    []*wire.Prefetch
+	entryCount  int
+	pausedUntil time.Time
 }
 
 func (h *testHost) Prefetch(prefetch *wire.Prefetch) { h.received = append(h.received, prefetch) }
@@ -37,6 +38,8 @@ func (h *testHost) UpdatePlan(entry *wire.PlanEntry) {
 		delete(h.plan, KeyOf(entry.Version.Manifest))
 	}
 }
+
+func (h *testHost) PauseStoring(duration time.Duration) { h.pausedUntil = h.fixture.now.Add(duration) }
 
 func (h *testHost) report(version *wire.Version, state *wire.VersionReport) {
 	state.Key = KeyOf(version.Manifest)

@@ -240,6 +240,9 @@ func (s *replicaSet) commandFills(now time.Time) {
 		}
 		waitingShare += float64(countIf(v.getHolding(r.host).isOpening())) / float64(len(s.replicas))
 	}
+	if s.function.total >= minSurgeDemand && waitingShare > significantChange {
+		c.pauseStoring(now)
+	}
 	price := contentionPrice * min(1, waitingShare) * costs.transfer
 	// Fills raise the measured stall, which must not justify more of them.
 	stall := min(costs.stall, priorStallShare*costs.transfer)

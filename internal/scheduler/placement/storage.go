@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -32,9 +33,9 @@ type storagePlan struct {
 	stored map[*function]float32
 	// minPriority is what a further function must exceed, or zero if the disk has room.
 	minPriority float32
-	// planned holds what the host has been told. It is nil until its plan has been reset.
-	planned map[VersionKey]*wire.PlanEntry
-	isStale bool
+	// planned holds what this planner has told the host. isReset is set once that is its whole plan.
+	planned          map[VersionKey]*wire.PlanEntry
+	isReset, isStale bool
 }
 
 // FindHomeCell returns the index of the cell that keeps a function's home copies, by rendezvous hashing
@@ -142,15 +143,23 @@ func (h *Host) getStoragePriority(f *function) float32 {
 
 // updateStoredFunction follows a change of f, whose version was previous.
 func (h *Host) updateStoredFunction(f *function, previous *wire.Version) {
-	if h.planned == nil {
-		return
-	}
-	if _, isStored := h.stored[f]; isStored || h.getStoragePriority(f) > h.minPriority {
+	if h.isReset && (h.stored[f] > 0 || h.getStoragePriority(f) > h.minPriority) {
 		h.markStale()
 	}
 	if previous != nil {
 		h.sendPlanEntry(f, f.version)
 		h.sendPlanEntry(f, previous)
+	}
+}
+
+// pauseStoring holds storing ahead while it is repeated. A host's own pacer cannot see what its transfers cost
+// the faults of others. The pause expires, so it does not outlast a scheduler that fails.
+func (c *Cell) pauseStoring(now time.Time) {
+	if now.Sub(c.storingPausedAt) >= DemandRefreshInterval {
+		c.storingPausedAt = now
+		for _, h := range c.hosts {
+			h.commander.PauseStoring(2 * DemandRefreshInterval)
+		}
 	}
 }
 
@@ -189,8 +198,8 @@ func (h *Host) planStorage() (work int) {
 			break
 		}
 	}
-	if h.planned == nil {
-		h.planned = make(map[VersionKey]*wire.PlanEntry)
+	if !h.isReset {
+		h.isReset, h.planned = true, nil
 		h.commander.UpdatePlan(nil)
 		for _, set := range h.sets {
 			h.sendPlanEntries(set.function)
@@ -215,7 +224,7 @@ func (h *Host) sendPlanEntries(f *function) {
 
 // sendPlanEntry tells the host how much of a version of f it is to hold, if that has changed. descriptor may be nil.
 func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
-	if descriptor == nil || h.planned == nil {
+	if descriptor == nil || !h.cell.isActive || h.isRemoved {
 		return
 	}
 	key, r := KeyOf(descriptor.Manifest), h.cell.sets[f].findReplica(h)
@@ -228,6 +237,9 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
 	}
 	if sent := h.planned[key]; sent.GetLevel() != level || sent.GetPriority() != priority {
+		if h.planned == nil {
+			h.planned = make(map[VersionKey]*wire.PlanEntry)
+		}
 		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority}
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)

@@ -89,3 +89,29 @@ func TestOnlyAnActivePlannerThatKnowsTheFunctionsCommandsHosts(t *testing.T) {
 	f.advance(0)
 	require.Len(t, h.plan, 1)
 }
+
+func TestOnlyASurgeThatWaitsPausesStoring(t *testing.T) {
+	f := newFixture(1, 4, 10)
+	versions := f.deploy(2)
+	f.setDemands(versions, 6)
+	require.Zero(t, f.hosts[0].pausedUntil)
+	f.setDemands(versions, 6, 1000)
+	require.True(t, f.hosts[0].pausedUntil.After(f.now))
+	f.finishFills()
+	f.advance(time.Minute)
+	require.True(t, f.hosts[0].pausedUntil.Before(f.now))
+}
+
+func TestSurgeDoesNotWaitForANewPlannersStoragePlans(t *testing.T) {
+	f := newFixture(1, 64, 10)
+	versions := f.deploy(6000)
+	f.setDemands(versions, 1000)
+	f.finishFills()
+	f.SetFleet([]CellSize{{Name: "cell-0", HostCount: 64}})
+	f.SetFleet([]CellSize{{Name: "cell-0", HostCount: 64, IsActive: true}})
+	for _, h := range f.hosts {
+		clear(h.plan)
+	}
+	f.Step(f.now)
+	require.Greater(t, len(f.listHosts(versions[0], resident)), 60)
+}

@@ -72,6 +72,8 @@ type testCommander struct{ *testHost }
 func (testCommander) Prefetch(*wire.Prefetch)    {}
 func (testCommander) UpdatePlan(*wire.PlanEntry) {}
 
+func (testCommander) PauseStoring(time.Duration) {}
+
 func (c testCommander) Send(commands *wire.HostCommands) {
 	c.commandCount++
 	c.schedule(oneWayDelay, func() {

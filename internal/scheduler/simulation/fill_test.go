@@ -9,7 +9,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Costs on a two-core virtual machine; see journal/replica-sets.md.
+// Costs on a two-core virtual machine; see journal/measured-placement.md.
 const (
 	// fetchCPUPerByte covers receiving a stored byte, sending it on, hashing it and writing it to disk.
 	fetchCPUPerByte = 19 * time.Nanosecond
@@ -22,9 +22,13 @@ const (
 	// A host reports a fill's progress at every fillReportSteps-th step.
 	fillReportSteps = 5
 
-	firstHandlerCPUTime  = 5 * time.Millisecond
+	// The first sandbox of a large version on a host faults for these times before its handler.
+	firstEntryLocalTime  = 80 * time.Millisecond
+	firstEntryRemoteTime = 170 * time.Millisecond
+
+	firstHandlerCPUTime  = 10 * time.Millisecond
 	reusedHandlerCPUTime = time.Millisecond
-	remoteFaultTime      = 2500 * time.Microsecond
+	remoteFaultTime      = 4500 * time.Microsecond
 	// remoteFaultCPUTime covers both sides, because a host serves about as many faults as it sends.
 	remoteFaultCPUTime = 800 * time.Microsecond
 	localFaultCPUTime  = 150 * time.Microsecond
@@ -90,6 +94,8 @@ func (h *host) UpdatePlan(entry *wire.PlanEntry) {
 	})
 }
 
+func (h *host) PauseStoring(duration time.Duration) { h.pausedUntil = h.elapsed + duration }
+
 func (h *host) getLevel(version *wire.Version) wire.PlanLevel {
 	if index := slices.IndexFunc(h.plan, func(entry *wire.PlanEntry) bool { return entry.Version == version }); index >= 0 {
 		return h.plan[index].Level
@@ -112,7 +118,7 @@ func (h *host) fetchNext(step int) {
 	if h.isFetching = index >= 0; !h.isFetching {
 		return
 	}
-	if !h.hasIdleCore() {
+	if !h.hasIdleCore() || h.elapsed < h.pausedUntil && h.plan[index].Level != wire.PlanLevel_PLAN_LEVEL_RESIDENT {
 		h.schedule(installStepTime, func() { h.fetchNext(step) })
 		return
 	}

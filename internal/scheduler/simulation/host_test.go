@@ -37,6 +37,7 @@ type host struct {
 	idle, cached             []*wire.Version
 	cachedBytes              uint64
 	plan                     []*wire.PlanEntry
+	pausedUntil              time.Duration
 	isFetching, isInstalling bool
 	isDead                   bool
 	// report and disconnect are nil when no scheduler listens.
@@ -50,6 +51,8 @@ type holding struct {
 	usage                          wire.VersionUsage
 	// storedFraction and installedFraction are shares of the version's bytes.
 	storedFraction, installedFraction float64
+	storedBytes                       uint64
+	enterableAt                       time.Duration
 	waiters                           []func()
 }
 
@@ -109,7 +112,7 @@ func (h *host) Prefetch(prefetch *wire.Prefetch) {
 
 func (h *host) getHolding(version *wire.Version) *holding {
 	if h.holdings[version] == nil {
-		h.holdings[version] = new(holding)
+		h.holdings[version] = &holding{storedBytes: version.StoredBytes}
 	}
 	return h.holdings[version]
 }
@@ -161,7 +164,7 @@ func (h *host) takeSandbox(version *wire.Version) *sandbox {
 	h.restoringCount++
 	held.usage.RestoreCount++
 	h.load(version, func() {
-		h.runThread(restoreTime, func() {
+		h.runRestore(held, func() {
 			h.restoringCount--
 			held.usage.StartCount++
 			held.usage.StartUs += uint64(restoreTime.Microseconds())
@@ -171,6 +174,15 @@ func (h *host) takeSandbox(version *wire.Version) *sandbox {
 		})
 	})
 	return restored
+}
+
+// runRestore calls done at the handler's entry. Every sandbox waits for the pages that the host's first one faults on.
+func (h *host) runRestore(held *holding, done func()) {
+	if held.enterableAt == 0 {
+		faultTime := float64(firstEntryLocalTime)*(1-weighByUse(held.installedFraction)) + float64(firstEntryRemoteTime)*(1-weighByUse(held.storedFraction))
+		held.enterableAt = h.elapsed + time.Duration(faultTime*min(1, float64(held.storedBytes)/largeStoredBytes))
+	}
+	h.schedule(max(0, held.enterableAt-h.elapsed), func() { h.runThread(restoreTime, done) })
 }
 
 func (h *host) addIdle(version *wire.Version) {

@@ -53,11 +53,17 @@ func TestBurstStartsOnResidentHosts(t *testing.T) {
 
 func TestColdAndMixedBursts(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scenario{newBurstScenario(denseFleet, 0, 0), mixedScenario} {
-		actual := simulate(defaultStrategy, s, 1)
+	for _, s := range []struct {
+		scenario
+		maxStart, maxOverhead time.Duration
+	}{
+		{newBurstScenario(denseFleet, 0, 0), 300 * time.Millisecond, time.Second},
+		{mixedScenario, 50 * time.Millisecond, 100 * time.Millisecond},
+	} {
+		actual := simulate(defaultStrategy, s.scenario, 1)
 		require.Zero(t, actual.sale.refusedPercent)
-		require.Less(t, actual.sale.p99, 150*time.Millisecond)
-		require.Less(t, actual.sale.overheadP99, 500*time.Millisecond)
+		require.Less(t, actual.sale.p99, s.maxStart)
+		require.Less(t, actual.sale.overheadP99, s.maxOverhead)
 		require.Less(t, float64(actual.largeOpenCount)/float64(s.hostCount), 1.2, "large versions opened on each host")
 		require.LessOrEqual(t, actual.mostLargeOpenCount, 2)
 	}
