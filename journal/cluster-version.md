@@ -29,3 +29,8 @@ other stores then ignore its frames, so its recovery polls get no answer and it 
 The error is now a status detail. The message is unchanged, because old gateways match it. No fallback was needed in
 the other direction: a gateway that does not recognize a rejection treats the try as one of unknown outcome, which
 can only turn a definite refusal into a 503.
+
+## Withdrawn
+
+The protocol between nodes then changed incompatibly, and an upgrade became a restart of the whole cluster. The negotiation went with it.
+What remains is the third option: the first start marks the disk.

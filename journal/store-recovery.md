@@ -116,3 +116,6 @@ and broken the epochs.
 A wiped store that lists only itself waited 500 ms for a call before it bootstrapped. A peer whose connection has failed
 backs off for up to 1.2 s, and in one test run the first call came after 1.26 s, so the store bootstrapped a second cluster and stopped
 with the remedy. It now waits 3 s, which only the first start of a one-store cluster pays.
+
+That guess at the cause was right, and the remedy wrong: gRPC's backoff ignored the resets. Stores now dial each other themselves, at most
+150 ms apart, and the wait is 0.5 s again. [store-evidence.md](store-evidence.md) has what happens if a call comes later.

@@ -2189,7 +2189,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
 	"pollAnswer\x12%\n" +
-	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xfb\x01\n" +
+	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xf5\x01\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2198,7 +2198,7 @@ const file_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
 	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12&\n" +
 	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\x12%\n" +
-	"\x0epending_voters\x18\b \x03(\x06R\rpendingVotersJ\x04\b\x06\x10\a\"s\n" +
+	"\x0epending_voters\x18\b \x03(\x06R\rpendingVoters\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +

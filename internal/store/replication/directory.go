@@ -62,7 +62,7 @@ func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEnt
 	next.Removals = maps.Clone(directory.Removals)
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
-	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next), directory.Version > 0)
+	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
 	return next
 }
 
@@ -170,9 +170,9 @@ func (e *engine) reconcileDirectory() {
 	}
 }
 
-// needsMoreReplicas reports whether a group is placed as in a first directory or in one of cluster version 1.
+// needsMoreReplicas reports whether a group has the fewer replicas that an earlier release gave it.
 func (e *engine) needsMoreReplicas(groupID uint32) bool {
-	expectedCount := min(getReplicaCount(groupID, true), len(listActiveIDs(e.directory)))
+	expectedCount := min(getReplicaCount(groupID), len(listActiveIDs(e.directory)))
 	return len(e.directory.Placements[groupID].GetStoreIds()) < expectedCount
 }
 

@@ -18,6 +18,9 @@ type leadership struct {
 	group     *Group
 	startTick int
 	isServing bool
+	// isChanging is set until a proposed change of replicas is applied. Proposals are held meanwhile, so a new voter
+	// saves its promotion as committed before it acknowledges a command whose commit may depend on it.
+	isChanging bool
 	// proposed holds the batches that are in the log but not committed, in log order.
 	proposed []*commandBatch
 	// confirming waits for the one ReadIndex in flight.
@@ -95,7 +98,7 @@ func (r *replica) forwardRequests() {
 			r.raw.ReadIndex(nil)
 		}
 	}
-	for l.transferTarget == raft.None && len(l.proposed) < maxPipelinedEntries {
+	for l.canPropose() {
 		batch := l.group.takeBatch()
 		if batch == nil {
 			break
@@ -116,14 +119,17 @@ func (r *replica) forwardTransfer() {
 	}
 }
 
+func (l *leadership) canPropose() bool {
+	return l.transferTarget == raft.None && !l.isChanging && len(l.proposed) < maxPipelinedEntries
+}
+
 func (l *leadership) hasRequestsInFlight() bool { return l.confirming != nil || len(l.proposed) > 0 }
 
 // hasForwardableRequests reports whether forwardRequests has work.
 func (l *leadership) hasForwardableRequests() bool {
 	l.group.mutex.Lock()
 	defer l.group.mutex.Unlock()
-	return l.confirming == nil && l.group.nextConfirmation != nil ||
-		l.transferTarget == raft.None && len(l.proposed) < maxPipelinedEntries && l.group.queuedCount > 0
+	return l.confirming == nil && l.group.nextConfirmation != nil || l.canPropose() && l.group.queuedCount > 0
 }
 
 // takeProposed returns the batches of committed entries. The entries of this term that

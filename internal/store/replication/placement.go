@@ -16,10 +16,9 @@ const (
 	controlReplicaCount = 5
 )
 
-// getReplicaCount returns how many replicas a group should have. The control groups of the first directory are
-// not widened, so that every release computes the same one for a wiped store.
-func getReplicaCount(groupID uint32, isWidened bool) int {
-	if isWidened && (groupID == router.CatalogGroup || groupID == router.DirectoryGroup) {
+// getReplicaCount returns how many replicas a group should have.
+func getReplicaCount(groupID uint32) int {
+	if groupID == router.CatalogGroup || groupID == router.DirectoryGroup {
 		return controlReplicaCount
 	}
 	return replicaCount
@@ -36,13 +35,13 @@ func listGroupIDs(shardCount uint32) []uint32 {
 
 // planPlacements spreads replicas and leaders evenly over storeIDs, and moves few of those in previous.
 // It is deterministic.
-func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64, isWidened bool) map[uint32]*wire.GroupPlacement {
+func planPlacements(previous map[uint32]*wire.GroupPlacement, shardCount uint32, storeIDs []uint64) map[uint32]*wire.GroupPlacement {
 	groupIDs := listGroupIDs(shardCount)
 	groups, sizes := make([][]uint64, len(groupIDs)), make([]int, len(groupIDs))
 	for i, groupID := range groupIDs {
 		old := previous[groupID].GetStoreIds()
 		groups[i] = subtract(old, subtract(old, storeIDs))
-		sizes[i] = min(getReplicaCount(groupID, isWidened), len(storeIDs))
+		sizes[i] = min(getReplicaCount(groupID), len(storeIDs))
 	}
 	balanceReplicas(groups, sizes, storeIDs)
 	// Shards carry the load, so the other two groups must not distort their balance.

@@ -117,9 +117,12 @@ func (r *replica) tickTransfer() {
 	r.raw.TransferLeader(r.engine.storeID) // A transfer to itself cancels the running one.
 }
 
-// proposeChange proposes one change with the resulting replica set as its context. Raft replaces it
-// with an empty entry while an earlier change is not applied, so the set is never stale.
+// proposeChange proposes one change with the resulting replica set as its context, unless an earlier one is not
+// applied.
 func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
+	if r.leadership.isChanging {
+		return
+	}
 	next := &wire.ReplicaSet{Voters: subtract(r.replicas.Voters, []uint64{id}), Learners: subtract(r.replicas.Learners, []uint64{id})}
 	switch changeType {
 	case raftpb.ConfChangeAddNode:
@@ -128,6 +131,7 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, id uint64) {
 		next.Learners = append(next.Learners, id)
 	}
 	err := r.raw.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: mustMarshal(next)})
+	r.leadership.isChanging = err == nil
 	r.logger.Info("proposed a replica change", "type", changeType, "store", findEntry(r.engine.directory, id).GetName(), "error", err)
 	r.isDirty = true
 }

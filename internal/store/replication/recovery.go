@@ -73,15 +73,15 @@ func (r *replica) tickRecovery() {
 		r.discard()
 		return
 	}
-	// A replica without a leader polls again: it may have been removed, or its floor may come from
-	// entries that their only holder has lost before syncing them.
-	leaderlessTicks := r.election.leaderlessTicks
-	isRepollDue := leaderlessTicks > 0 && leaderlessTicks%repollIntervalTicks == 0
-	if r.raw != nil && !isRepollDue {
+	// A replica without a leader polls again: it may have been removed, its floor may come from entries that
+	// their only holder has lost before syncing them, and a configuration may have been applied since.
+	isPeriodDue, leaderlessTicks := r.engine.tickCount%repollIntervalTicks == 0, r.election.leaderlessTicks
+	isRepollDue := r.raw == nil && isPeriodDue || leaderlessTicks > 0 && leaderlessTicks%repollIntervalTicks == 0
+	if r.raw != nil && !isRepollDue && !isPeriodDue {
 		return
 	}
-	// Answers also change without a leader: a configuration may have been applied since.
-	isRepollDue = isRepollDue || r.engine.tickCount%repollIntervalTicks == 0
+	// A store whose answer was skipped is still polled. If it leads an idle group, nothing else would tell it
+	// that this replica has lost entries.
 	for _, id := range r.listPollTargets() {
 		if isRepollDue || r.recovery.answers[id] == nil {
 			r.engine.peers[id].link.send(&wire.GroupMessage{Group: r.groupID, Poll: r.describe(r.recovery.nonce)})
@@ -107,6 +107,22 @@ func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
 	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas, PendingVoters: r.listPendingVoters()}
 }
 
+// getAnsweredPosition returns the floor that this replica asks of others: the end of its log, or for a learner the
+// committed part. No commit has depended on the rest, and a floor that only a learner has reached would block the
+// group, as it cannot campaign.
+func (r *replica) getAnsweredPosition() position {
+	replicas, commitIndex := r.replicas, max(r.hardState.GetCommit(), r.appliedIndex)
+	for _, logged := range r.configurations {
+		if logged.Index > r.appliedIndex && logged.Index <= commitIndex {
+			replicas = logged
+		}
+	}
+	if term, err := r.Term(commitIndex); err == nil && r.pendingInstallCount == 0 && slices.Contains(replicas.GetLearners(), r.engine.storeID) {
+		return position{term, commitIndex}
+	}
+	return r.last
+}
+
 func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 	r.processReady()
 	r.recovery.observeReplicas(r.replicas)
@@ -117,7 +133,8 @@ func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 		}
 	}
 	answer := r.describe(poll.Nonce)
-	answer.HasFourVoters = r.hasFourVoters()
+	last := r.getAnsweredPosition()
+	answer.LastTerm, answer.LastIndex, answer.HasFourVoters = last.term, last.index, r.hasFourVoters()
 	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: answer})
 }
 

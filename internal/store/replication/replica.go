@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -33,16 +32,14 @@ type replica struct {
 	logger  *slog.Logger
 	// isDirty is set when the replica may have work for the event loop.
 	isDirty bool
-	// isApplyAwaited is set while a confirmation or a new leader waits for the applier.
+	// isApplyAwaited is set while a confirmation, a change of replicas or a new leader waits for the applier.
 	isApplyAwaited atomic.Bool
 
 	// raw is nil until the recovery poll is complete.
 	raw       *raft.RawNode
 	hardState *raftpb.HardState
-	// savedHardState is the last one that this run has queued for writing, or nil.
-	savedHardState *raftpb.HardState
-	softState      raft.SoftState
-	replicas       *wire.ReplicaSet
+	softState raft.SoftState
+	replicas  *wire.ReplicaSet
 	// last includes the entries that are not synced yet.
 	last         position
 	appliedIndex uint64
@@ -183,7 +180,7 @@ func (r *replica) process() {
 		r.processReady()
 	}
 	l := r.leadership
-	r.isApplyAwaited.Store(r.isLeader() && (l == nil || l.confirming != nil || len(l.confirmed) > 0))
+	r.isApplyAwaited.Store(r.isLeader() && (l == nil || l.confirming != nil || len(l.confirmed) > 0 || l.isChanging))
 }
 
 func (r *replica) processReady() {
@@ -243,8 +240,8 @@ func (r *replica) send(message *raftpb.Message) {
 	}
 }
 
-// queueAppend passes a MsgStorageAppend to the log writer. The commit index is saved only with a new term or vote,
-// and with a change of the configuration, which Raft allows only once the previous one is known to be committed.
+// queueAppend passes a MsgStorageAppend to the log writer. A change of the commit index alone is not
+// written: it is saved with the next entries.
 func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 	write := &logWrite{replica: r, entries: message.Entries}
 	if !raft.IsEmptySnap(message.Snapshot) {
@@ -255,13 +252,11 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 		last := position{message.Entries[count-1].GetTerm(), message.Entries[count-1].GetIndex()}
 		write.truncatesSuffix, r.last = last.index < r.last.index, last
 	}
-	hasNewVote := r.getTerm() != r.savedHardState.GetTerm() || r.hardState.GetVote() != r.savedHardState.GetVote()
-	hasChange := slices.ContainsFunc(write.entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
-	if mustSync && hasNewVote || hasChange || write.installed != nil {
+	if mustSync || write.installed != nil {
 		write.hardState = proto.CloneOf(r.hardState)
 	}
 	// Only a leader or a candidate waits for its own write.
-	write.isAwaited = write.hardState != nil || r.softState.RaftState != raft.StateFollower
+	write.isAwaited = write.installed != nil || r.softState.RaftState != raft.StateFollower
 	for _, response := range message.Responses {
 		if response.GetTo() == r.engine.storeID {
 			write.localResponses = append(write.localResponses, response)
@@ -269,7 +264,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 			write.remoteResponses = append(write.remoteResponses, addressedMessage{receiver.link, response})
 		}
 	}
-	if write.hardState != nil || len(message.Entries)+len(message.Responses) > 0 {
+	if write.hardState != nil || len(message.Responses) > 0 {
 		r.queueWrite(write)
 	}
 }
@@ -281,7 +276,6 @@ func (r *replica) adoptState(state *wire.AppliedState) {
 }
 
 func (r *replica) queueWrite(write *logWrite) {
-	r.savedHardState = cmp.Or(write.hardState, r.savedHardState)
 	r.pendingWriteCount++
 	r.engine.queueWrite(write)
 }
@@ -314,6 +308,9 @@ func (r *replica) finishApply(jobs []applyJob) {
 				change, r.replicas = decodeConfChange(entry)
 				r.raw.ApplyConfChange(change)
 				r.recovery.observeReplicas(r.replicas)
+				if r.leadership != nil {
+					r.leadership.isChanging = false
+				}
 			}
 			if r.leadership == nil && r.isLeader() && entry.GetTerm() == r.getTerm() {
 				r.beginLeadership()

@@ -47,8 +47,8 @@ type simulatedStore struct {
 	disk     *vfs.MemFS
 	// listedStores is the value of --stores.
 	listedStores []*wire.Store
-	// stalledUntil is the tick until which the log writer makes no progress.
-	stalledUntil int
+	// stalledUntil and applyStalledUntil are the ticks until which the log writer and the appliers make no progress.
+	stalledUntil, applyStalledUntil int
 
 	// node is nil while the store is down, and engine also during discovery.
 	node      *Node
@@ -285,8 +285,11 @@ func (w *world) runStore(s *simulatedStore, isTickDue bool) {
 			e.writer.write(writes)
 		}
 	}
+	if w.tickCount > s.applyStalledUntil && w.random.IntN(200) == 0 {
+		s.applyStalledUntil = w.tickCount + w.random.IntN(maxOutageTicks)
+	}
 	for _, r := range e.orderedReplicas {
-		if r.applier.queue.countItems() > 0 && w.random.IntN(4) != 0 {
+		if r.applier.queue.countItems() > 0 && w.tickCount >= s.applyStalledUntil && w.random.IntN(4) != 0 {
 			require.NoError(w.t, r.applier.runJobs(r.applier.queue.drain()))
 		}
 	}

@@ -22,7 +22,7 @@ type logWrite struct {
 	replica *replica
 	// installed replaces the state and the log before entries are appended.
 	installed *wire.AppliedState
-	// hardState is nil when it need not be saved.
+	// hardState is nil when nothing has to be synced.
 	hardState *raftpb.HardState
 	entries   []*raftpb.Entry
 	// truncatesSuffix is set when stored entries follow the last of entries.
@@ -90,7 +90,7 @@ func (w *logWriter) persist(writes []*logWrite) {
 			batch.Reset()
 			write.replica.applier.install(write.installed, write.hardState)
 		}
-		if write.hardState != nil || len(write.entries) > 0 || write.replica == nil {
+		if write.hardState != nil || write.replica == nil {
 			options = pebble.Sync
 		}
 		write.addTo(batch)
