@@ -60,7 +60,7 @@ func TestOrderlyRestartsNeedOnlyOnePeer(t *testing.T) {
 	c.Kill(2)
 	for round := range byte(4) {
 		c.writeAll(round, savedValue)
-		c.waitUntilRecovered(2)
+		c.waitUntilOnlyDown(2)
 		c.Stop(int(round % 2))
 		c.Restart(int(round % 2))
 	}
@@ -69,12 +69,13 @@ func TestOrderlyRestartsNeedOnlyOnePeer(t *testing.T) {
 	}
 }
 
-// waitUntilRecovered waits until exactly liveCount stores are live, and none has a recovering replica.
-func (c *testCluster) waitUntilRecovered(liveCount int) {
+// waitUntilOnlyDown waits until all stores but the one at index are live, and none has a recovering replica.
+func (c *testCluster) waitUntilOnlyDown(index int) {
 	c.t.Helper()
-	c.WaitForStatus(fmt.Sprint(liveCount, " stores are live and recovered"), func(status *wire.StoreClusterStatus) bool {
-		stores := slices.DeleteFunc(status.Stores, func(store *wire.StoreStatus) bool { return !store.IsLive })
-		return len(stores) == liveCount && !slices.ContainsFunc(stores, func(store *wire.StoreStatus) bool { return store.RecoveringCount > 0 })
+	c.WaitForStatus("only "+getStoreName(index)+" is down, and the others are recovered", func(status *wire.StoreClusterStatus) bool {
+		return !slices.ContainsFunc(status.Stores, func(store *wire.StoreStatus) bool {
+			return store.IsLive == (store.Entry.Name == getStoreName(index)) || store.RecoveringCount > 0
+		})
 	})
 }
 
@@ -92,13 +93,13 @@ func TestRollbackToAnOrderlyShutdownIsNotTrusted(t *testing.T) {
 					c.network.setLoss(other, index, 1)
 					c.network.setLoss(index, other, 1)
 				}
-				c.waitUntilRecovered(2)
+				c.waitUntilOnlyDown(index)
 			}
 			if witness == 2 {
 				setCutOff(0)
 			} else {
 				c.SetIsolated(2, true) // It must not even see the hello of the next run.
-				c.waitUntilRecovered(2)
+				c.waitUntilOnlyDown(2)
 			}
 			c.Stop(1)
 			disk := cloneDisk(c.Disk(1))
