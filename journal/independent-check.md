@@ -252,7 +252,7 @@ without cgroups, result expiry, the Lambda Invoke API, systemd, and the test com
 | --- | --- | --- |
 | 13 | **Wrong saved result.** With `--memory 256`, a subprocess exceeds the limit and the sandbox is reused. A later invocation allocates 160 MB under a parent limit of 100 MB. It is saved as `Runtime.ExitError`, "the limit is 256 MB", and is not rerun. | Fixed by c95471c; confirmed |
 | 14 | A starting gateway accepts connections before it serves them, so its first 503s take up to 106 ms. Restart a gateway under 300 requests a second. | Fixed by 2c00732; none late in 20 restarts |
-| 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only `docs/hosts.md` stated that pauses under 0.5 s count against the timeout. | Fixed by 1d10f1b for pauses from 150 ms, which `docs/guarantees.md` now states; confirmed |
+| 15 | **Wrong saved result.** A host pause of 0.4 s makes a handler of 0.7 s with `--timeout 1s` end in `Sandbox.Timeout`. Only the manual's page on hosts stated that pauses under 0.5 s count against the timeout. | Fixed by 1d10f1b for pauses from 150 ms, which `docs/guarantees.md` now states; confirmed |
 | 16 | When large events fill the stores' links before the slots run out, nearly every request of every function gets 503, and hardly any gets 429. See the overload table. | Starvation fixed by a9d8992; confirmed in the third check. **Open:** with 1 MB events some decisions still reach the client late. |
 | 17 | A cluster on 6 cores, offered 600 and 1,500 cold restores a second, limits starts late. Those accepted in the first 3 s had a p99 of 5.5 and 10.4 s, and later ones 250 and 322 ms. A second function had 40% and 9% accepted. | Partly fixed by 33c3c20. At 2e3fcbb, one run each: 66% and 47% of the second function accepted. `Burst-Start-Latency-Ms` had a p99 of 0.9 and 1.5 s in the first 3 s, and then 203 and 287 ms. The second function's reports reached the witness with a p99 of 5.7 and 4.7 s. |
 | 18 | A host that reaches its peers and schedulers but no store delays a cold version's starts by 90 s, on healthy hosts too (two runs of two). A deploy that builds on it hangs until the path returns. | Fixed by a692200: 3 to 6 s, no rerun, and every deploy finished (two runs) |

@@ -11,7 +11,7 @@ Spreading by load makes every host's first start cold; following the cache overl
 ## Options
 
 All figures are simulated (`internal/scheduler/simulation`, seed 1, 2,000 hosts, 6,000 versions;
-current figures, also for 20,000 hosts, are in `docs/scheduling.md`).
+current figures, also for 20,000 hosts, are in `measured-placement.md`).
 
 | Option | Sale p99 | Sale cold | Refused | Host rejections | Tail cold | Delivered |
 | --- | --- | --- | --- | --- | --- | --- |

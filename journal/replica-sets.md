@@ -45,7 +45,7 @@ commit 45f4e49. The ranges cover the seeds. "Fills" counts large versions; 100 i
 
 The last row saves three fills in a hundred, but by its formula leaves about a tenth of the hosts to fill during the surge. It was not adopted.
 "No partition" looks better than it is: the model finishes the first fill at full speed, and charges a host nothing for open versions.
-`docs/scheduling.md` has the comparison with no sets at all, which `--no-delivery-ahead` selects on a real cluster.
+`measured-placement.md` has the comparison with no sets at all, which `--no-delivery-ahead` selects on a real cluster.
 
 **From silence, fills do not pay at p99.** In `cold` the model's p99 overhead is 334 ms without sets and 412 ms with them (commit 7dae4e1), because the
 worst percent starts in the first second either way and then shares its cores with a fill. The median falls from 64 to 11 ms, and starts with a remote fault

@@ -38,7 +38,7 @@ example and the shell snippet of `docs/functions.md`.
   must not run again.
 - **A result waits for the next poll.** A `provided` runtime that works after posting its response delays the caller,
   unlike on Lambda. The wait is what decides reuse and completes the log.
-- **Only six socket options** of a socket without a peer survive a restore. `docs/snapshots.md` now lists them.
+- **Only six socket options** of a socket without a peer survive a restore. The manual then listed them.
 - **A failed background fill** is not repeated for ten minutes. Faults still fetch every chunk.
 - **Hand-written `/proc` parsing** in `checkpoint`: `prometheus/procfs` lacks `VmFlags` for each area, timers and
   epoll members, and two parsers would be longer than one.

@@ -2,7 +2,7 @@
 //
 //	go test ./internal/scheduler/simulation -run '^$' -bench . -benchtime 1x
 //
-// prints the comparison of placement strategies that docs/scheduling.md quotes.
+// prints the comparison of placement strategies that journal/measured-placement.md quotes.
 //
 // A modelled host has two cores, which restores, page faults, working sets and fills share, and one link.
 // Senders, fault samples, reserving ahead and the ledger's commit are not modelled, so the figures compare
