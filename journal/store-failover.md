@@ -47,3 +47,16 @@ In local clusters, 503s lasted 170 to 680 ms shortly after a wiped store came ba
 and snapshots on the disk that all three stores shared. After the change to zero-filled log files
 ([store-commit-path.md](store-commit-path.md)) the longest burst in six wipes was 58 ms. The machine's other
 load also fell between those runs, from a load average of 70-215 to 40, so the cause is not proven.
+
+## A disk that is slow but not stalled
+
+On separate machines, one store's syncs took 4 to 11 ms against about 1.4 ms elsewhere. Its shards committed in 17 to 30 ms at any load, and
+admission on that store collapsed. No write was pending for the failure timeout, so it kept its leaderships.
+
+| Option | Why not, or why |
+| --- | --- |
+| Let the leader apply entries that only its followers have synced | The state could then be ahead of the log on its disk, and Raft's asynchronous writes do not offer it. |
+| A fixed limit for the sync time | All disks of a cluster may be slow. |
+| Compare the median sync times in the heartbeats, and hand over if a majority is more than twice as fast | Chosen. A follower's syncs are measured too, so the leaders return when the disk has recovered. |
+
+It is tested with an injected delay, and has not been measured on separate machines.

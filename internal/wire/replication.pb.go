@@ -1045,7 +1045,9 @@ type PeerHeartbeat struct {
 	// The sender has acknowledged no change of the directory, or of its voters, that it has not applied.
 	IsDirectorySettled bool `protobuf:"varint,7,opt,name=is_directory_settled,json=isDirectorySettled,proto3" json:"is_directory_settled,omitempty"`
 	// The groups that the sender leads and the receiver is a replica of. They stand in for Raft's heartbeats.
-	Leaderships   []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	Leaderships []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	// The median time of the recent synced log writes.
+	SyncTimeNs    int64 `protobuf:"varint,9,opt,name=sync_time_ns,json=syncTimeNs,proto3" json:"sync_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1136,13 @@ func (x *PeerHeartbeat) GetLeaderships() []*GroupHeartbeat {
 		return x.Leaderships
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetSyncTimeNs() int64 {
+	if x != nil {
+		return x.SyncTimeNs
+	}
+	return 0
 }
 
 type GroupHeartbeat struct {
@@ -2155,7 +2164,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf5\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x97\x03\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
@@ -2165,7 +2174,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
 	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
-	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\"e\n" +
+	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12 \n" +
+	"\fsync_time_ns\x18\t \x01(\x03R\n" +
+	"syncTimeNs\"e\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +

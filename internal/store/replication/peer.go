@@ -151,6 +151,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
 		StalledTicks:       uint32(e.stalledTicks),
+		SyncTimeNs:         int64(e.writer.syncTime.get()),
 		IsJoining:          e.isJoining,
 		ReceiverRunIds:     p.listLastRunIDs(),
 		IsDirectorySettled: e.isDirectorySettled(),

@@ -81,13 +81,15 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		// Stores that share a disk stall together, and a transfer would gain nothing.
 		hasBetterDisk := e.isDiskSlow() && int(target.heartbeat.StalledTicks) <= e.failureTimeoutTicks/4
 		// For balance, one group moves at a time, so that few requests are disturbed at once.
-		isPreferred := rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
+		canRebalance := target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
 		switch {
 		case isDisplaced:
 			r.startTransfer(id, "the group has moved")
 		case hasBetterDisk:
-			r.startTransfer(id, "this store's disk is slow")
-		case isPreferred:
+			r.startTransfer(id, "this store's disk is stalled")
+		case canRebalance && target.hasMuchFasterDisk() && r.hasFasterQuorum(currentVoters):
+			r.startTransfer(id, "this store's disk is much slower than the others")
+		case canRebalance && rank == 0 && !target.hasSlowerDisk():
 			r.startTransfer(id, "it is the preferred leader")
 		}
 	}

@@ -291,3 +291,25 @@ func TestStoreWithFullDiskStepsAsideAndResumes(t *testing.T) {
 	c.requireAll(1, savedValue)
 	c.requireAll(2, savedValue)
 }
+
+func TestStoreWithSlowDiskLeadsNoShardUntilItIsFastAgain(t *testing.T) {
+	t.Parallel()
+	var syncDelay atomic.Int64
+	c := startCluster(t, replicationtest.Config{ShardCount: 3}, func(store *replicationtest.Store) {
+		store.Config.FileSystem = errorfs.Wrap(store.Config.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if store.Index == 0 && operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(syncDelay.Load()))
+			}
+			return nil
+		}))
+	})
+	c.waitUntilLeadsShard(0)
+	checkHistory := c.startClients(1)
+	syncDelay.Store(int64(25 * time.Millisecond))
+	c.WaitForStatus("store 0 leads no shard", func(status *wire.StoreClusterStatus) bool {
+		return !slices.ContainsFunc(status.Groups[:3], func(group *wire.GroupStatus) bool { return group.Leader == "" || group.Leader == getStoreName(0) })
+	})
+	syncDelay.Store(0)
+	c.waitUntilLeadsShard(0)
+	checkHistory()
+}

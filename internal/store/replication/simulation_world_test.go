@@ -277,7 +277,8 @@ func (w *world) deliverFrames() {
 // runStore lets the event loop of a store run once, and most of its other goroutines.
 func (w *world) runStore(s *simulatedStore, isTickDue bool) {
 	e := s.engine
-	e.rounds.lastStart = time.Time{} // The pacing of rounds would depend on real time.
+	e.rounds.lastStart = time.Time{}  // The pacing of rounds would depend on real time.
+	e.writer.syncTime.offset.Store(0) // So would the comparison of disks.
 	e.iterate(isTickDue)
 	require.NoError(w.t, context.Cause(e.ctx))
 	if w.tickCount >= s.stalledUntil && w.random.IntN(4) != 0 {

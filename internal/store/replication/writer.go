@@ -51,6 +51,7 @@ type logWriter struct {
 	metrics      *metrics
 	logger       *slog.Logger
 	slowWriteLog rate.Sometimes
+	syncTime     medianEstimate
 	// complete reports durable writes to the event loop.
 	complete func([]*logWrite)
 }
@@ -102,6 +103,7 @@ func (w *logWriter) persist(writes []*logWrite) {
 	duration := time.Since(startTime)
 	if options.Sync {
 		w.metrics.syncDuration.Observe(duration.Seconds())
+		w.syncTime.observe(duration)
 	}
 	if duration > slowWriteDuration {
 		w.slowWriteLog.Do(func() { w.logger.Warn("slow log write", "duration", duration, "bytes", batch.Len()) })

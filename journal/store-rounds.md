@@ -1,0 +1,57 @@
+# Making a commit cheap
+
+## Problem
+
+Three stores spent 1.2 ms of CPU time on an invocation at 10,000 a second, of which the ledger's own work was 0.18 ms. The goal was 0.3 ms.
+Idle stores woke 4,500 times a second. The rest is per round and not per command: a frame to each follower, one back, three syncs, and the
+wake-ups between them. With nothing to space them, rounds are as frequent as the processors allow.
+
+## Changes
+
+- **Rounds.** All groups of a store propose together, once the previous round has committed or has taken the usual time.
+- **One framed stream** for each pair of stores, in both directions, in place of two gRPC streams.
+- **Shared heartbeats.** The store's heartbeat lists the groups that it leads. Raft is not ticked while every follower is current.
+- **Write-back cache.** The log already makes a command durable, so applied writes wait up to 0.5 s in memory. An event and a record that are
+  deleted by then never reach Pebble.
+- **Key filter.** A Bloom filter for each bucket answers the lookups of new IDs, and those that the checksum needs before each write.
+- Reports that nobody waits for, such as a follower's finished write, do not wake the event loop.
+
+## Measurements
+
+`BenchmarkCommit` and `BenchmarkIdle`: three stores and the generator in one process, 12 shards, TLS on loopback, one shared disk, on an otherwise idle
+32-core AMD EPYC virtual machine. Commands make the ledger's reads and writes without its encoding; an invocation is two. Three alternating runs each.
+
+| Commands a second | CPU for each before, µs | After | p50 / p99 before, ms | After |
+| --- | --- | --- | --- | --- |
+| 500 | 1,486-1,697 | 1,195-1,284 | 0.81-0.91 / 1.8-2.1 | 0.71-0.76 / 1.3-1.4 |
+| 20,000 | 495-509 | 165-168 | 2.0-2.2 / 6.5-7.3 | 2.0-2.1 / 5.2-5.7 |
+| 50,000, for 40 s | 325-358 | 101-104 | 2.2-3.2 / 9.5-14.3 | 1.8-1.9 / 6.5-7.0 |
+| Idle, ms each second | 99-135 | 61-79 | | |
+
+The slowest commit of the 40 s runs took 24 ms, so writes did not stall. Longer runs were not made.
+
+| One change undone | Result | With it |
+| --- | --- | --- |
+| Rounds, at 20,000 | 310-316 µs; p50 1.5 ms | 165-168 µs; p50 2.0-2.1 ms |
+| Write-back, at 20,000: a save after every apply | 202-205 µs | 165-168 µs |
+| Key filter, at 20,000 | 203-209 µs | 165-168 µs |
+| Raft not ticked, idle | 123-125 ms | 61-79 ms |
+| Level 0 compacted at 16 sublevels instead of 4, at 50,000 for 60 s; one run each on a busy machine | 96 s in compaction, 18.9 GB written | 35 s, 11.4 GB |
+
+The stream was not measured alone.
+
+## Wrong guesses
+
+- Rounds were first spaced by half the commit time, for latency. On three 8-core machines with a round trip of 2.2 ms, a whole commit time gave the same
+  7.1 ms and a tenth less CPU: with more rounds, each sync waits behind the previous one.
+- Saving the commit index only with a new term looked free. It could leave a promoted replica believing that it was a learner; see
+  [store-evidence.md](store-evidence.md).
+- The first filter kept a key's five bits in one word. Its false positives cost 5% of the CPU time, because each reads blocks from several levels.
+- `TestLeaderWithoutQuorumConfirmsNothing` hung under the race detector at high load, which looked like a lost wake-up. It wrote 60 MB to a disk in memory,
+  which took 5.8 s even on an idle core. Its large commands now stay in the queue.
+
+## Not solved
+
+The goal is missed at 10,000 a second: whole stores took 0.53 ms for each invocation on separate machines, and 0.32 ms at 25,000 before the last changes. Most of the
+remainder is system calls and wake-ups, which do not grow with the rate. Pebble syncs one write at a time, so an append waits for the running sync too.
+An idle store still uses about 2% of a core, for 50 heartbeats a second to each peer.
