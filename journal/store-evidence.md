@@ -78,3 +78,6 @@ learners whenever another voter answers was tried first, and left the case of a 
 
 Another hang came from a store that skips one answer with four voters. If that was the leader of an idle group, it never learned that the store had
 lost entries. Skipped stores are now polled until they answer.
+
+On a busy machine, a follower once gave way to a leader with an extra record before the third replica had reported the same index. No record was lost, but the
+one that should have been outvoted spread. A follower now waits for the checksum of every voter.

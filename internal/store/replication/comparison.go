@@ -109,7 +109,7 @@ func (r *replica) isOutvoted(storeID uint64) bool {
 //   - A state that was loaded from the disk serves no request before it has been compared with the others.
 //   - A replica that is outvoted does not campaign, and as a leader hands over to a rival.
 //   - A leader also hands over to a rival that is not outvoted and has all of its records.
-//   - A follower discards its state if the leader is not outvoted and has all of its records.
+//   - A follower discards its state if all have voted, and the leader is not outvoted and has all of its records.
 //
 // Votes therefore decide only who leads. No record is discarded that the leader lacks, and the leader of the
 // highest term discards nothing. Any other conflict stays, and listProblems reports it.
@@ -164,10 +164,20 @@ func (r *replica) resolveConflicts() {
 		}
 		if r.leadership != nil && r.isOutvoted(e.storeID) {
 			r.startTransfer(id, "this replica's checksum is outvoted")
-		} else if !c.isRunning && e.tickCount >= c.nextTicks[id] {
+		} else if !c.isRunning && e.tickCount >= c.nextTicks[id] && (r.leadership != nil || r.hasAllVotes()) {
 			r.startComparison(e.peers[id])
 		}
 	}
+}
+
+// hasAllVotes reports whether every voter is live, and is empty or has a checksum at an index of this replica.
+// One that lags may be about to outvote the leader.
+func (r *replica) hasAllVotes() bool {
+	own := r.listChecksums()
+	return !slices.ContainsFunc(r.replicas.GetVoters(), func(id uint64) bool {
+		other := r.getReportedChecksums(id)
+		return r.getReplicaReport(id) == nil || len(other) > 0 && !haveAgreement(own, other) && !haveConflict(own, other)
+	})
 }
 
 func (r *replica) startComparison(rival *peer) {
@@ -187,7 +197,7 @@ func (r *replica) startComparison(rival *peer) {
 				r.logger.Error("this replica has records that another one lacks; keeping both", "store", rival.name)
 			case r.leadership != nil:
 				r.startTransfer(rival.id, "this replica lacks records")
-			case r.softState.Lead == rival.id:
+			case r.softState.Lead == rival.id && !r.isOutvoted(rival.id):
 				r.logger.Error("this replica lacks records and has none that the leader lacks; copying it again", "leader", rival.name)
 				e.metrics.divergences.Inc()
 				r.discard()
