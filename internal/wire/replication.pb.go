@@ -1047,9 +1047,12 @@ type PeerHeartbeat struct {
 	// The groups that the sender leads and the receiver is a replica of. They stand in for Raft's heartbeats.
 	Leaderships []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	// The median time of the recent synced log writes.
-	SyncTimeNs    int64 `protobuf:"varint,9,opt,name=sync_time_ns,json=syncTimeNs,proto3" json:"sync_time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncTimeNs int64 `protobuf:"varint,9,opt,name=sync_time_ns,json=syncTimeNs,proto3" json:"sync_time_ns,omitempty"`
+	// The tick of the sender, and that of the last heartbeat that it has received from the receiver.
+	Tick             int64 `protobuf:"varint,10,opt,name=tick,proto3" json:"tick,omitempty"`
+	AcknowledgedTick int64 `protobuf:"varint,11,opt,name=acknowledged_tick,json=acknowledgedTick,proto3" json:"acknowledged_tick,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -1141,6 +1144,20 @@ func (x *PeerHeartbeat) GetLeaderships() []*GroupHeartbeat {
 func (x *PeerHeartbeat) GetSyncTimeNs() int64 {
 	if x != nil {
 		return x.SyncTimeNs
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetTick() int64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetAcknowledgedTick() int64 {
+	if x != nil {
+		return x.AcknowledgedTick
 	}
 	return 0
 }
@@ -2164,7 +2181,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd8\x03\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
@@ -2176,7 +2193,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
 	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12 \n" +
 	"\fsync_time_ns\x18\t \x01(\x03R\n" +
-	"syncTimeNs\"e\n" +
+	"syncTimeNs\x12\x12\n" +
+	"\x04tick\x18\n" +
+	" \x01(\x03R\x04tick\x12+\n" +
+	"\x11acknowledged_tick\x18\v \x01(\x03R\x10acknowledgedTick\"e\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +

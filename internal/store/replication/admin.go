@@ -26,7 +26,7 @@ type adminService struct {
 	node *Node
 }
 
-// GetStatus first waits until each peer was heard after the call began or has timed out, so that it
+// GetStatus first waits until each peer has answered a later heartbeat or has timed out, so that it
 // never reports a store as live that had failed before the call.
 func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.StoreClusterStatus, error) {
 	startTick := -1
@@ -36,7 +36,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 			if startTick < 0 {
 				startTick = e.tickCount
 			}
-			if e.havePeersSentSince(startTick + 1) {
+			if e.havePeersAcknowledged(startTick + 1) {
 				result = e.makeStatus()
 			}
 			return nil

@@ -152,6 +152,8 @@ func (p *peer) tick(report *wire.StoreReport) {
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
 		StalledTicks:       uint32(e.stalledTicks),
 		SyncTimeNs:         int64(e.writer.syncTime.get()),
+		Tick:               int64(e.tickCount),
+		AcknowledgedTick:   p.heartbeat.GetTick(),
 		IsJoining:          e.isJoining,
 		ReceiverRunIds:     p.listLastRunIDs(),
 		IsDirectorySettled: e.isDirectorySettled(),

@@ -2,10 +2,10 @@ package replication
 
 import "github.com/burst-runtime/burst/internal/wire"
 
-// havePeersSentSince reports whether every live peer has sent a frame in or after tick.
-func (e *engine) havePeersSentSince(tick int) bool {
+// havePeersAcknowledged reports whether every peer with a working link has answered the heartbeat of tick or a later one.
+func (e *engine) havePeersAcknowledged(tick int) bool {
 	for _, p := range e.peers {
-		if p.isLive() && e.tickCount-p.getSilentTicks() < tick {
+		if p.isLive() && !p.suspectsThisStore() && p.heartbeat.AcknowledgedTick < int64(tick) {
 			return false
 		}
 	}
