@@ -19,8 +19,8 @@ const (
 	peerStreamService = "store-peer"
 	// maxRedialDelay is well below the time for which a sole store waits for a call.
 	minRedialDelay, maxRedialDelay = 2 * time.Millisecond, 100 * time.Millisecond
-	// handshakeTimeout bounds a dial, and then the wait for the peer's hello.
-	handshakeTimeout = 2 * time.Second
+	// handshakeTimeout bounds the wait for the peer's hello. A starved peer must be able to meet it.
+	handshakeTimeout = 10 * time.Second
 )
 
 // peerNetwork holds the engine's calls that block on other stores. The simulation has its own.
@@ -132,9 +132,7 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address string) {
 	endpoint, delays := e.config.Endpoint, retry.NewBackoff(minRedialDelay, maxRedialDelay)
 	for {
-		dialCtx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		conn, err := endpoint.DialFrames(dialCtx, address, peerStreamService)
-		cancel()
+		conn, err := endpoint.DialFrames(ctx, address, peerStreamService)
 		if err == nil {
 			endpoint.RunStream(e.ctx, conn, transport.StreamOptions{}, func(stream *transport.Stream) {
 				stream.Send(&wire.PeerFrame{Hello: e.makeHello(p.name)})

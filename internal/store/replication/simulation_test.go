@@ -265,8 +265,8 @@ func (s *simulation) copyDisk(store *simulatedStore) {
 	s.oldDisks[store.index] = append(s.oldDisks[store.index], store.disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
+// TestSimulation uses all processors without ever blocking, so it does not run beside the tests that use real time.
 func TestSimulation(t *testing.T) {
-	t.Parallel()
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
