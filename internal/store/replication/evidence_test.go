@@ -49,7 +49,8 @@ func TestDiskFromBeforeGrowthWaitsForTheListedStores(t *testing.T) {
 	}
 	c.SetDisk(0, oldDisk)
 	c.Restart(0)
-	require.Never(t, func() bool { return c.registers[0].getGroup(1) != nil }, unavailableTime, 10*time.Millisecond, "the store led on its own")
+	store := c.registers[0] // The last check may outlast Never, and a restart writes the map.
+	require.Never(t, func() bool { return store.getGroup(1) != nil }, unavailableTime, 10*time.Millisecond, "the store led on its own")
 	c.Restart(1)
 	c.Restart(2)
 	c.waitUntilLeadsShard(0)
