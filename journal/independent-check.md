@@ -1,8 +1,112 @@
 # Independent check
 
-Models that wrote none of the product listed its promises and checked them from outside, in four checks. Each used only
-the binary, `cluster.json` and HTTP. Their clients, handlers and history checkers share no code with `burst verify`, and
+Models that wrote none of the product listed its promises and checked them from outside, in five checks. Each used only
+the binary, `cluster.json` and HTTP, apart from one unit test in the fifth. Their clients, handlers and history checkers share no code with `burst verify`, and
 are not in the repository. The third check extended the tools of the second, and the others had their own.
+
+## Fifth check: 281a9d4 to db0cce7
+
+It followed the rewrite of the invocation path, and is the first on separate machines.
+
+### Method
+
+An open-loop client sent 15 to 50 scenarios a second to random gateways, over HTTP/1.1 and HTTP/2. Beside it ran a flood of up to
+3,000 new IDs a second that ignored `Retry-After`, and a deploy about every 6 s. Eight Python and Node.js functions with 4 MiB of
+state reported each run's start, failure and end to a witness. Afterwards the client read every ID, and filled the fleet and a cap
+to find leaked slots. Events and results had up to 3 MB.
+
+| Promise | Scenario and rule |
+| --- | --- |
+| Acceptance is durable | Every ID that got 200 or 202, or that ran, has a result, and never again gets 404 or 429. |
+| A refusal is final | An event that got only 429 or 422 never runs, nor does a truncated upload. A refusal has `Retry-After`. |
+| One result | The client recomputes each answer. All APIs return the same bytes, and no 202 or run follows them. Two events race for one ID. |
+| Reruns | Only a host's fault causes one (local runs only). Only planned errors are saved. |
+| Versions | No request that follows an acknowledged deploy runs older code. `--no-reuse` gets a fresh sandbox (from 7304ac4). |
+| Function URLs | A request that got an error page within 30 s never runs. Two users race for one key, and only one gets a response. |
+| Calls | A caller makes identical, named and `Event` calls in a random order. Each has one callee ID, and gets its saved result. |
+| Retries and replay | An `Event` fails only after three runs, with the delays between them. Its event reads back, and two concurrent replays are one. |
+| Caps and reservations | A cap of 3 holds. A function within its reservation gets no 429 outside faults (local runs only). |
+| Origin | Reads stay under 3x. They reached 1.35x. |
+
+A local cluster had a proxy before each node, which reset or stalled its connections. The other local faults were kill, SIGTERM,
+pause and isolation; wipes and old disks of stores and hosts; a host's deleted directory; drains; and a kill or pause of all nodes. In two
+more, one store lagged when all were killed, and another returned first with an old or empty disk. On separate machines they were
+power loss of one machine, of all stores and of all nodes; four partitions (a minority, one-way, a host from the stores, two stores);
+a pause, a wipe, an old disk, a deleted directory and a slow disk.
+
+To test the checker, one build had four planted bugs: random call IDs, 429 for an unknown outcome, no comparison of events, and one
+retry too few. Each broke its rule.
+
+### Runs
+
+Local runs shared a 32-core EPYC virtual machine with a load average of 20 to 320, so their timing was ignored. The separate machines were
+eight two-core EPYC virtual machines, and a four-core one for the client.
+
+| Commit | Cluster and load | Faults | IDs | Results | Reruns |
+| --- | --- | --- | --- | --- | --- |
+| 281a9d4 | Local; separate roles, then combined ones with a flood | 64 | 35,174 | 17,833 | 156 |
+| 70231cf | Local; 2,500 IDs a second, then 160 MB a second | 0 | 41,521 | 5,204 | 0 |
+| 70231cf | Local, with the race detector, which found nothing | 35 | 7,562 | 6,761 | 30 |
+| 0cbbc52 | Local; all faults, then store recovery and resets | 48 | 32,133 | 19,706 | 286 |
+| 29f56c7 | Local, combined roles | 37 | 63,996 | 19,397 | 278 |
+| 29f56c7 | Separate machines | 10 | 24,298 | 22,725 | 77 |
+| 7304ac4 | Local | 38 | 33,876 | 18,094 | 231 |
+| 7304ac4 | Separate machines, 3,000 IDs a second on 72 slots | 0 | 54,653 | 3,721 | 0 |
+| ead6898 | Local | 38 | 39,235 | 13,667 | 180 |
+| ead6898 | Separate machines | 14 | 45,801 | 31,926 | 125 |
+| b7d4dc3, the last fix | Separate machines; four power losses of all stores, and a wipe | 5 | 11,514 | 10,896 | 0 |
+| db0cce7, the same program | Local, combined roles | 37 | 21,240 | 12,292 | 162 |
+| Total | | 326 | 411,003 | 182,222 | 1,525 |
+
+No result was lost, wrong or completed twice. Two things needed an explanation:
+
+- The local run at ead6898 failed the rule on reruns for 3 IDs. All connections were being reset at a load average near 300, and a live
+  host's lease expired. The one ID that was traced had ended its first run before the rerun began.
+- On separate machines at ead6898, a store found an empty table after a power loss, and rebuilt itself. Its directory was a copy that the
+  check had made without `fsync`, the probable cause. The run at b7d4dc3 made no copy, and its 12 power losses of a store damaged nothing.
+
+On separate machines, 0.1% to 6% of the submits without a wait took over 50 ms at the client, and 1.1% in the overload. That includes
+reading saved results, on connections that also carried megabytes, so it neither shows nor refutes the 50 ms promise. In that overload
+all 117 requests for a known ID got their result. In the local one, 13 of 86 got 503.
+
+A default `burst verify` at 7304ac4 ran 68 faults and 665,948 invocations in 31 minutes. **It failed its 50 ms rule** 341 times in
+2.05 million requests, with 155 ms at worst, on the loaded machine. Every other rule held. A default run at ead6898 was stopped unchecked after
+13 faults to free the machine, as was one run of the check. At db0cce7, five store recovery faults with combined roles and 10,213
+invocations broke only that rule: 14 times, with 554 ms at worst. That was during `store:drop-results-and-wipe`, which pauses a third
+node and with it a gateway, so the verifier probably lacks an exemption. No default run finished on the last fix.
+
+### Findings
+
+Reading the code suggested the first two. No random fault had shown them.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | **A completed ID could get 404 or 429.** A submit under a generated ID skipped the lookup. If it arrived after a retry had completed, and was refused, so was every request that had joined it. Shown in the coordinator's simulation. | Fixed by a3e5a88 |
+| 2 | **Callers deadlocked on slots.** When they filled the fleet, a chain of four functions saved `Sandbox.Timeout` for 32 of 32 accepted invocations. With 12 calling functions, a chain of three did for 39 of 39. | Fixed by 357819e; confirmed. Longer chains need a larger cell. |
+| 3 | A function URL could answer 503 at once to the retry of a keyed request that had run: 3 of 458 such retries, from a busy store or a starting gateway. | Fixed by 29f56c7; not seen again |
+| 4 | A deploy fails with 503 when its connection to the building host is reset, or just after a restart of all nodes. It has to be repeated by hand. | Open; the manual allows a 503 |
+
+The reproductions of the faults of 2f3ee6b all pass at ead6898: nine scripts on clusters, and six functions. Two needed a change. One
+deletes `raft.corrupt`, which the store now does first. One upgrades node by node, which the new protocol refuses, so it ran unchanged against
+1d5f7dd, and with a restart of the whole cluster from both releases.
+
+### Review of changed tests
+
+The changed assertions of the end-to-end, upgrade, corpus, store, gateway submit and simulation tests were read. The rewritten unit tests of
+scheduling policy, residency and the chunk cache were compared by name only.
+
+| Change | Verdict |
+| --- | --- |
+| A restart of the whole cluster replaces the rolling upgrade | As strict on stored data, and it now covers two releases. It checks every acknowledged ID, but has no witness, and no deploy during the upgrade. Returning a store to the release is no longer tested. |
+| `TestFunctionURLUnderLoadAndFailure` varies `X-Retry-Count`, not `X-Try` | As strict. Other headers now get 422, which is tested. |
+| `TestDeployNamesNativeEntropyCallSites` | Stricter: `rand` must be renewed, and another test has the call site's name. |
+| The coordinator's simulation | Stricter, with the same seeds and fault rates. It missed finding 1 until a3e5a88. |
+| `TestInvocationsFinishWhileStoresAndHostCannotReachEachOther` | Had lost a case and doubled its timeout. Restored, with two more cases. |
+| `TestSubmit` | Had allowed 17.5 ms beyond each deadline. Exact again. |
+| The large-result tests of the coordinator | They went with their mechanism. A commit across a failover is tested with real stores; that queued results refuse only their own function is not. |
+| `TestSlowCommitsOverlapPlacement` | **Weaker**: a 20 ms scheduler with 32 ms commits no longer has to meet 50 ms. That mechanism is gone. |
+| The scheduler's simulation | An easier workload and two lost bounds were restored. **Weaker** in three places: the cold burst's limits doubled to 300 ms and 1 s with a slower model, demand reports may grow by half, and 90 of 100 hosts must fill within 600 ms, not all. None is a fault test. |
+| Store recovery, removal and restart tests | As strict. That a refusal is final is now tested in the catalog. |
 
 ## Fourth check: 12f636d to 02b5b8e
 
