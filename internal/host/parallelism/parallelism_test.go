@@ -29,7 +29,7 @@ func TestBoostOutlastsAdjust(t *testing.T) {
 	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)
 	end := controller.Boost()
 	controller.Adjust()
-	require.Equal(t, initialCount, runtime.GOMAXPROCS(0))
+	require.Equal(t, max(initialCount, minBoostCount), runtime.GOMAXPROCS(0))
 	end()
 	require.Eventually(t, isShrunk, 30*time.Second, 10*time.Millisecond)
 }
