@@ -58,7 +58,7 @@ type FunctionConfig struct {
 	// MemoryMB and TimeoutMs take their defaults when zero.
 	MemoryMB  uint32 `json:"memory_mb,omitempty"`
 	TimeoutMs uint32 `json:"timeout_ms,omitempty"`
-	// MaxConcurrency is a cluster-wide cap on running invocations; zero means none.
+	// MaxConcurrency is a cluster-wide cap on accepted, unfinished invocations; zero means none.
 	MaxConcurrency uint32 `json:"max_concurrency,omitempty"`
 	// ReservedConcurrency is the number of slots that no other function may take.
 	ReservedConcurrency uint32   `json:"reserved_concurrency,omitempty"`
@@ -90,12 +90,7 @@ type DeploySpec struct {
 
 // Normalize fills in defaults and checks every setting.
 func (s *DeploySpec) Normalize() error {
-	if s.MemoryMB == 0 {
-		s.MemoryMB = DefaultMemoryMB
-	}
-	if s.TimeoutMs == 0 {
-		s.TimeoutMs = uint32(DefaultTimeout.Milliseconds())
-	}
+	s.MemoryMB, s.TimeoutMs = cmp.Or(s.MemoryMB, DefaultMemoryMB), cmp.Or(s.TimeoutMs, uint32(DefaultTimeout.Milliseconds()))
 	switch timeout := time.Duration(s.TimeoutMs) * time.Millisecond; {
 	case !slices.Contains([]string{RuntimePython, RuntimeNodeJS, RuntimeProvided}, s.Runtime):
 		return fmt.Errorf("runtime %q must be python, nodejs or provided", s.Runtime)
@@ -111,51 +106,45 @@ func (s *DeploySpec) Normalize() error {
 		return fmt.Errorf("%d asynchronous retries exceed the limit of %d", *s.AsyncRetries, MaxAsyncRetries)
 	case int64(s.AsyncRetryDelayMs) > MaxAsyncRetryDelay.Milliseconds():
 		return fmt.Errorf("asynchronous retry delay of %d ms exceeds %s", s.AsyncRetryDelayMs, MaxAsyncRetryDelay)
-	case len(s.WarmupEvents) > MaxWarmupEvents:
-		return fmt.Errorf("%d warm-up events exceed the limit of %d", len(s.WarmupEvents), MaxWarmupEvents)
 	}
-	for index, event := range s.WarmupEvents {
-		if len(event) > MaxEventBytes {
-			return fmt.Errorf("warm-up event %d has %d bytes, above the limit of %d", index+1, len(event), MaxEventBytes)
-		}
-	}
-	return cmp.Or(s.normalizeURL(), validateEgress(s.AllowEgress), validateCallees(s.AllowInvoke), validateEnv(s.Env), validateCallSites(s.AcceptSharedRandom))
+	return cmp.Or(s.normalizeURL(), validateEnv(s.Env),
+		validateList("warm-up events", s.WarmupEvents, MaxWarmupEvents, validateWarmupEvent),
+		validateList("egress addresses", s.AllowEgress, MaxEgressCount, validateEgressAddress),
+		validateList("functions to invoke", s.AllowInvoke, MaxCalleeCount, ValidateFunctionName),
+		validateList("accepted call sites", s.AcceptSharedRandom, MaxAcceptedSites, validateCallSite))
 }
 
-func validateCallees(names []string) error {
-	if len(names) > MaxCalleeCount {
-		return fmt.Errorf("%d functions to invoke exceed the limit of %d", len(names), MaxCalleeCount)
+func validateList[Item any](description string, items []Item, maxCount int, validate func(Item) error) error {
+	if len(items) > maxCount {
+		return fmt.Errorf("%d %s exceed the limit of %d", len(items), description, maxCount)
 	}
-	for _, name := range names {
-		if err := ValidateFunctionName(name); err != nil {
-			return fmt.Errorf("function to invoke: %w", err)
+	for _, item := range items {
+		if err := validate(item); err != nil {
+			return fmt.Errorf("%s: %w", description, err)
 		}
 	}
 	return nil
 }
 
-func validateCallSites(sites []string) error {
-	if len(sites) > MaxAcceptedSites {
-		return fmt.Errorf("%d accepted call sites exceed the limit of %d", len(sites), MaxAcceptedSites)
-	}
-	for _, site := range sites {
-		if !strings.ContainsFunc(site, unicode.IsLetter) || len(site) > MaxCallSiteBytes {
-			return fmt.Errorf("accepted call site %.80q must name a file or function in at most %d bytes", site, MaxCallSiteBytes)
-		}
+func validateWarmupEvent(event []byte) error {
+	if len(event) > MaxEventBytes {
+		return fmt.Errorf("an event has %d bytes, above the limit of %d", len(event), MaxEventBytes)
 	}
 	return nil
 }
 
-func validateEgress(addresses []string) error {
-	if len(addresses) > MaxEgressCount {
-		return fmt.Errorf("%d egress addresses exceed the limit of %d", len(addresses), MaxEgressCount)
+func validateCallSite(site string) error {
+	if !strings.ContainsFunc(site, unicode.IsLetter) || len(site) > MaxCallSiteBytes {
+		return fmt.Errorf("%.80q must name a file or function in at most %d bytes", site, MaxCallSiteBytes)
 	}
-	for _, address := range addresses {
-		host, portText, splitErr := net.SplitHostPort(address)
-		port, portErr := strconv.ParseUint(portText, 10, 16)
-		if splitErr != nil || portErr != nil || host == "" || port == 0 {
-			return fmt.Errorf("egress address %q must be HOST:PORT", address)
-		}
+	return nil
+}
+
+func validateEgressAddress(address string) error {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || host == "" || port == 0 {
+		return fmt.Errorf("%q must be HOST:PORT", address)
 	}
 	return nil
 }

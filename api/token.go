@@ -55,8 +55,8 @@ func (s *TokenSpec) Normalize() error {
 		s.Secret = GenerateTokenSecret()
 	}
 	switch {
-	case len(s.Functions) == 0 || len(s.Functions) > MaxFunctionsPerToken:
-		return fmt.Errorf("the token has %d functions, expected 1 to %d", len(s.Functions), MaxFunctionsPerToken)
+	case len(s.Functions) == 0:
+		return errors.New("the token needs a function")
 	case len(s.Scopes) == 0:
 		return errors.New("the token needs a scope: invoke, logs or deploy")
 	case !IsTokenSecret(s.Secret):
@@ -67,12 +67,7 @@ func (s *TokenSpec) Normalize() error {
 			return fmt.Errorf("scope %.40q must be invoke, logs or deploy", scope)
 		}
 	}
-	for _, function := range s.Functions {
-		if err := ValidateFunctionName(function); err != nil {
-			return err
-		}
-	}
-	return nil
+	return validateList("functions of the token", s.Functions, MaxFunctionsPerToken, ValidateFunctionName)
 }
 
 // Token describes a credential that is limited to functions and scopes.

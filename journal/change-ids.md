@@ -69,3 +69,16 @@ The first design ordered only what reached the catalog's `Apply`. Four things di
   client repeats it under the same ID. A failed read of the body is now 408, which leaves the change open.
 - **A refusal can lose a race** against another try that succeeds. The gateway then answers 503, and the repeat gets the
   saved answer. Checks that depend on time or on the store list moved into the catalog, so that a saved answer precedes them.
+
+## One token expired the IDs of all
+
+The window of 65,536 IDs was shared, so a deploy token could end every other caller's open change by requesting that many.
+
+| Option | Why not, or why |
+| --- | --- |
+| A rate limit for each token | Shortest, but it only delays the effect, and several tokens add up. |
+| Keep open IDs beyond the window | They need the fences of later changes, which the window has dropped. |
+| A window for each token, and the last applied change of each subject kept as its fence | Chosen. The price is one row for each name that was ever changed, which the shards already keep for a deleted function. |
+
+An expired ID has no row, and neither had an open ID of the last release. The first new ID therefore expires all earlier ones, and until
+then the old command keeps its old effect, because replicas apply the ends of their logs after the upgrade.

@@ -104,3 +104,8 @@ capacity, where it doubles their commits. It remains useful as the fallback for 
 A caller holds its slot while it waits. At first each calling function left a quarter of its own use, and each nested caller one slot. The independent
 check deadlocked a chain of four with no fault: 32 of 32 invocations timed out, because depth 1 took all slots but one. Twelve calling
 functions did the same to a chain of three. The room is now counted over all callers, and falls strictly with the depth, as in a structured buffer pool.
+
+## A second function in a tiny cell
+
+With 12 slots one was kept, and a second function at 10 calls a second had 53% at first try on a busy machine (68% in the simulation), so one in ten of its clients gave up.
+Two are now kept for 5 s after a small function has found none. Keeping two always would cost every pair of well-behaved functions a sixth of such a cell.

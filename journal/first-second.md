@@ -51,14 +51,19 @@ Python's and Go's working sets have under 64 packs, and their times did not chan
 
 ## The start header
 
-For Go, `Burst-Start-Latency-Ms` ends when the client reads the event. With 3 ms added to each fault, the handler of `cards` began 29 to 40 ms later, in 8 of 8 first
+For Go, `Burst-Start-Latency-Ms` ended when the client read the event. With 3 ms added to each fault, the handler of `cards` began 29 to 40 ms later, in 8 of 8 first
 invocations. The cause is 7 or 8 faults in the executable between the two, which the deploy's dry run does not reach. By their offsets, I take them for code that decodes the
 event's own fields, and the handler's first page.
 
 | Option | Verdict |
 | --- | --- |
 | Pad the header to the client's buffer size, so that its last read is of the body | No change: 29 to 34 ms. |
-| Add the JSON decoder to the working set | Not built. It would remove about half of the faults. |
-| A breakpoint or a patch at the handler | Not built. A stop in each start, or a change to the user's code, for one header. |
+| Add the JSON decoder to the working set | Not built. It would remove about half of the faults, and leave the header wrong. |
+| A breakpoint at the handler | Not built. Each start would wait for the host's tracer, when the host is short of CPU. |
+| Redirect the client's last two direct calls through 28 bytes that store the time | Chosen. One system call in the copy, and the host reads the value after the result. |
 
-So the error remains for `provided` runtimes, as the API's page says.
+The probes overwrite `runtime.rt0_go`, which never runs again. A page of their own would have needed a page table, and a free address within 2 GiB. They write to
+the stub's resident page, which every copy has already written to. The same analysis gives the functions at which a deploy's isolated copies must exit, so those are now
+patches in the restore program, where there had been a second volume with patched chunks.
+
+The error remains for other `provided` runtimes, whose handler the host cannot find, and for the handler's own first page. A client before about 1.34 has another structure, and gets neither a probe nor a dry run.

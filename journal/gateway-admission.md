@@ -22,6 +22,8 @@ threads, once for each packet that finds the process idle. At 25,000 a second it
 
 ## When the gateway itself is the limit
 
+The window of [gateway-window.md](gateway-window.md) has since replaced both mechanisms of this section.
+
 Method: one gateway, one store, and an open-loop generator of raw HTTP/2 frames on 32 connections, or 2,000 HTTP/1.1
 connections, on a 32-core EPYC virtual machine. Requests repeat 50 completed IDs, so the gateway is the limit. Three runs each.
 
@@ -64,4 +66,4 @@ only 17% of the decisions reached the client within 50 ms. The gateway had 4.6 c
 ## A key on a function URL
 
 A proxy that repeats a request on another gateway turns any refusal without a lookup into an error page for a purchase that
-ran. Such a request is therefore never refused for CPU, and repeats its lookup while the store sheds.
+ran. Such a request is therefore never refused from its headers, and repeats its lookup while the store sheds.

@@ -51,3 +51,8 @@ only handlers shorter than the deadline.
   a slow reader, and arbitrary frames.
 - One bug was found under load only: a refusal could stay unflushed, because the reader compared the buffer's length across an
   unlock. It showed as 1 missing response in 120,000.
+
+## No compression of response headers
+
+`hpack.Encoder` searched two tables for each of a response's 12 fields, which was 11 to 12% of a gateway's profile on separate machines. The server now
+writes plain literals, about 300 bytes more for each response. The gain alone is inferred from that share. h2spec was not run again.

@@ -1,8 +1,99 @@
 # Independent check
 
-Models that wrote none of the product listed its promises and checked them from outside, in five checks. Each used only
+Models that wrote none of the product listed its promises and checked them from outside, in six checks. Each used only
 the binary, `cluster.json` and HTTP, apart from one unit test in the fifth. Their clients, handlers and history checkers share no code with `burst verify`, and
-are not in the repository. The third check extended the tools of the second, and the others had their own.
+are not in the repository. The third check extended the tools of the second, and the sixth those of the fifth.
+
+## Sixth check: f321645 to 6952610
+
+It followed the changes to state transfer, gateway admission, the result quota, change IDs, failed builders and suspension.
+
+### Method
+
+It kept the client, witness and rules of the fifth check, and added these. The additions were not tested with planted bugs.
+
+| Promise | Scenario and rule |
+| --- | --- |
+| Changes are ordered and final | Two tokens roll back out of order, time out and repeat old changes. A superseded one gets 409, a repeat its first status, and the next invocation runs the version of the highest ID. |
+| A build moves | Deploys run back to back, and half of the Python ones initialize for 2 s. None fails for one fault of a host. |
+| An upgrade loses nothing | The cluster starts as 2f3ee6b, with its command line, and all nodes stop with invocations unfinished. Faults hit the old snapshots before they are redeployed. |
+| The quota stops the largest function | One function returns 400 kB against a quota of 300 MB. Accepted invocations finish. |
+| Refusals from headers are final | 3,500 IDs a second go to gateways with `GOMAXPROCS=1`. |
+| Suspension is not the handler's time | A handler of 1.5 s with a timeout of 4 s never times out. |
+
+New local faults: a pause or kill of all stores, and three kills of a wiped store while it fetches states. On separate machines (eight
+two-core EPYC virtual machines and a four-core client): nine power losses (one node, all stores, all nodes), five partitions, a wipe and a slow disk.
+
+### Runs
+
+Local runs shared a 32-core EPYC virtual machine with a load average of 25 to 300, so their timing was ignored.
+
+| Commit | Cluster and load | Faults | IDs | Results | Reruns |
+| --- | --- | --- | --- | --- | --- |
+| f321645 | Local; all faults | 38 | 32,720 | 24,304 | 371 |
+| f321645 | Local, combined roles; store recovery | 22 | 5,160 | 4,132 | 47 |
+| f321645 | Local; upgrade | 11 | 2,384 | 2,231 | 25 |
+| f321645 | Local; full quota | 7 | 2,182 | 1,811 | 2 |
+| f45baba | Local; overload | 6 | 99,852 | 5,878 | 0 |
+| f45baba | Local; faults of builders | 34 | 9,307 | 8,804 | 35 |
+| 3b0a36a | Local; 40 MiB of state, `--no-preseed` | 22 | 7,913 | 6,633 | 49 |
+| e31eb34 | Local; all faults | 41 | 41,696 | 31,158 | 400 |
+| e31eb34 | Local, combined roles; upgrade and store recovery | 16 | 8,054 | 6,744 | 100 |
+| e31eb34 | Local; full quota | 7 | 3,873 | 2,394 | 6 |
+| e31eb34 | Local; overload | 6 | 133,214 | 6,620 | 0 |
+| e31eb34 | Local; 40 MiB of state, `--no-preseed` | 22 | 5,237 | 4,855 | 21 |
+| e31eb34 | Local, with the race detector, which found nothing | 17 | 7,238 | 4,150 | 49 |
+| e31eb34 | Separate machines; upgrade, and a flood beyond the slots | 16 | 43,262 | 27,110 | 193 |
+| 6952610, the last fix | Local | 9 | 5,574 | 4,853 | 47 |
+| Total | | 274 | 407,666 | 141,677 | 1,345 |
+
+No result was lost, wrong or completed twice. That includes 80 invocations that were unfinished at an upgrade. Origin reads reached 1.27x.
+The 13 cluster reproductions of earlier faults pass at 3b0a36a. Five runs broke a rule, and none was repeated on its commit:
+
+| Run | Rule | Cause |
+| --- | --- | --- |
+| Faults of builders | One deploy got 409. | The check had started a second deploy of that function. The answer was right. |
+| 40 MiB at 3b0a36a | The stores were not fully replicated within 60 s. | They held elections continuously at a load average of 300, at a lower priority than the machine's other load. They recovered. |
+| 40 MiB at e31eb34 | The probe for leaked slots filled 43 of 60, and 1 of a cap of 3. | Nearly all of its refusals were 503, at a load average above 200, so it shows nothing. The other probes found no leak. |
+| Race detector | Seven deploys exceeded the client's 120 s. | Probably the detector and the load. An earlier attempt ended for that reason before its first fault. |
+| Separate machines | Four URL requests ran after an error page, and four retries got 422. | 2f3ee6b sent the error pages, before the upgrade. The retries crossed the upgrade, as the changelog allows. |
+
+On separate machines, 126 of 29,482 submits without a wait took over 50 ms at the client, faults included, and the p99 was 40 ms.
+In the local overload at e31eb34, 11 of 35 requests for a known ID got no result at first.
+
+**Every `burst verify` failed its 50 ms rule**, and kept its other 16:
+
+| Commit | Machine | Faults | Invocations | Late decisions | Longest |
+| --- | --- | --- | --- | --- | --- |
+| 3b0a36a | Shared; default settings | 68 | 481,713 | 342 in 1.46 million requests | 306 ms |
+| e31eb34 | Shared; default settings | 68 | 443,902 | 167 in 1.36 million | 346 ms |
+| e31eb34 | Eight cores of its own, 97% busy; the seven kinds of fault that were late above | 12 | 94,640 | 1 in 284,607 | 59 ms, 22 of them in the gateway |
+
+No run had an idle machine, so the 50 ms promise is not shown. Promise 5 was not checked.
+
+### Findings
+
+| Finding | Outcome |
+| --- | --- |
+| A deploy ended with 400 and a traceback of the function when its builder's data directory was deleted during initialization. | Fixed by 7180687; confirmed |
+| Just after a restart of all nodes, a deploy gets 503 because no host has registered. | Open; the manual allows a 503 |
+
+A gateway with a full or deleted data directory answers a deploy with 503, and the command line succeeds through the next one.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `TestOneSmallDiskRefusesNewWorkUntilResultsExpire` | **Weaker** on a slow machine: expiry must free half of the retained results, not of the accepted ones. One retained result was enough; after the review it needs a quarter of them. |
+| `TestConnectionsThatClosedWhileACopyDidNotRunAreNotReused` | Passed if the copy never kept a connection. After the review it counts only rounds in which it did. |
+| `TestBrokenHostTakesItselfOutAndCostsNoAttempt` retries a refusal | The same assertions. It can now pass without a run on the broken host. |
+| `TestSnapshotsSucceedWhileSuspensionsComeAndGo` | Unchanged, but a suspension no longer stops an initialization, so it tests little. |
+| `TestUpgradeByRestartUnderLoadLosesNothing` | Had lost unfinished invocations of the release's bootstraps. Restored, and stricter: it has a witness and deploys. |
+| `TestRecordCacheBehavesLikeAMap` | Had lost scans of unsaved writes, which `TestScanSeesWritesThatAreOnlyInTheCache` now covers. |
+| `TestStartsLeaveACopyWhoseRunsWaitForPages` | Had lost a case with its mechanism. Both were restored. |
+| The verifier excuses a gateway that a store's fault has paused | Only for that pause, as for any other paused gateway. |
+| `TestClusterRestartsFromBackup` flips a bit that changes the content; the `epoll_wait` test times only the call | As strict |
+| The replication simulation, the catalog, admission and suspension tests | As strict, with the same seeds. The test of spare logs went with its mechanism. |
 
 ## Fifth check: 281a9d4 to db0cce7
 

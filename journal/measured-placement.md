@@ -85,6 +85,8 @@ batches of 16. Demand reports follow growth by a fixed share, so their number is
 
 ## Simulation
 
+The rows for `onsale` are superseded by [onsale.md](onsale.md).
+
 The model now has the first sandbox's faults and the measured fault times. Before that it predicted 20 ms for the cold p99 start,
 and its test's limit of 150 ms said nothing. It still leaves out the commit, senders and the disk, so it is optimistic: it misses
 the overload of the hosts with copies. The model's figures are **simulated**, for two-core hosts, seed 1:

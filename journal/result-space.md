@@ -16,7 +16,7 @@ independent check measured 195 B for an invocation and 2,845 B with a full log t
 | **Poll every store's free space; refuse new IDs first, and hold large results second** | The second level covers a burst whose results nobody could foresee. |
 
 The cost is that one store without space stops new work in the whole cluster, where a full disk used to count as one failed
-store. Stopping that store ends the refusals after 5 s. One function can also use up the space of all.
+store. Stopping that store ends the refusals after 5 s.
 
 ## What failed
 
@@ -46,6 +46,20 @@ go test -tags diskfill -run LargerThanTheDisk -v ./test/e2e
 directory showed why: the tables were twice the results, because deleted log entries were never compacted, and one compaction took them from
 315 to 602 MB. The reserve also fell at expiry, before any space was free. It is now the measured size of the tables and
 memtables, and an idle group's deleted log entries are compacted too. The same load then left at least 177 MB free, in 90 s.
+
+## One function used up the space of all
+
+Failed events made it cheap: 33 failing requests of 256 KiB to a public URL filled a quota of 8 MiB, and stopped every function.
+
+| Option | Why not, or why |
+| --- | --- |
+| Leave failed events out of the count | They still fill the disk. |
+| Drop failed events when space is short | An asynchronous caller has no other copy. |
+| An equal share for each function | A cluster with one busy function would use a fraction of its disk. |
+| **A function stops at 16 times the space that is left** | As in a switch's shared buffer: the largest stops first, and one alone leaves 1/17. It needs a counter for each function and bucket, one more write in memory for a result. |
+| **An anonymous caller's event is kept only while its function is below 1/8 of that space** | With the rule above alone, a public URL could push a larger, honest function over its share. Such a caller has seen the failure and still has its request. |
+
+Several functions together can still come near the limit, each leaving 1/17 of what the last one left.
 
 ## Still open
 

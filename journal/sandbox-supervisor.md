@@ -131,11 +131,40 @@ close raced with the event. A copy's first event raced in the same way with the 
 | Wait until two samples find every thread asleep, if the sandbox has sockets | Chosen. It allows 10 ms of CPU time, and also precedes the freeze. |
 
 `pino` lost records for another reason. It starts each write in the previous one's callback, and the Node.js bootstrap blocks the event
-loop while it polls. No wait in the host would help, so the bootstrap polls only once no file request is pending, or after 100 ms.
+loop while it polls. No wait in the host would help, so the bootstrap polls only once no file request is pending, or after 100 ms of CPU time.
+That limit was in wall time at first. Beside 24 busy processes on one core, 2 of 6 runs of the test then lost records, and now none does.
+
+## Suspension
+
+A lapsed lease still used `SIGSTOP` from each sandbox's init, the option that the first table rejects for freezing. A test with a
+`SIGCONT` timer kept writing through a suspension. It is now a second reason to freeze, which deletes two eventfds, init's loop and
+the wait of new sandboxes. A function that is initializing is no longer stopped. It has no invocation, and its egress waits for the lease.
+
+## An ignored signal in a timed `epoll_wait`
+
+**This was built (`a1a2161`, `e6c129c`) and removed again.** On a loaded machine its test failed in two of five runs: after two children had exited together,
+the call missed its deadline, presumably because the start of its sleep was not known. The race was not found. `EINTR`, after which an event loop computes the
+rest exactly, is a smaller fault than a late timer, so the manual lists it again. The rest of this section describes the removed mechanism.
+
+The kernel wakes a traced thread even for a signal that it ignores, and `epoll_wait` then returns `EINTR`. That was left at first: a
+restart would make `asyncio.sleep(5)` last 9 s when a child exits after 4, while every event loop handles `EINTR` exactly. A right
+answer needs the time at which the call began.
+
+| Option | Verdict |
+| --- | --- |
+| Stop the thread at each timed `epoll_wait`, by seccomp or `PTRACE_SYSCALL` | A round trip through the host for each turn of an event loop. |
+| Sample the threads while the sandbox has a subprocess | About a core for 200 such sandboxes at 100 Hz (calculated), and timers late by the interval. |
+| Patch the C library's `epoll_wait` to store the time | Misses static programs, and loses thread cancellation. |
+| Read `se.exec_start` from `/proc/TID/sched` before `SIGCHLD` is sent | Chosen. The tracer hears of an exit first, so it costs nothing until a process exits. |
+
+That value is in the clock of one CPU, which leaves out stolen time, so the tracer moves to that CPU for a moment and reads its own.
+The first version waited for the signal's own stop, and failed when two children exited together: the second exit replaced the
+record of a thread that had just woken. Another thread can also take the signal first, and then the woken one never stops. So the tracer
+now interrupts the parent's sleeping threads itself, unless the parent handles `SIGCHLD`.
+The call's arguments and the count of context switches show that the thread is still in the same call. Any other ignored signal, which
+only the function itself can send, restarts the call with a deadline counted from then: late, as POSIX allows, and never early.
 
 ## Not covered
 
-- An ignored signal to a running copy still ends a timed `epoll_wait` with `EINTR`, unless that call has been restarted before.
-  A restart would make `asyncio.sleep(5)` last 9 s when a child exits after 4, while every event loop handles `EINTR` exactly.
 - During initialization, an ignored signal or the checkpoint itself can shorten a blocked write.
 - A blocked signal that the function takes with `sigwait` or a signalfd causes no stop, so its sender is not seen.

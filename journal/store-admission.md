@@ -49,7 +49,7 @@ second. The clients of the first two rows retry for minutes, so it then refused 
 generators. Little's law had been applied to a delay that was no queue. The sign was in every overloaded run: a leader confirmation, which waits behind
 no command, took 70 to 90% as long as a commit. The floor is now 48 invocations for each processor. In the model of the tests that admits all of
 8,300 a second at 22 ms; **it was not measured on machines**, and neither was scale-out without such a store. The retry-after also grows with the ratio of offered to
-admitted invocations, up to 16 times, so that a backlog returns at the square root of its size and not in proportion to it (calculated, not measured).
+admitted invocations, up to 16 times, so that a backlog returns at the square root of its size and not in proportion to it (calculated, not measured; it has moved to the gateway).
 Moving leaderships off a slow store would be the better remedy.
 
 ## Acceptance without a slot

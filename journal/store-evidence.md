@@ -24,6 +24,24 @@ One case cannot be decided: an old disk, old flags, and every other store down. 
 from the old disk until the others return, and then exits. A status problem for outdated flags was built and withdrawn, because `burst drain` waits
 until there is no problem. It is a log warning.
 
+### Why the store cannot decide it
+
+Take two runs. In one the cluster never grew, and its only store restarts. In the other it grew, and the first store restarts with the disk and
+the flags of the first run while the others are down. The store reads the same bytes and receives the same packets in both, and must serve in the
+first. So a rule needs either evidence from another node, or a change to one of the two runs.
+
+| Rule | Sound | Verdict |
+| --- | --- | --- |
+| A sole store admits no other until its own `--stores` lists one | Yes, unless the flags are rolled back with the disk, as by an image of the machine | Not built. Growth would need a restart of the only store, and the released procedure grows under traffic. |
+| The cluster is not fully replicated until the flags list another store | The same | Not built, for the same procedure waits for that status. |
+| Every restart of a sole store needs `--trust-disk` | Yes | Not built. A supervisor would always pass it. |
+| A node whose own `--stores` lists several stores, or that has seen several, does not use a store that knows only itself | For a node that starts afterwards. One that keeps running stops when the store's announcement arrives. | Chosen. No cluster shrinks below three stores, so it has no false alarm, apart from flags that list stores before they have joined. |
+
+What is left needs a gateway that has also restarted with flags from before the growth, such as the first store's own with combined roles.
+Then no running process differs in any bit from the first run. `TestGatewaysDoNotUseAFirstStoreWithOldDiskAndFlags` got 404 without the rule.
+
+### Other holes
+
 Reading the poll again found two narrower holes of the same kind. A voter that the old directory did not list counted as lost, and
 a voter in an unapplied change was not asked. A new directory now precedes every later message on a stream, and answers carry the pending voters.
 

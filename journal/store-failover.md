@@ -59,4 +59,25 @@ admission on that store collapsed. No write was pending for the failure timeout,
 | A fixed limit for the sync time | All disks of a cluster may be slow. |
 | Compare the median sync times in the heartbeats, and hand over if a majority is more than twice as fast | Chosen. A follower's syncs are measured too, so the leaders return when the disk has recovered. |
 
-It is tested with an injected delay, and has not been measured on separate machines.
+### What it did on a slow disk
+
+A local cluster took 3,000 invocations a second on a shared 32-core virtual machine, at a load average of 25 to 60. One store's directory was
+on a FUSE file system that then delayed every sync. One run each; a failure is a 503.
+
+| Delay of a sync | Median over writes: handover after; failures | Mean over ticks: handover after; failures |
+| --- | --- | --- |
+| 10 ms | 1.6 to 1.9 s; 72 | 0.32 s; 6 |
+| 40 ms | 5.1 to 5.4 s; 5,312 | 0.13 s; 177 |
+| 100 ms | 2.4 s; 2,380 | 0.11 s; 166 |
+
+The median moved by a fixed step for each write, so the slower the disk, the later it was noticed. At 100 ms it was the separate rule for stalled
+disks that fired, by chance. One mean over the event loop's ticks now replaces both rules, and all groups move at once. A transfer waits two ticks
+for the proposed entries, because on such a disk they outlasted its deadline. The price is that leaders return 10 s or more after the disk has recovered,
+not 1 s. That harms nothing but the balance.
+
+| Not built | Why |
+| --- | --- |
+| A median over the last 300 ms | A flush on one store would move its leaders. The mean weighs a delay by its size. |
+| Keep the last sample while idle | One slow write would keep an idle store from ever leading again. With zero instead, a slow disk that gets about one request a second keeps its groups. |
+
+It has not run at 25,000 a second on separate machines.

@@ -37,7 +37,7 @@ its whole set is opening. So I made the price infinite while over a tenth of a s
 and two with the short lead-in 33 / 66 and 29 / 58, on the faster fleet. But the first 100 ms still waited 293 to 331 ms, so it does not remove the cause, and the rest is within the spread. It was not kept.
 
 `--no-background-fill` also turns off the prefetch of the working set's neighbours in `maintainResidency`, and the first home copies. The prefetch is a subscription, so it ranks with the
-working sets of hosts that are still opening, at the owners and at the origin. That is the next thing to try. The 503s fall in the same 300 ms, when the stores send those bytes.
+working sets of hosts that are still opening, at the owners and at the origin. That was not the cause either; [cold-opening.md](cold-opening.md) has it. The 503s fall in the same 300 ms, when the stores send those bytes.
 
 ## Rate
 

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
 
-// addArgumentChecks makes every command below parent refuse an empty argument, which is usually an
-// unset shell variable, and show its usage with any error about arguments.
+// addArgumentChecks gives every command below parent the checks and the completion that follow from its usage line.
 func addArgumentChecks(parent *cobra.Command) {
 	for _, command := range parent.Commands() {
 		if command.HasSubCommands() {
@@ -17,24 +17,32 @@ func addArgumentChecks(parent *cobra.Command) {
 			command.Args = cobra.NoArgs
 			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 			addArgumentChecks(command)
-		} else if command.Args != nil {
-			command.Args = addUsage(cobra.MatchAll(command.Args, refuseEmptyArguments))
+		} else if command.Args == nil {
+			command.Args = checkArguments
+		}
+		if names := listArgumentNames(command); slices.Contains(names, "NAME") && !slices.Contains(names, "PATH") {
+			command.ValidArgsFunction = completeFunctionName
 		}
 	}
 }
 
-func refuseEmptyArguments(_ *cobra.Command, arguments []string) error {
-	if slices.Contains(arguments, "") {
-		return errors.New("an argument is empty")
-	}
-	return nil
+// listArgumentNames returns the words between a command's name and its first flag: REQUIRED, [OPTIONAL] or REPEATED...
+func listArgumentNames(command *cobra.Command) []string {
+	positional, _, _ := strings.Cut(command.Use, " --")
+	return strings.Fields(positional)[1:]
 }
 
-func addUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if err := check(command, arguments); err != nil {
-			return fmt.Errorf("%w\nUsage: %s", err, command.UseLine())
-		}
+// checkArguments also refuses an empty argument, which is usually an unset shell variable.
+func checkArguments(command *cobra.Command, arguments []string) (err error) {
+	switch names := listArgumentNames(command); {
+	case len(arguments) < len(names) && !strings.HasPrefix(names[len(arguments)], "["):
+		err = fmt.Errorf("%s is missing", strings.TrimSuffix(names[len(arguments)], "..."))
+	case len(arguments) > len(names) && !strings.Contains(strings.Join(names, ""), "..."):
+		err = fmt.Errorf("unexpected argument %q", arguments[len(names)])
+	case slices.Contains(arguments, ""):
+		err = errors.New("an argument is empty")
+	default:
 		return nil
 	}
+	return fmt.Errorf("%w\nUsage: %s", err, command.UseLine())
 }

@@ -22,7 +22,6 @@ func newBackupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save all functions, invocations and results while the cluster serves",
-		Args:  cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			path := arguments[0]
 			// The rename would fail on a directory only after the transfer, and would replace a device.
@@ -63,7 +62,6 @@ file and the flags that the store will run with, and then start all nodes.
 
 A backup cannot show which tokens were revoked and which function URLs were closed after it was
 taken. The restore therefore revokes and closes all that --keep-access does not name, and lists them.`,
-		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			stores, err := config.ParseStores()
 			if err != nil {

@@ -39,7 +39,7 @@ The exit status is not zero if a promise was violated. A missed goal is only rep
 	for _, profile := range bench.ListProfiles() {
 		run := newBenchRun(profile)
 		profileCommand := &cobra.Command{
-			Use: profile.Settings.Profile, Short: profile.Summary, Args: cobra.NoArgs,
+			Use: profile.Settings.Profile, Short: profile.Summary,
 			RunE: func(command *cobra.Command, _ []string) error { return run.execute(command.Context()) },
 		}
 		profileCommand.Flags().SortFlags = false
@@ -222,7 +222,7 @@ func newBenchMergeCommand() *cobra.Command {
 	var output reportOutput
 	var crashTime unixTime
 	command := &cobra.Command{
-		Use: "merge FILE...", Short: "Build one report from the recordings of all parts of a run", Args: cobra.MinimumNArgs(1),
+		Use: "merge FILE...", Short: "Build one report from the recordings of all parts of a run",
 		RunE: func(_ *cobra.Command, paths []string) error {
 			recordings := make([]report.Recording, len(paths))
 			for index, path := range paths {

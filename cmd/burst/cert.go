@@ -21,7 +21,6 @@ func newCertCommand() *cobra.Command {
 
 The first use creates the cluster's certificate authority in DIR/authority; keep that off the nodes.
 Copy DIR/nodes/NODE to each node's --cert-dir. After a renewal, send the node SIGHUP.`,
-		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, names []string) error {
 			return issueCertificates(directory, names, validity)
 		},

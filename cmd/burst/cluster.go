@@ -7,11 +7,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
-
-const combineRolesUsage = "make each store a scheduler and a gateway too, in one process named core-N"
 
 func newClusterCommand() *cobra.Command {
 	var directory string
@@ -21,7 +20,7 @@ func newClusterCommand() *cobra.Command {
 
 	addAction := func(use, short string, act func(*localcluster.Cluster, context.Context, string) error) {
 		command.AddCommand(&cobra.Command{
-			Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")),
+			Use: use, Short: short,
 			RunE: func(command *cobra.Command, arguments []string) error {
 				cluster, err := openLocalCluster(directory)
 				if err != nil {
@@ -50,7 +49,7 @@ func newClusterCommand() *cobra.Command {
 }
 
 func newClusterUpCommand(directory *string) *cobra.Command {
-	var options localcluster.Options
+	options := localcluster.Options{Hosts: localcluster.DefaultHosts}
 	command := &cobra.Command{
 		Use:   "up [flags] [-- NODE_FLAGS...]",
 		Short: "Start a cluster, each node as its own process",
@@ -58,6 +57,7 @@ func newClusterUpCommand(directory *string) *cobra.Command {
 
 A directory that holds a stopped cluster starts that cluster again, with its data and its original flags.
 Flags after -- go to every "burst node".`,
+		Args: cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q", arguments[0])
@@ -71,17 +71,21 @@ Flags after -- go to every "burst node".`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.Hosts, "hosts", localcluster.DefaultHosts, "number of hosts")
-	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "number of gateways")
-	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "number of schedulers")
-	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "number of stores: 1, or at least 3")
-	flags.BoolVar(&options.CombineRoles, "combine-roles", false, combineRolesUsage)
-	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default 1GiB)")
+	addLayoutFlags(flags, &options, "cluster")
+	flags.IntVar(&options.Slots, "slots", 0, "sandbox limit of each host (default: that of \"burst node\")")
 	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "cap on each node's traffic in each direction, in Mbit/s")
-	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default: that of \"burst node\")")
+	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "limit of each host's chunk cache (default 1GiB)")
 	flags.StringVar(&options.Origin, "origin", "", "s3://BUCKET/PREFIX for chunks (default: the stores' disks)")
 	flags.BoolVar(&options.Detach, "detach", false, "return once the cluster serves, and leave it running")
 	return command
+}
+
+func addLayoutFlags(flags *pflag.FlagSet, options *localcluster.Options, clusterName string) {
+	flags.IntVar(&options.Hosts, "hosts", options.Hosts, "hosts of the "+clusterName)
+	flags.IntVar(&options.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the "+clusterName)
+	flags.IntVar(&options.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the "+clusterName)
+	flags.IntVar(&options.Stores, "stores", localcluster.DefaultStores, "stores of the "+clusterName+": 1, or at least 3")
+	flags.BoolVar(&options.CombineRoles, "combine-roles", false, "make each store of the "+clusterName+" a scheduler and a gateway too, in one process named core-N")
 }
 
 func runLocalCluster(ctx context.Context, options localcluster.Options) error {

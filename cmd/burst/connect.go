@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,6 +82,19 @@ func withClient(run func(ctx context.Context, c *client.Client, arguments []stri
 		}
 		return run(command.Context(), c, arguments)
 	}
+}
+
+// withOutput is withClient for a command that only prints a document.
+func withOutput[Document any](
+	fetch func(ctx context.Context, c *client.Client, arguments []string) (Document, error), writeText func(io.Writer, Document),
+) func(*cobra.Command, []string) error {
+	return withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		document, err := fetch(ctx, c, arguments)
+		if err != nil {
+			return err
+		}
+		return printOutput(document, func(w io.Writer) { writeText(w, document) })
+	})
 }
 
 // completeFunctionName completes a command's first argument.

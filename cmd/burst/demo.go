@@ -26,7 +26,6 @@ func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Start a local cluster, deploy three functions, run a burst with a host crash, and report",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			coreCount := min(runtime.GOMAXPROCS(0), demoCoresPerHost*demoMaxHostCount)
 			hostCount := max(demoMinHostCount, min(coreCount/demoCoresPerHost, int(bench.GetAvailableMemory()/demoBytesPerHost)))

@@ -20,7 +20,6 @@ func newDeployCommand() *cobra.Command {
 		Use:     "deploy NAME PATH --runtime RUNTIME",
 		Short:   "Snapshot a function from a directory or zip file, and make it current",
 		Example: "  burst deploy hello ./hello --runtime python --handler app.handler",
-		Args:    cobra.ExactArgs(2),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 			deployment.Function, deployment.Path = arguments[0], arguments[1]
 			if deployment.DeploySpec, err = settings.buildSpec(); err != nil {

@@ -38,7 +38,6 @@ func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check this machine and the cluster, and name the fix for each problem",
-		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if slots < 1 {
 				return fmt.Errorf("--slots %d must be at least 1", slots)
@@ -128,13 +127,13 @@ func checkCluster(ctx context.Context) error {
 
 func writeDiagnoses(w io.Writer, diagnoses []diagnosis) {
 	for _, result := range diagnoses {
-		verdict := "ok"
+		label := "ok"
 		if result.isFailure() {
-			verdict = "FAILED"
+			label = "FAILED"
 		} else if result.Problem != "" {
-			verdict = "warning"
+			label = "warning"
 		}
-		fmt.Fprintf(w, "%s\t%s\n", verdict, result.Check)
+		fmt.Fprintf(w, "%s\t%s\n", label, result.Check)
 		for line := range strings.Lines(result.Problem) {
 			fmt.Fprintf(w, "\t  %s\n", strings.TrimSpace(line))
 		}

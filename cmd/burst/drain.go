@@ -26,7 +26,6 @@ func newDrainCommand() *cobra.Command {
 		Long: `Move work away from a node, and return when it can be stopped.
 
 A node with the store role is removed from the cluster for good. To upgrade one, just restart it.`,
-		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

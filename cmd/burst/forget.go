@@ -15,7 +15,6 @@ func newForgetCommand() *cobra.Command {
 		Long: `Stop listing hosts, schedulers or gateways that are down for good.
 
 A forgotten node that starts again joins as a new one, and is not draining. To remove a store, use drain.`,
-		Args: cobra.MinimumNArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, names []string) error {
 			for _, name := range names {
 				if err := c.ForgetNode(ctx, name); err != nil {

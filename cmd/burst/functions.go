@@ -19,33 +19,23 @@ func newFunctionsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "functions",
 		Short: "List functions with their current versions",
-		Args:  cobra.NoArgs,
-		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
-			return printVersions(c.ListFunctions(ctx))
-		}),
+		RunE: withOutput(func(ctx context.Context, c *client.Client, _ []string) ([]api.Version, error) {
+			return c.ListFunctions(ctx)
+		}, writeVersions),
 	}
 }
 
 func newVersionsCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:               "versions NAME",
-		Short:             "List a function's retained versions, the current one first",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
-		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			return printVersions(c.ListVersions(ctx, arguments[0]))
-		}),
+		Use:   "versions NAME",
+		Short: "List a function's retained versions, the current one first",
+		RunE: withOutput(func(ctx context.Context, c *client.Client, arguments []string) ([]api.Version, error) {
+			return c.ListVersions(ctx, arguments[0])
+		}, writeVersions),
 	}
 }
 
-func printVersions(versions []api.Version, err error) error {
-	if err != nil {
-		return err
-	}
-	return printOutput(versions, func(w io.Writer) { writeVersions(w, versions...) })
-}
-
-func writeVersions(w io.Writer, versions ...api.Version) {
+func writeVersions(w io.Writer, versions []api.Version) {
 	fmt.Fprintln(w, "FUNCTION\tVERSION\tRUNTIME\tSNAPSHOT\tSTORED\tCREATED")
 	for _, version := range versions {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", version.Function, version.Version, version.Config.Runtime,
@@ -56,13 +46,11 @@ func writeVersions(w io.Writer, versions ...api.Version) {
 func newRollbackCommand() *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{
-		Use:               "rollback NAME [VERSION]",
-		Short:             "Undo the last deploy or update, or make a retained version current with its settings",
-		Args:              cobra.RangeArgs(1, 2),
-		ValidArgsFunction: completeFunctionName,
+		Use:   "rollback NAME [VERSION]",
+		Short: "Undo the last deploy or update, or make a retained version current with its settings",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			function, versionID := arguments[0], strings.Join(arguments[1:], "")
-			writeVersion := func(w io.Writer, version api.Version) { writeVersions(w, version) }
+			writeVersion := func(w io.Writer, version api.Version) { writeVersions(w, []api.Version{version}) }
 			return runVersionChange(ctx, c, function, writeVersion, func() (api.Version, error) {
 				if isDryRun {
 					return findRollbackTarget(ctx, c, function, versionID)
@@ -91,10 +79,8 @@ func findRollbackTarget(ctx context.Context, c *client.Client, function, version
 
 func newDeleteCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:               "delete NAME",
-		Short:             "Delete a function; its accepted invocations finish",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Use:   "delete NAME",
+		Short: "Delete a function; its accepted invocations finish",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			return c.DeleteFunction(ctx, arguments[0])
 		}),

@@ -17,11 +17,9 @@ func newInvocationsCommand() *cobra.Command {
 	var options client.ListOptions
 	var limit uint32
 	command := &cobra.Command{
-		Use:               "invocations NAME",
-		Short:             "List a function's invocations, newest first",
-		Example:           "  burst invocations checkout --failed --since 10m",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Use:     "invocations NAME",
+		Short:   "List a function's invocations, newest first",
+		Example: "  burst invocations checkout --failed --since 10m",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			invocations, hasMore, err := listInvocations(ctx, c, arguments[0], options, int(limit))
 			if err != nil {

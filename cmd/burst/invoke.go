@@ -21,11 +21,9 @@ func newInvokeCommand() *cobra.Command {
 	var id, data string
 	var isAsync bool
 	command := &cobra.Command{
-		Use:               "invoke NAME",
-		Short:             "Invoke a function and print its result",
-		Example:           `  burst invoke hello --data '{"name": "Ada"}'`,
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Use:     "invoke NAME",
+		Short:   "Invoke a function and print its result",
+		Example: `  burst invoke hello --data '{"name": "Ada"}'`,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 			request := client.Request{Function: arguments[0], ID: id, Event: []byte(data)}
 			if path, ok := strings.CutPrefix(data, "@"); ok {
@@ -50,7 +48,7 @@ func newInvokeCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&id, "id", "", "invocation ID; a repeat returns the first result (default: random)")
 	command.Flags().StringVar(&data, "data", "{}", "the event, or @FILE")
-	command.Flags().BoolVar(&isAsync, "async", false, "print the ID as soon as the invocation is accepted")
+	command.Flags().BoolVar(&isAsync, "async", false, "print the ID as soon as the invocation is accepted; --async-retries does not apply")
 	return command
 }
 
@@ -73,10 +71,8 @@ func readEventFile(path string) ([]byte, error) {
 func newResultCommand() *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:               "result NAME ID",
-		Short:             "Print an invocation's result or state",
-		Args:              cobra.ExactArgs(2),
-		ValidArgsFunction: completeFunctionName,
+		Use:   "result NAME ID",
+		Short: "Print an invocation's result or state",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			invocation, err := c.Get(ctx, arguments[0], arguments[1], wait)
 			if err != nil {
@@ -90,20 +86,27 @@ func newResultCommand() *cobra.Command {
 }
 
 func newLogsCommand() *cobra.Command {
+	return newPayloadCommand("logs", "Print the end of a finished invocation's output", (*client.Client).GetLogs, func(logs []byte) any { return string(logs) })
+}
+
+func newEventCommand() *cobra.Command {
+	return newPayloadCommand("event", "Print the event of a failed invocation", (*client.Client).GetEvent, embedPayload)
+}
+
+// newPayloadCommand prints a part of an invocation unchanged, or with --json as the member name of an object.
+func newPayloadCommand(name, short string, read func(*client.Client, context.Context, string, string) ([]byte, error), embed func([]byte) any) *cobra.Command {
 	return &cobra.Command{
-		Use:               "logs NAME ID",
-		Short:             "Print the end of a finished invocation's output",
-		Args:              cobra.ExactArgs(2),
-		ValidArgsFunction: completeFunctionName,
+		Use:   name + " NAME ID",
+		Short: short,
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			logs, err := c.GetLogs(ctx, arguments[0], arguments[1])
+			payload, err := read(c, ctx, arguments[0], arguments[1])
 			if err != nil {
 				return err
 			}
 			if isJSONOutput {
-				return printJSON(map[string]string{"logs": string(logs)})
+				return printJSON(map[string]any{name: embed(payload)})
 			}
-			_, err = os.Stdout.Write(logs)
+			_, err = os.Stdout.Write(payload)
 			return err
 		}),
 	}

@@ -14,6 +14,10 @@ func TestBadArgumentsAreRefusedBeforeAnyRequest(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		`unknown command "donw"`:   {"cluster", "donw"},
 		"Usage: burst invoke":      {"invoke"},
+		"ID is missing":            {"logs", "f"},
+		"NODE is missing":          {"forget"},
+		`unexpected argument "g"`:  {"delete", "f", "g"},
+		`unexpected argument "4"`:  {"cluster", "up", "4"},
 		"an argument is empty":     {"delete", ""},
 		`invocation ID "."`:        {"logs", "f", "."},
 		"is not a regular file":    {"backup", directory},

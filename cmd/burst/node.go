@@ -26,7 +26,6 @@ func newNodeCommand() *cobra.Command {
 A gateway reads its tokens from BURST_TOKEN (administrators), BURST_INVOKE_TOKEN (callers) and
 BURST_METRICS_TOKEN (monitoring).
 Each may hold several, separated by commas. SIGHUP reloads the certificates.`,
-		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if config.HasRole(api.RoleHost) {
 				if err := imagefs.EnterMountNamespace(); err != nil {

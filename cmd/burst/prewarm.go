@@ -23,9 +23,7 @@ func newPrewarmCommand() *cobra.Command {
 
 With --at, the cluster stores the request and runs it a minute before that time.
 A later --at replaces it, and --concurrency 0 cancels it.`,
-		Example:           "  burst prewarm seat-hold --concurrency 5000 --at 2030-06-01T10:00:00+02:00",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Example: "  burst prewarm seat-hold --concurrency 5000 --at 2030-06-01T10:00:00+02:00",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			if hold < time.Second {
 				return fmt.Errorf("--hold is %s, but must be at least 1s", hold)
@@ -59,7 +57,7 @@ func printPrewarmResult(request api.PrewarmRequest, result api.PrewarmResult) er
 		}
 	})
 	if err == nil && !result.Scheduled && result.Sandboxes < request.Concurrency {
-		return fmt.Errorf("only %d of %d sandboxes are ready; burst status shows the free slots, and burst invoke a failing after-restore hook", result.Sandboxes, request.Concurrency)
+		return fmt.Errorf("only %d of %d sandboxes are ready; look for free slots with `burst status`, and for a failing after-restore hook with `burst invoke`", result.Sandboxes, request.Concurrency)
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -15,30 +14,11 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 )
 
 // replayConcurrency hides the round trips of a long list without making a burst of it.
 const replayConcurrency = 8
-
-func newEventCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:               "event NAME ID",
-		Short:             "Print the event of a failed invocation",
-		Args:              cobra.ExactArgs(2),
-		ValidArgsFunction: completeFunctionName,
-		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			event, err := c.GetEvent(ctx, arguments[0], arguments[1])
-			if err != nil {
-				return err
-			}
-			if isJSONOutput {
-				return printJSON(map[string]any{"event": embedPayload(event)})
-			}
-			_, err = os.Stdout.Write(event)
-			return err
-		}),
-	}
-}
 
 // replayDocument describes the replay of one failed invocation.
 type replayDocument struct {
@@ -52,15 +32,13 @@ type replayDocument struct {
 func newReplayCommand() *cobra.Command {
 	var options client.ListOptions
 	command := &cobra.Command{
-		Use:   "replay NAME {ID... | --failed}",
+		Use:   "replay NAME [ID...]",
 		Short: "Submit the events of failed invocations again, once each",
 		Long: `Submit the events of failed invocations again, once each, under new IDs and on the current version.
 
 The command can be repeated: an invocation that has been replayed shows the state of its replay.
 A replay that fails is a failed invocation of its own.`,
-		Example:           "  burst replay send-ticket --failed --since 10m",
-		Args:              cobra.MinimumNArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Example: "  burst replay send-ticket --failed --since 10m",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			function, ids := arguments[0], arguments[1:]
 			if options.OnlyFailed == (len(ids) > 0) || !options.OnlyFailed && options.Since != 0 {
@@ -106,7 +84,7 @@ func replayInvocations(ctx context.Context, c *client.Client, function string, i
 				return err
 			}
 			replays[index] = replayDocument{FailedID: id, ID: invocation.ID, State: api.StateUnfinished}
-			if invocation.FunctionError != "" {
+			if invocation.FunctionError != "" || invocation.Completed && urlresponse.DescribeFailure(invocation.ID, invocation.Body) != "" {
 				replays[index].State = api.StateFailed
 			} else if invocation.Completed {
 				replays[index].State = api.StateSucceeded

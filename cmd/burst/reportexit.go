@@ -21,7 +21,6 @@ func newReportExitCommand() *cobra.Command {
 
 A host starts this command itself. A supervisor that kills the host's children with it should run the command
 after the host's exit, with the host's flags. Never run it while the host runs.`,
-		Args:               cobra.NoArgs,
 		Hidden:             true,
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
 		RunE: func(command *cobra.Command, _ []string) error {

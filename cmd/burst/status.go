@@ -18,14 +18,7 @@ func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's state, its nodes and whether it can lose one",
-		Args:  cobra.NoArgs,
-		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
-			status, err := c.GetStatus(ctx)
-			if err != nil {
-				return err
-			}
-			return printOutput(status, func(w io.Writer) { writeStatus(w, status) })
-		}),
+		RunE:  withOutput(func(ctx context.Context, c *client.Client, _ []string) (api.Status, error) { return c.GetStatus(ctx) }, writeStatus),
 	}
 }
 
@@ -71,7 +64,10 @@ func formatNodeState(node api.Node) string {
 }
 
 func formatBacklog(status api.Status) string {
-	backlog := fmt.Sprintf("%d, the oldest for %s", status.UnfinishedCount, time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
+	backlog := fmt.Sprint(status.UnfinishedCount)
+	if status.OldestUnfinishedMs > 0 {
+		backlog += fmt.Sprintf(", the oldest for %s", time.Duration(status.OldestUnfinishedMs)*time.Millisecond)
+	}
 	switch status.UnavailableShardCount {
 	case 0:
 		return backlog

@@ -34,11 +34,7 @@ type loadTarget struct {
 func (t *loadTarget) addFlags(flags *pflag.FlagSet) {
 	o := &t.options
 	flags.StringVar(&t.directory, "dir", "", "use the local cluster that runs in `DIR`")
-	flags.IntVar(&o.Hosts, "hosts", o.Hosts, "hosts of the temporary cluster")
-	flags.IntVar(&o.Gateways, "gateways", localcluster.DefaultGateways, "gateways of the temporary cluster")
-	flags.IntVar(&o.Schedulers, "schedulers", localcluster.DefaultSchedulers, "schedulers of the temporary cluster")
-	flags.IntVar(&o.Stores, "stores", localcluster.DefaultStores, "stores of the temporary cluster")
-	flags.BoolVar(&o.CombineRoles, "combine-roles", false, "in the temporary cluster, "+combineRolesUsage)
+	addLayoutFlags(flags, o, "temporary cluster")
 	flags.StringVar(&o.Binary, "binary", "", "burst `EXECUTABLE` of the temporary cluster's nodes (default: this one)")
 	flags.IntVar(&o.Slots, "slots", 0, "slots of each host of the temporary cluster (default: enough for the load)")
 	flags.IntSliceVar(&o.HostCores, "host-cores", o.HostCores, "cores of the temporary cluster's hosts in turn, such as 1,1,2,4 (default: all share the machine)")

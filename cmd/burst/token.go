@@ -20,12 +20,10 @@ func newTokenCommand() *cobra.Command {
 	command.AddCommand(newTokenCreateCommand(), &cobra.Command{
 		Use:   "list",
 		Short: "List the scoped tokens, without their secrets",
-		Args:  cobra.NoArgs,
-		RunE:  withClient(listTokens),
+		RunE:  withOutput(func(ctx context.Context, c *client.Client, _ []string) ([]api.Token, error) { return c.ListTokens(ctx) }, writeTokens),
 	}, &cobra.Command{
 		Use:   "revoke ID",
 		Short: "Revoke a token on every gateway",
-		Args:  cobra.ExactArgs(1),
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[0], 10, 64)
 			if err != nil {
@@ -43,17 +41,9 @@ func newTokenCreateCommand() *cobra.Command {
 		Use:     "create --function NAME --scope SCOPE",
 		Short:   "Create a token and print it, which happens only once",
 		Example: "  burst token create --function checkout --scope invoke",
-		Args:    cobra.NoArgs,
-		RunE: withClient(func(ctx context.Context, c *client.Client, _ []string) error {
-			token, err := c.CreateToken(ctx, spec)
-			if err != nil {
-				return err
-			}
-			return printOutput(token, func(w io.Writer) {
-				printNotice("Created token %d. It cannot be shown again.", token.ID)
-				fmt.Fprintln(w, token.Secret)
-			})
-		}),
+		RunE: withOutput(func(ctx context.Context, c *client.Client, _ []string) (api.Token, error) {
+			return c.CreateToken(ctx, spec)
+		}, writeSecret),
 	}
 	command.Flags().StringSliceVar(&spec.Functions, "function", nil, "`NAME` of a function that the token is valid for (repeatable)")
 	command.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "`SCOPE`: invoke, logs or deploy (repeatable)")
@@ -63,15 +53,14 @@ func newTokenCreateCommand() *cobra.Command {
 	return command
 }
 
-func listTokens(ctx context.Context, c *client.Client, _ []string) error {
-	tokens, err := c.ListTokens(ctx)
-	if err != nil {
-		return err
+func writeSecret(w io.Writer, token api.Token) {
+	printNotice("Created token %d. It cannot be shown again.", token.ID)
+	fmt.Fprintln(w, token.Secret)
+}
+
+func writeTokens(w io.Writer, tokens []api.Token) {
+	fmt.Fprintln(w, "ID\tFUNCTIONS\tSCOPES\tCREATED")
+	for _, token := range tokens {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", token.ID, strings.Join(token.Functions, ","), strings.Join(token.Scopes, ","), token.CreatedAt.Format(time.RFC3339))
 	}
-	return printOutput(tokens, func(w io.Writer) {
-		fmt.Fprintln(w, "ID\tFUNCTIONS\tSCOPES\tCREATED")
-		for _, token := range tokens {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", token.ID, strings.Join(token.Functions, ","), strings.Join(token.Scopes, ","), token.CreatedAt.Format(time.RFC3339))
-		}
-	})
 }

@@ -24,9 +24,7 @@ func newUpdateCommand() *cobra.Command {
 A change of only the concurrency, the URL or the retries applies to the current version and runs
 no code. Otherwise the function initializes again, and the result is a new version. A repeatable
 flag other than --env and --env-file replaces its whole list, and an empty value clears the list.`,
-		Example:           "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: completeFunctionName,
+		Example: "  burst update checkout --env-file secrets.env --unset-env OLD_KEY --timeout 10s",
 		RunE: withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			request, err := settings.buildUpdate(unsetEnv)
 			if err != nil {

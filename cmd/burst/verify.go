@@ -36,7 +36,6 @@ then checked against each promise.
 
 With BURST_ENDPOINT set, the load goes to that cluster for --duration, and the faults must come from
 outside. With --dir, the local cluster that runs there is used. Otherwise a temporary one is started.`,
-		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var err error
 			if run.options.FaultKinds, err = verify.SelectFaultKinds(run.options.FaultKinds); err != nil {
@@ -54,6 +53,7 @@ outside. With --dir, the local cluster that runs there is used. Otherwise a temp
 	flags.IntVar(&o.FaultCount, "faults", 0, "faults to inject into a local cluster (default: each kind once)")
 	flags.StringSliceVar(&o.FaultKinds, "fault-kinds", []string{"*"}, "faults to draw from, as ROLE:ACTION with * as a wildcard; see docs/verification.md")
 	flags.BoolVar(&run.upgrades, "upgrade", false, "before the faults, upgrade a local cluster to this executable, one node at a time")
+	flags.BoolVar(&o.UpgradesByRestart, "upgrade-by-restart", false, "the same with all nodes at once, as a release with another protocol needs")
 	flags.IntVar(&o.MinInvocationCount, "invocations", 0, "go on until this many invocations were made")
 	flags.DurationVar(&o.MinDuration, "duration", 30*time.Second, "go on for at least this long")
 	flags.IntVar(&o.ClientCount, "clients", 64, "concurrent clients")
@@ -73,7 +73,7 @@ func (r *verifyRun) execute(ctx context.Context) (err error) {
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	if r.upgrades {
+	if r.upgrades || options.UpgradesByRestart {
 		if options.UpgradeBinary, err = os.Executable(); err != nil {
 			return err
 		}

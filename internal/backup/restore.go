@@ -49,12 +49,12 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 	}()
 	config := replication.Config{DataDirectory: target.DataDirectory, Stores: target.Stores}
 	filter := &accessFilter{keptNames: target.KeptAccess}
-	err = replication.Restore(ctx, config, target.Name, frames, filter.computeHash(), func(groupID uint32, state kv.ReadWriter) error {
+	err = replication.Restore(ctx, config, target.Name, frames, filter.computeHash(), func(groupID uint32, restored kv.Reader, state kv.ReadWriter) error {
 		if groupID != router.CatalogGroup {
-			return ledger.AmendRestored(state, func(function string) bool { return filter.isKept(formatURLName(function)) })
+			return ledger.AmendRestored(restored, state, func(function string) bool { return filter.isKept(formatURLName(function)) })
 		}
 		// The shards were copied before the catalog, so they may lack its latest deploys.
-		if err := catalog.AmendRestored(state, filter); err != nil {
+		if err := catalog.AmendRestored(restored, state, filter); err != nil {
 			return err
 		}
 		return filter.checkNames()

@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -79,27 +82,43 @@ func Deploy(ctx context.Context, options Options, parallelCount int) error {
 		return err
 	}
 	defer cluster.Close()
-	deployed, err := listCurrentVersions(ctx, cluster)
-	if err != nil {
-		return err
-	}
-	missing := slices.DeleteFunc(selectPart(listFunctions(options.Settings), options.Part, options.PartCount), func(function workload.Function) bool {
-		_, ok := deployed[function.Name]
-		return ok
-	})
 	deployer, err := workload.NewDeployer(cluster)
 	if err != nil {
 		return err
 	}
 	defer deployer.Close()
+	// One of thousands of deploys may exhaust the client's tries, so only a pass that deploys nothing is final.
+	for previousCount := math.MaxInt; ; {
+		deployed, listErr := listCurrentVersions(ctx, cluster)
+		missing := slices.DeleteFunc(selectPart(listFunctions(options.Settings), options.Part, options.PartCount), func(function workload.Function) bool {
+			_, ok := deployed[function.Name]
+			return ok
+		})
+		if listErr != nil || len(missing) >= previousCount {
+			return cmp.Or(err, listErr)
+		}
+		if err != nil {
+			fmt.Fprintln(options.Progress, err)
+		}
+		if err = deployUntilError(ctx, deployer, missing, parallelCount, options.Progress); err == nil {
+			return nil
+		}
+		previousCount = len(missing)
+	}
+}
 
-	bar := newProgressBar(options.Progress, len(missing), "Deploying")
+// deployUntilError begins no deploy after one has failed, and lets those in flight finish.
+func deployUntilError(ctx context.Context, deployer *workload.Deployer, functions []workload.Function, parallelCount int, progress io.Writer) error {
+	bar := newProgressBar(progress, len(functions), "Deploying")
 	defer bar.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
-	for _, function := range missing {
+	for _, function := range functions {
 		group.Go(func() error {
-			if _, err := deployer.Deploy(groupCtx, function); err != nil {
+			if groupCtx.Err() != nil {
+				return groupCtx.Err()
+			}
+			if _, err := deployer.Deploy(ctx, function); err != nil {
 				return err
 			}
 			return bar.Add(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,7 @@ const (
 	baselineScrapeLead = 500 * time.Millisecond
 	// overloadScrapeCount scrapes follow the memory during an overload.
 	overloadScrapeCount  = 12
-	parallelVersionCount = 16
+	parallelVersionCount = 32
 	// The first deploy under load begins after this part of the load's duration.
 	deployFraction = 0.1
 )
@@ -34,24 +35,31 @@ type observer struct {
 	// versions are those whose origin reads are still to be read. The first belongs to the function that is deployed under load.
 	versions     []api.Version
 	observations report.Observations
+	failuresMu   sync.Mutex
+}
+
+// recordFailure notes err, if any, in the report. The load goes on, because its samples may be costly to repeat.
+func (o *observer) recordFailure(err error) {
+	o.failuresMu.Lock()
+	defer o.failuresMu.Unlock()
+	if err != nil {
+		o.observations.Failures = append(o.observations.Failures, err.Error())
+	}
 }
 
 // observeLoad returns after the last scheduled scrape and the deploy's acknowledgement.
-func (o *observer) observeLoad(ctx context.Context, start time.Time) error {
-	var group errgroup.Group
-	group.Go(func() error { return o.scrapeAndCrash(ctx, start) })
-	group.Go(func() error {
-		o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration)
-		return nil
-	})
-	group.Go(func() error { return o.deployUnderLoad(ctx, start) })
+func (o *observer) observeLoad(ctx context.Context, start time.Time) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { o.scrapeAndCrash(ctx, start) })
+	tasks.Go(func() { o.observations.Probe = probeHosts(ctx, o.scraper.nodes, start, o.options.Settings.Duration) })
+	tasks.Go(func() { o.recordFailure(o.deployUnderLoad(ctx, start)) })
 	if o.options.Settings.Profile == report.ProfileReplace && o.options.KillHost != nil {
-		group.Go(func() error { return o.replaceHosts(ctx, start) })
+		tasks.Go(func() { o.recordFailure(o.replaceHosts(ctx, start)) })
 	}
-	return group.Wait()
 }
 
-func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) error {
+func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) {
 	settings := o.options.Settings
 	offsets := []time.Duration{-baselineScrapeLead, max(settings.Duration, baselineScrapeLead)}
 	if isOverload(settings) {
@@ -64,18 +72,16 @@ func (o *observer) scrapeAndCrash(ctx context.Context, start time.Time) error {
 		offsets = append(offsets, o.options.CrashAt)
 	}
 	slices.Sort(offsets)
+	o.scraper.scrapeAll(ctx)
 	for _, offset := range slices.Compact(offsets) {
 		if !sleepUntil(ctx, start.Add(offset)) {
 			break
 		}
 		o.scraper.scrapeAll(ctx)
 		if hasCrash && offset == o.options.CrashAt {
-			if err := o.killBusiestHost(ctx, start); err != nil {
-				return err
-			}
+			o.recordFailure(o.killBusiestHost(ctx, start))
 		}
 	}
-	return nil
 }
 
 func (o *observer) killBusiestHost(ctx context.Context, start time.Time) error {
@@ -92,7 +98,7 @@ func (o *observer) killBusiestHost(ctx context.Context, start time.Time) error {
 
 // replaceHosts spreads one kill of each host over the rest of the load.
 func (o *observer) replaceHosts(ctx context.Context, start time.Time) error {
-	hosts := slices.DeleteFunc(slices.Clone(o.scraper.nodes), func(node api.Node) bool { return !slices.Equal(node.Roles, []string{api.RoleHost}) })
+	hosts := slices.DeleteFunc(slices.Clone(o.scraper.nodes), func(node api.Node) bool { return !isOnlyHost(node) })
 	for index, host := range hosts {
 		sleepUntil(ctx, start.Add(o.spreadOverLoad(o.options.CrashAt, index, len(hosts))))
 		if err := o.options.KillHost(ctx, host); err != nil {
@@ -137,11 +143,11 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 }
 
 // finish reads the final counters and each version's origin reads.
-func (o *observer) finish(ctx context.Context, start time.Time) (report.Observations, error) {
+func (o *observer) finish(ctx context.Context, start time.Time) report.Observations {
 	o.scraper.scrapeAll(ctx)
 	o.observations.Usage = o.scraper.summarizeUsage(start.Add(o.options.Settings.Duration * 2 / 3))
 	uses := make([]report.VersionUse, len(o.versions))
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(parallelVersionCount)
 	for index, version := range o.versions {
 		group.Go(func() (err error) {
@@ -149,9 +155,9 @@ func (o *observer) finish(ctx context.Context, start time.Time) (report.Observat
 			return err
 		})
 	}
-	err := group.Wait()
+	o.recordFailure(group.Wait())
 	o.observations.Versions = append(o.observations.Versions, uses...)
-	return o.observations, err
+	return o.observations
 }
 
 // ReadVersionUse returns the version's size and the origin's reads for it so far.

@@ -177,14 +177,14 @@ func ValidateSettings(s report.Settings) error {
 // CountSlotsPerHost returns the slots that each of hostCount hosts needs for the profile.
 func CountSlotsPerHost(s report.Settings, hostCount int) int {
 	peakCount := float64(s.StartCount + s.RunningCount)
-	switch s.Profile {
-	case report.ProfileBroadcast:
+	switch {
+	case s.Profile == report.ProfileBroadcast:
 		return 1
-	case report.ProfileOverload:
+	case s.Profile == report.ProfileOverload:
 		return 10
-	case report.ProfileCompute, report.ProfileSteady, report.ProfilePeriodic, report.ProfileRedeploy, report.ProfileReplace, report.ProfileRateOverload:
+	case s.Profile == report.ProfileRateOverload || isOrdinary(s):
 		return ampleSlotCount
-	case report.ProfileSustained:
+	case s.Profile == report.ProfileSustained:
 		peakCount = float64(s.StartCount) / s.Duration.Seconds() * (s.Hold + time.Second).Seconds()
 	}
 	peakCount += float64(s.TailRate) * shortHold.Seconds()

@@ -19,7 +19,8 @@ const progressInterval = 200 * time.Millisecond
 func newProgressBar(w io.Writer, totalCount int, description string) *progressbar.ProgressBar {
 	if file, ok := w.(*os.File); totalCount == 0 || !ok || !term.IsTerminal(int(file.Fd())) {
 		fmt.Fprintf(w, "%s (%d)\n", description, totalCount)
-		return progressbar.DefaultSilent(-1)
+		// A bar without a total would start a spinner, which races with Add.
+		return progressbar.DefaultSilent(int64(max(1, totalCount)))
 	}
 	return progressbar.NewOptions(totalCount, progressbar.OptionSetWriter(w), progressbar.OptionSetDescription(description),
 		progressbar.OptionShowCount(), progressbar.OptionSetRenderBlankState(true), progressbar.OptionSetPredictTime(false),

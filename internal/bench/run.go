@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
@@ -77,7 +76,7 @@ func Run(ctx context.Context, options Options) (report.Recording, error) {
 	if options.Part == 1 {
 		recording, err = recordObservedLoad(ctx, g, &observer{options: options, cluster: cluster, scraper: newScraper(status.Nodes), versions: versions})
 	} else {
-		recording, err = recordLoad(ctx, options, g, func(context.Context, time.Time) error { return nil })
+		recording, err = recordLoad(ctx, options, g, func(context.Context, time.Time) {})
 	}
 	if err != nil {
 		return recording, err
@@ -121,35 +120,29 @@ func recordObservedLoad(ctx context.Context, g *generator, o *observer) (recordi
 	}
 	defer o.deployer.Close()
 	defer o.scraper.httpClient.CloseIdleConnections()
-	o.scraper.scrapeAll(ctx)
 	if recording, err = recordLoad(ctx, o.options, g, o.observeLoad); err != nil {
 		return recording, err
 	}
 	machineCPUSeconds := recording.Observations.Usage.MachineCPUSeconds
-	recording.Observations, err = o.finish(ctx, g.start)
+	recording.Observations = o.finish(ctx, g.start)
 	recording.Observations.Usage.MachineCPUSeconds = machineCPUSeconds
-	return recording, err
+	return recording, nil
 }
 
 // recordLoad runs the generator, with observe beside it.
-func recordLoad(ctx context.Context, options Options, g *generator, observe func(context.Context, time.Time) error) (report.Recording, error) {
+func recordLoad(ctx context.Context, options Options, g *generator, observe func(context.Context, time.Time)) (report.Recording, error) {
 	clockError, err := g.setStart(ctx, options)
 	if err != nil {
 		return report.Recording{}, err
 	}
 	machineCPUBefore, processCPUBefore := readCPUSeconds()
-	group, groupCtx := errgroup.WithContext(ctx)
-	progressCtx, stopProgress := context.WithCancel(groupCtx)
-	group.Go(func() error { return observe(groupCtx, g.start) })
-	group.Go(func() error {
-		g.showProgress(progressCtx, options.Progress)
-		return nil
-	})
-	g.sendAll(groupCtx)
+	var tasks sync.WaitGroup
+	progressCtx, stopProgress := context.WithCancel(ctx)
+	tasks.Go(func() { observe(ctx, g.start) })
+	tasks.Go(func() { g.showProgress(progressCtx, options.Progress) })
+	g.sendAll(ctx)
 	stopProgress()
-	if err := group.Wait(); err != nil {
-		return report.Recording{}, err
-	}
+	tasks.Wait()
 	machineCPUAfter, processCPUAfter := readCPUSeconds()
 
 	recording := report.Recording{

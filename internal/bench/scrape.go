@@ -28,7 +28,7 @@ const (
 	metricCPU             = "process_cpu_seconds_total"
 	metricResident        = "process_resident_memory_bytes"
 
-	parallelScrapeCount = 64
+	parallelScrapeCount = 256
 	scrapeTimeout       = 2 * time.Second
 )
 
@@ -111,13 +111,16 @@ func getIncrease(readings []reading, name string) float64 {
 	return increase
 }
 
+// isOnlyHost reports whether killing node would stop no other role.
+func isOnlyHost(node api.Node) bool { return slices.Equal(node.Roles, []string{api.RoleHost}) }
+
 // findBusiestHost returns the node, among those that are only hosts, that served the most chunk
 // bytes between its last two readings. It returns false if there is no such node.
 func (s *scraper) findBusiestHost() (busiest api.Node, servedBytes float64, ok bool) {
 	for index, node := range s.nodes {
 		readings := s.readings[index]
 		increase := getIncrease(readings[max(0, len(readings)-2):], metricServed)
-		if slices.Equal(node.Roles, []string{api.RoleHost}) && (!ok || increase > servedBytes) {
+		if isOnlyHost(node) && (!ok || increase > servedBytes) {
 			busiest, servedBytes, ok = node, increase, true
 		}
 	}

@@ -89,12 +89,12 @@ func Write(ctx context.Context, w io.Writer, options Options) error {
 	if err != nil {
 		return err
 	}
-	files, closePackage, err := readPackage(ctx, options.Path)
+	ctx, closePackage := context.WithCancel(ctx)
+	defer closePackage()
+	files, err := readPackage(ctx, options.Path)
 	if err != nil {
 		return err
 	}
-	defer closePackage()
-
 	if files, err = entryPoint.findTaskRoot(files); err != nil {
 		return err
 	}
@@ -102,10 +102,10 @@ func Write(ctx context.Context, w io.Writer, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := base.write(ctx, w); err != nil {
+	if _, err := w.Write(base.frame); err != nil {
 		return err
 	}
-	return overlay.writeFrame(ctx, w, lastFrame)
+	return frame{isLast: true, entries: overlay.listSorted}.write(ctx, w)
 }
 
 // quota enforces the limits on entry count and unpacked size.

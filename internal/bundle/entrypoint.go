@@ -126,9 +126,9 @@ func (p entryPoint) newMissingError(files tree) error {
 func (p entryPoint) findSimilarFile(files tree) (similar string) {
 	expected := path.Base(p.candidates[0])
 	expected = strings.TrimSuffix(expected, path.Ext(expected))
-	for _, name := range files.listNames() {
+	for name, file := range files.listSorted {
 		stem, _, _ := strings.Cut(path.Base(name), ".")
-		if files[name].kind == tar.TypeReg && strings.EqualFold(stem, expected) && (similar == "" || len(name) < len(similar)) {
+		if file.kind == tar.TypeReg && strings.EqualFold(stem, expected) && (similar == "" || len(name) < len(similar)) {
 			similar = name
 		}
 	}

@@ -28,8 +28,7 @@ var (
 // repairExecutables makes every ELF file and script executable, because many
 // zip tools store no modes. It returns the names of the ELF files.
 func repairExecutables(ctx context.Context, files tree) (elfNames []string, err error) {
-	for _, name := range files.listNames() {
-		file := files[name]
+	for name, file := range files.listSorted {
 		if file.kind != tar.TypeReg {
 			continue
 		}

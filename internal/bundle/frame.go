@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -15,47 +16,56 @@ const (
 	compressorWindowBytes = 512 << 10
 )
 
-// framePosition tells which of a bundle's two zstd frames is written. Together
-// they hold one tar archive.
-type framePosition int
-
-const (
-	firstFrame framePosition = iota // starts with formatFile
-	lastFrame                       // ends the archive
-)
-
-func newCompressor(w io.Writer) (*zstd.Encoder, error) {
-	return zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
+// A bundle is one tar archive in one or more zstd frames.
+type frame struct {
+	// isFirst begins the archive with formatFile, and isLast ends it.
+	isFirst, isLast bool
+	// entries yields parents first.
+	entries iter.Seq2[string, entry]
 }
 
-// writeFrame writes every entry, parents first.
-func (t tree) writeFrame(ctx context.Context, w io.Writer, position framePosition) error {
-	compressor, err := newCompressor(w)
+func (f frame) write(ctx context.Context, w io.Writer) error {
+	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(compressorWindowBytes))
 	if err != nil {
 		return fmt.Errorf("create compressor: %w", err)
 	}
 	// On failure, stop the compressor's goroutines without ending the stream.
 	defer compressor.Reset(nil)
 
-	archive := tar.NewWriter(compressor)
-	buffer := make([]byte, copyBufferBytes)
-	finish := archive.Close
-	if position == firstFrame {
-		finish = archive.Flush
+	archive, buffer := tar.NewWriter(compressor), make([]byte, copyBufferBytes)
+	if f.isFirst {
 		if err := writeEntry(ctx, archive, formatFile, newContentEntry([]byte(formatVersion)), buffer); err != nil {
 			return err
 		}
 	}
-	for _, name := range t.listNames() {
-		if err := writeEntry(ctx, archive, name, t[name], buffer); err != nil {
+	for name, file := range f.entries {
+		if err := writeEntry(ctx, archive, name, file, buffer); err != nil {
 			return fmt.Errorf("bundle /%s: %w", name, err)
 		}
+	}
+	finish := archive.Flush
+	if f.isLast {
+		finish = archive.Close
 	}
 	if err := finish(); err != nil {
 		return fmt.Errorf("finish bundle: %w", err)
 	}
 	return compressor.Close()
+}
+
+// Repack writes a bundle of a root file system that Extract has created. headers lists parents first, and
+// contents is the concatenation of the regular files.
+func Repack(ctx context.Context, w io.Writer, headers []*tar.Header, contents io.Reader) error {
+	return frame{isFirst: true, isLast: true, entries: func(yield func(string, entry) bool) {
+		for _, header := range headers {
+			file := entry{kind: header.Typeflag, isExecutable: header.Mode&0o111 != 0, size: header.Size, target: header.Linkname}
+			file.open = func() (io.ReadCloser, error) { return io.NopCloser(io.LimitReader(contents, header.Size)), nil }
+			if !yield(header.Name, file) {
+				return
+			}
+		}
+	}}.write(ctx, w)
 }
 
 func writeEntry(ctx context.Context, archive *tar.Writer, name string, file entry, buffer []byte) error {

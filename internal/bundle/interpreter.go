@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os/exec"
 	"path"
 )
@@ -52,16 +53,13 @@ func (b *rootBuilder) addInterpreterExecutable(name, filePath string) error {
 	return err
 }
 
-// addBootstrapFiles puts embedded files in runtimeDirectory.
-func (b *rootBuilder) addBootstrapFiles(names ...string) error {
+// addBootstrapFiles puts the embedded files with an extension in runtimeDirectory.
+func (b *rootBuilder) addBootstrapFiles(extension string) error {
+	names, _ := fs.Glob(bootstrapFiles, "bootstrap/*"+extension) // the pattern is valid
+	var errs []error
 	for _, name := range names {
-		content, err := bootstrapFiles.ReadFile("bootstrap/" + name)
-		if err != nil {
-			return err
-		}
-		if err := b.root.add(path.Join(runtimeDirectory, name), newContentEntry(content)); err != nil {
-			return err
-		}
+		content, err := bootstrapFiles.ReadFile(name)
+		errs = append(errs, err, b.root.add(path.Join(runtimeDirectory, path.Base(name)), newContentEntry(content)))
 	}
-	return nil
+	return errors.Join(errs...)
 }

@@ -97,10 +97,6 @@ func (r *libraryResolver) addOpenSSLModules(libcryptoDirectory string) error {
 	return errors.Join(errs...)
 }
 
-func (r *libraryResolver) addRuntimeLoadedLibraries() error {
-	return r.addNeeds(&program{needed: runtimeLoadedLibraries, searchPath: r.interpreterPath})
-}
-
 // addPackageNeeds adds the libraries that the package's ELF files need and the
 // package does not contain. A package is untrusted, so its search paths do not
 // select files on this machine. The interpreter's do: extensions are built against its libraries.

@@ -50,8 +50,7 @@ func (b *rootBuilder) addNode(ctx context.Context, program string) error {
 		b.root.addAlias(toolDirectory+"/node", nodeExecutable),
 		b.root.add(runtimeDirectory+"/reseed_openssl.node", newContentEntry(buildAddon(assembleReseed))),
 		b.root.add(runtimeDirectory+"/fill_heap.node", newContentEntry(buildAddon(assembleHeapFill))),
-		b.addBootstrapFiles("bootstrap.js", "client.js", "dry-run.js", "errors.js", "invocation.js", "loader.js", "logging.js", "reachability.js", "snapshot-restore.js", "trace.js"),
-		b.addBootstrapFiles("draws.js", "generators.js", "pools.js", "reseed.js"),
+		b.addBootstrapFiles(".js"),
 		// Both require and import search the node_modules of TaskRoot's ancestors.
 		b.root.addAlias("/var/node_modules/snapshot-restore/index.js", runtimeDirectory+"/snapshot-restore.js"),
 	)...)

@@ -13,18 +13,18 @@ import (
 	"strings"
 )
 
-// readPackage lists a directory or zip file. The entries can be opened until
-// closePackage is called.
-func readPackage(ctx context.Context, packagePath string) (files tree, closePackage func(), err error) {
+// readPackage lists a directory or zip file. The entries can be opened until ctx ends.
+func readPackage(ctx context.Context, packagePath string) (files tree, err error) {
 	info, err := os.Stat(packagePath)
-	if err != nil {
-		return nil, nil, newInvalidError("cannot read the package: %v", err)
+	if err == nil && info.IsDir() {
+		files, err = readDirectory(ctx, packagePath)
+	} else if err == nil {
+		files, err = readZip(ctx, packagePath)
 	}
-	if !info.IsDir() {
-		return readZip(packagePath)
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return nil, newInvalidError("cannot read the package: %v", pathErr)
 	}
-	files, err = readDirectory(ctx, packagePath)
-	return files, func() {}, err
+	return files, err
 }
 
 // isMetadata reports a name that version control or a file manager adds.
@@ -50,7 +50,7 @@ func readDirectory(ctx context.Context, givenPath string) (tree, error) {
 	}
 	directory, err := filepath.EvalSymlinks(absolutePath)
 	if err != nil {
-		return nil, newInvalidError("cannot read the package: %v", err)
+		return nil, err
 	}
 
 	files, quota := tree{}, newPackageQuota()
@@ -75,9 +75,6 @@ func readDirectory(ctx context.Context, givenPath string) (tree, error) {
 		}
 		return files.add(name, file)
 	})
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		return nil, newInvalidError("cannot read the package: %v", pathErr)
-	}
 	return files, err
 }
 
@@ -127,8 +124,7 @@ func makeTargetRelative(name, target string, packagePaths ...string) string {
 // /tmp. It drops a virtual environment's links to the machine's interpreter.
 func checkLinks(files tree) error {
 	var interpreterLinks []string
-	for _, name := range files.listNames() {
-		link := files[name]
+	for name, link := range files.listSorted {
 		if link.kind != tar.TypeSymlink || strings.HasPrefix(path.Clean(link.target)+"/", "/tmp/") {
 			continue
 		}

@@ -9,8 +9,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,9 +72,8 @@ func writeDirectory(t testing.TB, members ...member) string {
 func describeTask(t *testing.T, packagePath, runtime, handler string) map[string]string {
 	point, err := parseEntryPoint(runtime, handler)
 	require.NoError(t, err)
-	files, closePackage, err := readPackage(t.Context(), packagePath)
+	files, err := readPackage(t.Context(), packagePath)
 	require.NoError(t, err)
-	defer closePackage()
 	files, err = point.findTaskRoot(files)
 	require.NoError(t, err)
 	_, err = repairExecutables(t.Context(), files)
@@ -279,7 +280,7 @@ func TestOnlyCurrentBytecodeIsPinned(t *testing.T) {
 		"__pycache__/removed.cpython-311.pyc": newBytecode(0, 1000, 4),
 	}
 	require.NoError(t, pinBytecode(files))
-	assert.Equal(t, []string{"__pycache__/current.cpython-311.pyc", "current.py", "edited.py"}, files.listNames())
+	assert.Equal(t, []string{"__pycache__/current.cpython-311.pyc", "current.py", "edited.py"}, slices.Sorted(maps.Keys(files)))
 	expected, _ := newBytecode(bytecodeFlagHashBased, 0, 0).readPrefix(100)
 	actual, err := files["__pycache__/current.cpython-311.pyc"].readPrefix(100)
 	require.NoError(t, err)

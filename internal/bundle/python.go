@@ -64,9 +64,7 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 	return errors.Join(append(errs,
 		b.root.addAlias(languageDirectory+"/bin/python", pythonExecutable),
 		b.root.addAlias(toolDirectory+"/python3", pythonExecutable),
-		b.addBootstrapFiles("bootstrap.py", "burst_client.py", "burst_context.py", "burst_dry_run.py", "burst_json.py", "burst_logging.py", "burst_ric.py",
-			"snapshot_restore_py.py"),
-		b.addBootstrapFiles("burst_draws.py", "burst_fork.py", "burst_reseed.py"),
+		b.addBootstrapFiles(".py"),
 	)...)
 }
 
@@ -84,7 +82,7 @@ func (b *rootBuilder) addPythonExtensions(name, directory string) error {
 		return !strings.HasSuffix(base, ".so") || strings.Contains(base, "test") || strings.Contains(base, "xx") || strings.HasPrefix(base, "_tkinter.")
 	})
 	errs := []error{err, b.root.add(name, directoryEntry)}
-	for _, base := range extensions.listNames() {
+	for base := range extensions.listSorted {
 		errs = append(errs, b.libraries.addMachineProgram(path.Join(name, base), filepath.Join(directory, base)))
 	}
 	return errors.Join(errs...)

@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,7 @@ func buildRoot(ctx context.Context, files tree, options Options) (base *layer, o
 		key.runtime, _ = bootstrap.getRuntime()
 	}
 
-	if base, err = options.Cache.getLayer(ctx, key); err != nil {
+	if base, err = cmp.Or(options.Cache, &Cache{}).getLayer(ctx, key); err != nil {
 		return nil, nil, err
 	}
 	overlay, err = base.buildOverlay(func(b *rootBuilder) error {

@@ -122,7 +122,14 @@ func (t tree) getSubtree(directory string) tree {
 	return subtree
 }
 
-func (t tree) listNames() []string { return slices.Sorted(maps.Keys(t)) }
+// listSorted yields the entries by name, and so parents first.
+func (t tree) listSorted(yield func(string, entry) bool) {
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		if !yield(name, t[name]) {
+			return
+		}
+	}
+}
 
 // resolve follows the links in name, as the kernel will in a sandbox whose
 // TaskRoot is t. The result need not exist. isInside is false if it is outside

@@ -3,6 +3,7 @@ package bundle
 import (
 	"archive/tar"
 	"compress/bzip2"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,23 +26,22 @@ var supportedZipMethods = []uint16{zip.Store, zip.Deflate, zipMethodBzip2, zstd.
 
 // readZip checks the limits against the central directory, before anything is
 // decompressed. The zip reader fails an entry that exceeds its declared size.
-func readZip(zipPath string) (files tree, closeZip func(), err error) {
+func readZip(ctx context.Context, zipPath string) (tree, error) {
 	archive, err := zip.OpenReader(zipPath)
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
-		return nil, nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", zipPath, err)
+		return nil, newInvalidError("%s is neither a directory nor a complete zip file (%v); deploy the directory that holds the function, or a zip of it", zipPath, err)
 	}
+	context.AfterFunc(ctx, func() { archive.Close() })
 	archive.RegisterDecompressor(zipMethodBzip2, func(r io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(r)) })
 	archive.RegisterDecompressor(zstd.ZipMethodWinZip, zstd.ZipDecompressor())
 
-	files = tree{}
-	quota := newPackageQuota()
+	files, quota := tree{}, newPackageQuota()
 	for _, member := range archive.File {
 		if err := addZipMember(files, quota, member); err != nil {
-			archive.Close()
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return files, func() { archive.Close() }, nil
+	return files, nil
 }
 
 // addZipMember lets a later member replace an earlier one, as unzip does.

@@ -8,13 +8,16 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -23,7 +26,11 @@ import (
 
 const (
 	// maxBuilderCount bounds the hosts that one deploy request asks.
-	maxBuilderCount  = 8
+	maxBuilderCount = 8
+	// maxStartedBuildCount bounds those that initialize the function, which has side effects and may be what fails them.
+	maxStartedBuildCount = 2
+	// maxBundleBytes is more than a host extracts. It bounds the gateway's copy.
+	maxBundleBytes   = 2 * bundle.MaxUnpackedBytes
 	bundlePieceBytes = 256 << 10
 	// builderConnectTimeout passes over a live host that this gateway cannot reach.
 	builderConnectTimeout = 5 * time.Second
@@ -51,48 +58,71 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
 }
 
-func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle io.Reader) (response *wire.BuildResponse, err error) {
-	builders, features, err := chooseBuilders(g.Members.View())
+// build waits in the deploy queue, whose refusal it describes in header, and returns a version that hosts have preseeded.
+func (g *Gateway) build(ctx context.Context, header http.Header, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
+	release, err := g.deploys.acquire(ctx, header)
 	if err != nil {
 		return nil, err
 	}
+	defer release()
+	// The file keeps what has been read of source for the next builder.
+	spool, err := os.CreateTemp(g.DataDirectory, "bundle-")
+	if err != nil {
+		return nil, err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, err
+	}
+	unread := io.TeeReader(io.LimitReader(source, maxBundleBytes), spool)
+
+	builders, features, err := chooseBuilders(g.Members.View())
 	spec.CpuFeatures = features
-	for _, builder := range builders {
-		if response, err = g.buildOnHost(ctx, builder, spec, bundle); !errors.Is(err, errBuildDeclined) {
-			break
+	for startedCount := 0; len(builders) > 0 && startedCount < maxStartedBuildCount; builders = builders[1:] {
+		if _, err := spool.Seek(0, io.SeekStart); err != nil {
+			return nil, err
+		}
+		var built *wire.BuildResponse
+		built, err = g.buildOnHost(ctx, builders[0], spec, io.MultiReader(spool, unread))
+		switch _, isBundleError := errors.AsType[*api.Problem](err); {
+		case err == nil:
+			g.preseed(ctx, built.Version)
+			return built, nil
+		case isBundleError || status.Code(err) == codes.InvalidArgument || ctx.Err() != nil:
+			return nil, err
+		case !errors.Is(err, errBuildDeclined):
+			g.Logger.Warn("a builder has failed", "function", spec.Function, "host", builders[0].Name, "error", err)
+			startedCount++
 		}
 	}
-	return response, err
+	return nil, err
 }
 
-func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+func (g *Gateway) buildOnHost(ctx context.Context, builder *wire.Member, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	go g.Members.Follow(ctx, func(view *membership.View) {
 		if view.IsEpochEnded(builder.Epoch) {
-			cancel(fmt.Errorf("host %s failed while it built the snapshot", builder.Name))
+			cancel()
 		}
 	})
-
-	host := wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk))
-	response, err := g.streamBundle(ctx, host, spec, bundle)
-	// A failed read of the bundle cancels the request, and names the cause better than that.
-	if _, isBundleError := errors.AsType[*api.Problem](err); err != nil && !isBundleError && ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	response, err := g.streamBundle(ctx, wire.NewHostClient(g.Endpoint.Conn(builder.Address, transport.ClassBulk)), spec, source)
+	if status.Code(err) == codes.Canceled {
+		return nil, fmt.Errorf("host %s failed while it built the snapshot", builder.Name)
 	}
 	return response, err
 }
 
-func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *wire.BuildSpec, bundle io.Reader) (*wire.BuildResponse, error) {
-	streamCtx, cancel := context.WithCancel(ctx)
+func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connectTimer := time.AfterFunc(builderConnectTimeout, cancel)
-	stream, err := host.Build(streamCtx, grpc.WaitForReady(true))
+	stream, err := host.Build(ctx, grpc.WaitForReady(true))
 	if !connectTimer.Stop() {
 		return nil, fmt.Errorf("%w: no connection after %s", errBuildDeclined, builderConnectTimeout)
 	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())
 	}
 	// After a failed Send, CloseAndRecv returns the host's reason.
 	sendErr := stream.Send(&wire.BuildRequest{Part: &wire.BuildRequest_Spec{Spec: spec}})
@@ -101,9 +131,9 @@ func (g *Gateway) streamBundle(ctx context.Context, host wire.HostClient, spec *
 		return nil, fmt.Errorf("%w: %v", errBuildDeclined, status.Convert(err).Message())
 	}
 	for sendErr == nil {
-		piece, err := io.ReadAll(io.LimitReader(bundle, bundlePieceBytes))
+		piece, err := io.ReadAll(io.LimitReader(source, bundlePieceBytes))
 		if err != nil {
-			return nil, problem.New(http.StatusBadRequest, "read part %q: %v", api.PartBundle, err)
+			return nil, problem.From(err)
 		}
 		if len(piece) == 0 {
 			break

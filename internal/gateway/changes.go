@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
@@ -26,12 +25,9 @@ var refusalCodes = map[int]codes.Code{
 	http.StatusRequestEntityTooLarge: codes.InvalidArgument,
 }
 
-func (g *Gateway) beginChange(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) beginChange(_ http.ResponseWriter, r *http.Request) (any, error) {
 	begun, err := g.resolveChange(r, 0)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusCreated, api.Change{ID: begun.Id})
+	return api.Change{ID: begun.GetId()}, err
 }
 
 // withChangeID makes next an administrative change: all its calls to the stores carry the request's change
@@ -57,8 +53,6 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 		body := &uploadBody{ReadCloser: r.Body, controller: http.NewResponseController(w), timeout: uploadIdleTimeout}
 		r.Body = body
 		switch err = next(w, r); {
-		case status.Code(err) == codes.Unauthenticated:
-			return problem.New(http.StatusUnauthorized, "%s", status.Convert(err).Message())
 		case err != nil && body.isBroken.Load():
 			return problem.New(http.StatusRequestTimeout, "the request's body did not arrive whole; send the request again: %s", problem.From(err).Detail)
 		case err != nil && !begun.IsApplied:
@@ -74,7 +68,7 @@ func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
 	if !isRefusal {
 		return cause
 	}
-	ended, err := callCatalog(ctx, g.Router, wire.CatalogClient.RefuseChange, &wire.Refusal{Code: uint32(code)})
+	ended, err := g.catalog.RefuseChange(ctx, &wire.Refusal{Code: uint32(code)})
 	switch {
 	case err != nil:
 		return err
@@ -91,5 +85,5 @@ func (g *Gateway) resolveChange(r *http.Request, id uint64) (*wire.Change, error
 	if err = cmp.Or(err, grant.Check(auth.Deploy, "")); err != nil {
 		return nil, err
 	}
-	return callCatalog(r.Context(), g.Router, wire.CatalogClient.BeginChange, &wire.Change{Id: id, TokenId: grant.GetTokenID()})
+	return g.catalog.BeginChange(r.Context(), &wire.Change{Id: id, TokenId: grant.GetTokenID()})
 }

@@ -8,15 +8,10 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/scheduler/placement"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -26,94 +21,57 @@ import (
 // preseedTimeout bounds the wait for hosts. A version that is not preseeded only starts slower.
 const preseedTimeout = placement.PreseedTimeout + time.Second
 
-func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (any, error) {
 	spec, bundle, err := readDeployRequest(r)
 	if err != nil {
-		return problem.New(http.StatusBadRequest, "%v", err)
+		return nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
 	// 100 Continue has been sent, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
-	if err := g.checkCallees(r, spec.Config.AllowInvoke); err != nil {
-		return err
-	}
-	return g.runDeploy(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
-		built, err := g.build(ctx, spec, bundle)
+	version, err := g.commitVersion(r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		built, err := g.build(ctx, w.Header(), spec, bundle)
 		return built, nil, err
 	})
-}
-
-// checkCallees keeps a scoped token from reaching other functions through one that it deploys. It may keep the
-// callees of the current version.
-func (g *Gateway) checkCallees(r *http.Request, callees []string) error {
-	grant, err := g.Tokens.GetBearerGrant(r)
-	foreign := slices.DeleteFunc(slices.Clone(callees), func(callee string) bool { return grant.Check(auth.Deploy, callee) == nil })
-	if err != nil || len(foreign) == 0 {
-		return err
+	if err == nil { // The repeat of a deploy that has taken effect has read no bundle.
+		problem.DiscardBody(w, r)
 	}
-	current, err := callCatalog(r.Context(), g.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: r.PathValue("function")})
-	if err != nil && status.Code(err) != codes.NotFound {
-		return err
-	}
-	for _, callee := range foreign {
-		if !slices.Contains(current.GetConfig().GetAllowInvoke(), callee) {
-			return problem.New(http.StatusForbidden, "this token is not valid for function %q, so it cannot allow calls to it", callee)
-		}
-	}
-	return nil
+	return version, err
 }
 
 // prepareVersion returns a version to make current. If it also returns a base, that must still be current.
 type prepareVersion func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)
 
-// runDeploy is commitVersion for a version that a host builds.
-func (g *Gateway) runDeploy(w http.ResponseWriter, r *http.Request, build prepareVersion) error {
-	release, err := g.deploys.acquire(r.Context(), w.Header())
-	if err != nil {
-		return err
-	}
-	defer release()
-	return g.commitVersion(w, r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
-		built, base, err := build(ctx)
-		if err == nil && !built.Version.GetConfig().GetNoPreseed() {
-			g.preseed(ctx, built.Version)
-		}
-		return built, base, err
-	})
-}
-
-func (g *Gateway) commitVersion(w http.ResponseWriter, r *http.Request, prepare prepareVersion) (err error) {
+func (g *Gateway) commitVersion(r *http.Request, prepare prepareVersion) (description api.Version, err error) {
 	ctx := r.Context()
-	intent, err := callCatalog(ctx, g.Router, wire.CatalogClient.BeginDeploy, &wire.BeginDeployRequest{Function: r.PathValue("function")})
+	intent, err := g.catalog.BeginDeploy(ctx, &wire.BeginDeployRequest{Function: r.PathValue("function")})
 	if err != nil {
-		return err
+		return description, err
 	}
 	if intent.DeployedVersion != nil {
-		problem.DiscardBody(w, r)
-		return writeDeployed(w, intent.DeployedVersion, &wire.BuildResponse{})
+		return describeDeploy(intent.DeployedVersion, &wire.BuildResponse{}), nil
 	}
 	defer func() {
 		if err != nil {
 			// An open intent delays collection. One that cannot be aborted expires.
-			go callCatalog(context.WithoutCancel(ctx), g.Router, wire.CatalogClient.AbortDeploy, intent) //nolint:errcheck // as above
+			go g.catalog.AbortDeploy(context.WithoutCancel(ctx), intent) //nolint:errcheck // as above
 		}
 	}()
 	built, base, err := prepare(ctx)
 	if err != nil {
-		return err
+		return description, err
 	}
-	commit := &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration()}
-	version, err := callCatalog(ctx, g.Router, wire.CatalogClient.CommitDeploy, commit)
+	version, err := g.catalog.CommitDeploy(ctx, &wire.CommitDeployRequest{IntentId: intent.Id, Version: built.Version, BaseGeneration: base.GetGeneration()})
 	if err != nil {
-		return err
+		return description, err
 	}
 	g.Logger.Info("deployed", "function", version.Function, "version", hex.EncodeToString(version.Manifest))
-	return writeDeployed(w, version, built)
+	return describeDeploy(version, built), nil
 }
 
-func writeDeployed(w http.ResponseWriter, version *wire.Version, built *wire.BuildResponse) error {
+func describeDeploy(version *wire.Version, built *wire.BuildResponse) api.Version {
 	description := describeVersion(version)
 	description.NewBytes, description.Report = &built.NewBytes, describeBuildReport(built.GetReport())
-	return writeJSON(w, http.StatusCreated, description)
+	return description
 }
 
 func readDeployRequest(r *http.Request) (_ *wire.BuildSpec, bundle io.Reader, _ error) {
@@ -133,7 +91,18 @@ func readDeployRequest(r *http.Request) (_ *wire.BuildSpec, bundle io.Reader, _ 
 		return nil, nil, err
 	}
 	bundle, err = readNextPart(parts, api.PartBundle)
-	return encodeSpec(r.PathValue("function"), spec), bundle, err
+	return encodeSpec(r.PathValue("function"), spec), bundlePart{bundle}, err
+}
+
+// bundlePart reports a failed read as the client's fault.
+type bundlePart struct{ io.Reader }
+
+func (p bundlePart) Read(buffer []byte) (int, error) {
+	byteCount, err := p.Reader.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // Read returns the value itself
+		err = problem.New(http.StatusBadRequest, "read part %q: %v", api.PartBundle, err)
+	}
+	return byteCount, err
 }
 
 func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, error) {
@@ -148,6 +117,9 @@ func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, erro
 }
 
 func (g *Gateway) preseed(ctx context.Context, version *wire.Version) {
+	if version.GetConfig().GetNoPreseed() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, preseedTimeout)
 	defer cancel()
 	request := &wire.PreseedRequest{Version: version}

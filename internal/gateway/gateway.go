@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,15 +25,10 @@ import (
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	// catalogTimeout outlasts a leader election and a write to every shard.
-	catalogTimeout = 30 * time.Second
-	// catalogProbeTimeout outlasts an election on a busy machine.
-	catalogProbeTimeout = 4 * time.Second
-	maxJSONBytes        = 64 << 10
-)
+const maxJSONBytes = 64 << 10
 
 // Config configures a Gateway.
 type Config struct {
@@ -48,12 +43,17 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// HTTPAddress is the advertised HOST:PORT.
 	HTTPAddress string
+	// DataDirectory holds the bundles of the deploys in progress.
+	DataDirectory string
 }
 
 // Gateway handles HTTP requests.
 type Gateway struct {
 	Config
 	invoker  *invoker.Invoker
+	catalog  wire.CatalogClient
+	tokens   wire.TokensClient
+	roster   wire.RosterClient
 	deploys  deployQueue
 	activity activityHistory
 	chunks   chunk.Source
@@ -64,7 +64,8 @@ type Gateway struct {
 func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder Shedder, run func(context.Context) error) {
 	config.Tokens.Scoped = new(auth.ScopedTokens)
 	ledger := ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout)
-	g := &Gateway{Config: config, deploys: newDeployQueue()}
+	conn := catalogConn{stores: config.Router}
+	g := &Gateway{Config: config, deploys: newDeployQueue(), catalog: wire.NewCatalogClient(conn), tokens: wire.NewTokensClient(conn), roster: wire.NewRosterClient(conn)}
 	g.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: ledger, Clock: config.Clock, Tokens: config.Tokens, Metrics: config.Metrics})
 	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {
@@ -73,41 +74,41 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		handle     problem.HandlerFunc
 	}{
 		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
-		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, g.listInvocations},
+		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, respond(http.StatusOK, g.listInvocations)},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, g.getLogs},
 		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, g.getFailedEvent},
 		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, g.replayInvocation},
-		{"GET /v1/functions", auth.Administer, g.listVersions},
-		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(g.deleteFunction)},
-		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(g.rollBack)},
-		{"POST /v1/functions/{function}/prewarm", auth.Deploy, g.withChangeID(g.prewarm)},
-		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(g.deploy)},
-		{"GET /v1/functions/{function}/versions", auth.Deploy, g.listVersions},
-		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, g.getVersion},
-		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, g.compareSettings},
-		{"PATCH /v1/functions/{function}", auth.Deploy, g.withChangeID(g.update)},
-		{"GET /v1/tokens", auth.Administer, g.listTokens},
-		{"POST /v1/tokens", auth.Administer, g.withChangeID(g.createToken)},
-		{"DELETE /v1/tokens/{id}", auth.Administer, g.withChangeID(g.revokeToken)},
-		{"POST /v1/changes", auth.Deploy, g.beginChange},
+		{"GET /v1/functions", auth.Administer, respond(http.StatusOK, g.listVersions)},
+		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
+		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.rollBack))},
+		{"POST /v1/functions/{function}/prewarm", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.prewarm))},
+		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.deploy))},
+		{"GET /v1/functions/{function}/versions", auth.Deploy, respond(http.StatusOK, g.listVersions)},
+		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, respond(http.StatusOK, g.getVersion)},
+		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, respond(http.StatusOK, g.compareSettings)},
+		{"PATCH /v1/functions/{function}", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.update))},
+		{"GET /v1/tokens", auth.Administer, respond(http.StatusOK, g.listTokens)},
+		{"POST /v1/tokens", auth.Administer, g.withChangeID(respond(http.StatusCreated, g.createToken))},
+		{"DELETE /v1/tokens/{id}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.revokeToken))},
+		{"POST /v1/changes", auth.Deploy, respond(http.StatusCreated, g.beginChange)},
 		{"GET /v1/backup", auth.Administer, g.getBackup},
-		{"GET /v1/status", auth.Administer, g.getStatus},
-		{"GET /v1/overview", auth.Administer, g.getOverview},
-		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.withChangeID(g.setDraining)},
-		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(g.forgetNode)},
+		{"GET /v1/status", auth.Administer, respond(http.StatusOK, g.getStatus)},
+		{"GET /v1/overview", auth.Administer, respond(http.StatusOK, g.getOverview)},
+		{"PUT /v1/nodes/{node}/draining", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.setDraining))},
+		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.forgetNode))},
 	}
 	for _, route := range routes {
 		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
 	}
-	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, CheckFunction: g.checkFunction})
+	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog})
 	dashboard.Mount(mux)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
-	return handler, Shedder{g.invoker}, func(ctx context.Context) error {
+	return handler, newShedder(g.invoker), func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })
-		config.Tokens.Scoped.Run(ctx, g.fetchTokens)
+		config.Tokens.Scoped.Run(ctx, g.tokens.ListTokens)
 		return nil
 	}
 }
@@ -123,12 +124,8 @@ func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
 	}
 }
 
-func readJSON(w http.ResponseWriter, r *http.Request, document any) error {
-	return readLimitedJSON(w, r, maxJSONBytes, document)
-}
-
-func readLimitedJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, document any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+func readJSON(r *http.Request, maxBytes int64, document any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(document); err != nil {
 		return problem.New(http.StatusBadRequest, "parse the request body as JSON: %v", err)
@@ -136,9 +133,31 @@ func readLimitedJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, doc
 	return nil
 }
 
-func writeJSON(w http.ResponseWriter, status int, document any) error {
+// respond sends status with the document that handle returns, unless that status has no body.
+func respond(status int, handle func(http.ResponseWriter, *http.Request) (document any, err error)) problem.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		document, err := handle(w, r)
+		switch {
+		case err != nil:
+		case status == http.StatusNoContent:
+			w.WriteHeader(status)
+		default:
+			writeJSON(w, status, document)
+		}
+		return err
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, document any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(document) // fails only when the client has gone
-	return nil
+}
+
+// writeUserBytes sends content that a function or its caller chose.
+func writeUserBytes(w http.ResponseWriter, contentType string, content []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	_, _ = w.Write(content) // fails only when the client has gone
 }

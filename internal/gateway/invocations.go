@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/google/uuid"
@@ -59,10 +58,7 @@ func (g *Gateway) getLogs(w http.ResponseWriter, r *http.Request) error {
 	if state.Result == nil {
 		return problem.New(http.StatusConflict, "invocation %q has not finished; its logs are saved with its result", r.PathValue("id"))
 	}
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Content-Length", strconv.Itoa(len(state.Result.LogTail)))
-	_, _ = w.Write(state.Result.LogTail) // fails only when the client has gone
+	writeUserBytes(w, "text/plain; charset=utf-8", state.Result.LogTail)
 	return nil
 }
 
@@ -101,7 +97,8 @@ func (g *Gateway) writeState(w http.ResponseWriter, r *http.Request, function, i
 	header.Set(api.HeaderVersion, version)
 	if result == nil {
 		header.Set("Location", "/v1/functions/"+function+"/invocations/"+url.PathEscape(id))
-		return writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
+		writeJSON(w, http.StatusAccepted, api.Accepted{ID: id, Version: version})
+		return nil
 	}
 	return invoker.DescribeUnconfirmed(w, id, g.invoker.WriteResult(r.Context(), w, invoker.DescribeResult(state), function, id, state))
 }

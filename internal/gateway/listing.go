@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/api"
@@ -21,27 +20,24 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// listTimeout covers an election.
-const listTimeout = 10 * time.Second
-
 // listInvocations fails unless every shard answers, because a partial list would hide failures.
-func (g *Gateway) listInvocations(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) listInvocations(_ http.ResponseWriter, r *http.Request) (any, error) {
 	request, err := g.parseListRequest(r)
 	if err != nil {
-		return problem.New(http.StatusBadRequest, "%v", err)
+		return nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
 	limit := int(request.Limit)
 	request.Limit++ // shows whether another page follows
 	lists, err := g.listOnEveryShard(r.Context(), request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var summaries []*wire.InvocationSummary
 	for _, list := range lists {
 		summaries = append(summaries, list.Summaries...)
 	}
 	if len(summaries) == 0 && request.After == nil && !slices.ContainsFunc(lists, (*wire.InvocationList).GetIsFunctionDeployed) {
-		return problem.New(http.StatusNotFound, "function %q is not deployed", request.Function)
+		return nil, problem.New(http.StatusNotFound, "function %q is not deployed", request.Function)
 	}
 	slices.SortFunc(summaries, ledger.CompareSummaries)
 	page := api.InvocationPage{Invocations: []api.InvocationSummary{}}
@@ -54,11 +50,11 @@ func (g *Gateway) listInvocations(w http.ResponseWriter, r *http.Request) error 
 			SinceUnixNs: request.SinceUnixNs, After: &wire.InvocationSummary{ArrivalUnixNs: last.ArrivalUnixNs, InvocationId: last.InvocationId},
 		})
 		if err != nil {
-			return fmt.Errorf("encode cursor: %w", err)
+			return nil, fmt.Errorf("encode cursor: %w", err)
 		}
 		page.NextCursor = base64.RawURLEncoding.EncodeToString(cursor)
 	}
-	return writeJSON(w, http.StatusOK, page)
+	return page, nil
 }
 
 func (g *Gateway) parseListRequest(r *http.Request) (*wire.ListInvocationsRequest, error) {
@@ -90,22 +86,16 @@ func (g *Gateway) parseListRequest(r *http.Request) (*wire.ListInvocationsReques
 }
 
 func (g *Gateway) listOnEveryShard(ctx context.Context, request *wire.ListInvocationsRequest) ([]*wire.InvocationList, error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	if err := g.Router.WaitReady(ctx); err != nil {
-		return nil, fmt.Errorf("reach a store: %w", err)
-	}
 	lists := make([]*wire.InvocationList, g.Router.ShardCount())
+	if len(lists) == 0 {
+		return nil, errNoStore
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	for index := range lists {
 		shardRequest := proto.CloneOf(request)
 		shardRequest.Shard = uint32(index + 1)
-		calls.Go(func() error {
-			err := g.Router.CallBulk(ctx, shardRequest.Shard, func(ctx context.Context, conn grpc.ClientConnInterface) (byteCount int, err error) {
-				lists[index], err = wire.NewLedgerClient(conn).ListInvocations(ctx, shardRequest)
-				return proto.Size(lists[index]), err
-			})
-			if err != nil {
+		calls.Go(func() (err error) {
+			if lists[index], err = g.newShardClient(shardRequest.Shard).ListInvocations(ctx, shardRequest); err != nil {
 				return fmt.Errorf("list the invocations of shard %d: %w", shardRequest.Shard, err)
 			}
 			return nil

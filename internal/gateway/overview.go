@@ -44,22 +44,19 @@ type sampler struct {
 	overview api.Overview // guarded by mu
 }
 
-func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) getOverview(_ http.ResponseWriter, r *http.Request) (any, error) {
 	function := r.URL.Query().Get("function")
 	if err := api.ValidateFunctionName(function); function != "" && err != nil {
-		return problem.New(http.StatusBadRequest, "%v", err)
+		return nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
 	defer cancel()
-	collector, err := g.newStatusCollector(ctx)
-	if err != nil {
-		return err
-	}
-	s := &sampler{collector, api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
+	s := &sampler{g.newStatusCollector(), api.Overview{Totals: map[string]*api.Totals{}, Hosts: map[string]api.HostOverview{}}}
 	s.listsFunctions, s.getManifest = true, sync.OnceValue(func() []byte { return s.sampleVersion(ctx, function) })
 	s.startSamples(ctx)
+	var err error
 	if s.overview.Status, err = s.collectStatus(ctx); err != nil {
-		return err
+		return nil, err
 	}
 
 	for name, host := range s.hosts {
@@ -72,7 +69,7 @@ func (g *Gateway) getOverview(w http.ResponseWriter, r *http.Request) error {
 	s.overview.IsCatalogAvailable, s.overview.IsActivityComplete = roster.GetIsLeader(), s.isActivityComplete(roster)
 	loads := describeFunctions(roster.GetDeployedUnixMs(), s.unfinishedCounts, s.observation.Functions)
 	s.overview.Functions, s.overview.FunctionCount = selectFunctions(loads, r.URL.Query().Get("search"))
-	return writeJSON(w, http.StatusOK, s.overview)
+	return s.overview, nil
 }
 
 // isActivityComplete is false if a store did not answer, or has started within the window and after a deploy.
@@ -143,7 +140,7 @@ func (s *sampler) sampleVersion(ctx context.Context, function string) []byte {
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	version, err := callCatalog(ctx, s.Router, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: function})
+	version, err := s.catalog.GetVersion(ctx, &wire.VersionKey{Function: function})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {

@@ -3,20 +3,26 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/host/cpuload"
 )
 
 const (
 	nativePathPrefix = "/v1/functions/"
 	lambdaPathPrefix = "/2015-03-31/functions/"
-	shedReason       = "the gateway is short of CPU, and this request did not run"
+	shedReason       = "the function has more requests than the cluster can decide in time, and this one did not run"
+	// admissionTimeout is how long a request waits whose refusal would cost half of an acceptance: one over HTTP/1, or one
+	// that needs a lookup. Early refusals would take the CPU from the admitted, while a waiting client sends nothing more.
+	admissionTimeout = time.Second
 )
 
 // These encode without an error.
@@ -28,14 +34,37 @@ var (
 
 // Shedder refuses the submits of all three APIs from their headers alone, before a token is checked. It never refuses
 // a read, so a result stays available. The zero value, for a node that is no gateway, refuses nothing.
-type Shedder struct{ invoker *invoker.Invoker }
+type Shedder struct {
+	invoker *invoker.Invoker
+	window  *admission.Window
+}
 
-// Classify implements httpserver.Shedder. The account is the function. A function URL's request with a key may
-// repeat one that has run, so it must not get an error page without a lookup.
-func (s Shedder) Classify(method, path string, getHeader func(string) string) (account string, isRefusable bool) {
-	if s.invoker == nil {
-		return "", false
+func newShedder(submitter *invoker.Invoker) Shedder {
+	return Shedder{submitter, admission.NewWindow(runtime.GOMAXPROCS(0), new(cpuload.Monitor).GetUtilization)}
+}
+
+// Admit implements httpserver.Shedder.
+func (s Shedder) Admit(method, path string, getHeader func(string) string, isMultiplexed bool) (*admission.Ticket, *httpserver.Refusal) {
+	function, isRefusable := classifyRequest(method, path, getHeader)
+	if s.window == nil || function == "" {
+		return nil, nil
 	}
+	var timeout time.Duration
+	if !isMultiplexed || !isRefusable {
+		timeout = admissionTimeout
+	}
+	if ticket := s.window.Admit(function, timeout); ticket != nil {
+		return ticket, nil
+	}
+	if !isRefusable {
+		return admission.LookupOnly, nil
+	}
+	return nil, new(s.buildRefusal(path, getHeader, timeout))
+}
+
+// classifyRequest returns no function for a request that is no submit. A function URL's request with a key may
+// repeat one that has run, so it must not get an error page without a lookup.
+func classifyRequest(method, path string, getHeader func(string) string) (function string, isRefusable bool) {
 	path, _, _ = strings.Cut(path, "?")
 	if rest, isURL := strings.CutPrefix(path, api.URLPathPrefix); isURL {
 		function, _, _ := strings.Cut(rest, "/")
@@ -47,10 +76,11 @@ func (s Shedder) Classify(method, path string, getHeader func(string) string) (a
 	return "", false
 }
 
-// Refuse implements httpserver.Shedder. A request with its own ID gets 503, because that ID may have been accepted.
-func (s Shedder) Refuse(path string, getHeader func(string) string, queueDelay time.Duration) httpserver.Refusal {
+// buildRefusal gives a request with its own ID a 503, because that ID may have been accepted.
+func (s Shedder) buildRefusal(path string, getHeader func(string) string, queueDelay time.Duration) httpserver.Refusal {
 	key, isLambda := getHeader("idempotency-key"), strings.HasPrefix(path, lambdaPathPrefix)
-	retryAfterMs := strconv.FormatInt(s.invoker.RecordShedding(key == "" && !isLambda, queueDelay).Milliseconds(), 10)
+	retryAfter := s.invoker.RecordShedding(key == "" && !isLambda, queueDelay)
+	retryAfterMs := strconv.Itoa(int(float64(retryAfter.Milliseconds()) * s.window.GetOverloadFactor()))
 	if isLambda {
 		return httpserver.Refusal{Status: http.StatusInternalServerError, Body: lambdaBody, NamesAndValues: []string{
 			"Content-Type", "application/json", "Retry-After", "1", "X-Amz-Retry-After", retryAfterMs, "X-Amzn-Errortype", "ServiceException",

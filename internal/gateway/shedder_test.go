@@ -2,34 +2,58 @@ package gateway
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 )
 
 func TestShedderRefusesOnlySubmitsAndGivesNoCallersID429(t *testing.T) {
-	shedder := Shedder{invoker.New(invoker.Config{})}
+	shedder := newShedder(invoker.New(invoker.Config{}))
 	for _, request := range []string{"GET /v1/functions/f/invocations", "GET /v1/functions/f/invocations/a", "GET /healthz", "POST /v1/functions/f/versions"} {
 		method, path, _ := strings.Cut(request, " ")
-		account, _ := shedder.Classify(method, path, http.Header{}.Get)
-		require.Empty(t, account, request)
+		ticket, refusal := shedder.Admit(method, path, http.Header{}.Get, true)
+		require.True(t, ticket == nil && refusal == nil, request)
 	}
 	const notRefusable = 0
 	for path, expectedStatuses := range map[string][2]int{
 		"/v1/functions/f/invocations?wait=1s": {429, 503}, "/fn/f/invocations?a=/": {429, notRefusable}, "/2015-03-31/functions/f/invocations": {500, 500},
 	} {
 		for index, header := range []http.Header{{}, {api.HeaderIdempotencyKey: {"id"}}} {
-			account, isRefusable := shedder.Classify(http.MethodPost, path, header.Get)
+			account, isRefusable := classifyRequest(http.MethodPost, path, header.Get)
 			require.Equal(t, []any{"f", expectedStatuses[index] != notRefusable}, []any{account, isRefusable}, path)
 			if isRefusable {
-				refusal := shedder.Refuse(path, header.Get, 0)
+				refusal := shedder.buildRefusal(path, header.Get, 0)
 				require.Equal(t, expectedStatuses[index], refusal.Status, path)
 				require.Contains(t, refusal.NamesAndValues, "Retry-After")
 			}
 		}
 	}
+}
+
+func TestRequestBeyondTheWindowIsRefusedAtOnceOrWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		submitter := invoker.New(invoker.Config{})
+		shedder := Shedder{submitter, admission.NewWindow(0, nil)}
+		getHeader := http.Header{api.HeaderIdempotencyKey: {"id"}}.Get
+		for isMultiplexed, expectedDelay := range map[bool]time.Duration{true: 0, false: admissionTimeout} {
+			startTime := time.Now()
+			_, refusal := shedder.Admit(http.MethodPost, "/v1/functions/f/invocations", getHeader, isMultiplexed)
+			require.Equal(t, []any{http.StatusServiceUnavailable, expectedDelay}, []any{refusal.Status, time.Since(startTime)})
+		}
+
+		ticket, refusal := shedder.Admit(http.MethodPost, "/fn/f/", getHeader, true)
+		require.Nil(t, refusal)
+		request := httptest.NewRequestWithContext(admission.WithTicket(t.Context(), ticket), http.MethodPost, "/fn/f/", strings.NewReader("event"))
+		event, err := submitter.ReadEvent(httptest.NewRecorder(), request, invoker.EventOptions{})
+		require.NoError(t, err)
+		require.True(t, event.IsShed(), "a URL request with a key can only get the result of a known ID")
+	})
 }

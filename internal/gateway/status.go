@@ -48,32 +48,24 @@ type statusCollector struct {
 	activityReports map[string]*wire.ActivityReport
 }
 
-func (g *Gateway) getStatus(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) getStatus(_ http.ResponseWriter, r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), inspectTimeout)
 	defer cancel()
-	s, err := g.newStatusCollector(ctx)
-	if err != nil {
-		return err
-	}
-	status, err := s.collectStatus(ctx)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, status)
+	return g.newStatusCollector().collectStatus(ctx)
 }
 
-func (g *Gateway) newStatusCollector(ctx context.Context) (*statusCollector, error) {
-	if err := g.Router.WaitReady(ctx); err != nil {
-		return nil, errors.New("the gateway has not reached a store yet")
-	}
+func (g *Gateway) newStatusCollector() *statusCollector {
 	return &statusCollector{
 		Gateway: g, getManifest: func() []byte { return nil }, observation: health.Observation{Functions: activity.Summaries{}},
 		nodes: map[string]*api.Node{}, hosts: map[string]*wire.HostStatus{}, unfinishedCounts: map[string]uint64{},
 		activityReports: map[string]*wire.ActivityReport{},
-	}, nil
+	}
 }
 
 func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error) {
+	if s.Router.WaitReady(ctx) != nil {
+		return api.Status{}, errNoStore
+	}
 	view, stores := s.Members.View(), s.Router.Stores()
 	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
 		describeMember(s.addNode(member.Name), member)
@@ -167,7 +159,7 @@ func countLiveStores(view *wire.StoreClusterStatus) (count int) {
 	return count
 }
 
-// addReplication adds the view of the store that hears the most others. Without any, every store is a problem
+// addReplication adds the view of the store that sees the most live stores. Without any, every store is a problem
 // already.
 func (s *statusCollector) addReplication() {
 	if len(s.replicationViews) == 0 {

@@ -124,6 +124,6 @@ func (s *statusCollector) queryCacheShortage(ctx context.Context) {
 		return
 	}
 	// An unreachable catalog is a finding of its own.
-	current, _ := callCatalog(ctx, s.Router, wire.CatalogClient.ListVersions, &wire.VersionKey{})
+	current, _ := s.catalog.ListVersions(ctx, &wire.VersionKey{})
 	s.observation.OverflowingCells = health.ListOverflowingCells(hosts, current.GetVersions())
 }

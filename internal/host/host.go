@@ -179,7 +179,8 @@ func (h *Host) openMachineResources() (err error) {
 	}
 	h.swarm, err = swarm.New(swarm.Config{
 		Endpoint: config.Endpoint, Router: config.Router, Members: config.Members, DataDirectory: config.DataDirectory,
-		CacheBytes: config.CacheBytes, StoreAheadBitsPerSecond: config.StoreAheadMbit * 1e6, MeasureUtilization: h.measureUtilization,
+		CacheBytes: config.CacheBytes, StoreAheadBitsPerSecond: config.StoreAheadMbit * 1e6,
+		MeasureUtilization: h.cpu.GetUtilization, HasRunningSandbox: func() bool { return h.slots.GetCounts().Busy() > 0 },
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
@@ -249,14 +250,6 @@ func (h *Host) DropCaches(context.Context) error {
 	return h.swarm.Cache().Clear()
 }
 
-// measureUtilization is zero on a host without work, whose fills leave it to the kernel to share the processors with other programs.
-func (h *Host) measureUtilization() float64 {
-	if h.slots.GetCounts().Busy() == 0 {
-		return 0
-	}
-	return h.cpu.GetUtilization()
-}
-
 func (h *Host) getLease() (epoch uint64, isValid bool) {
 	state := h.lease.State()
 	return state.Epoch, state.Valid
@@ -264,11 +257,7 @@ func (h *Host) getLease() (epoch uint64, isValid bool) {
 
 func (h *Host) handleLease(state membership.State) {
 	h.runs.SetLease(state)
-	if state.Valid {
-		h.sandboxes.Resume()
-	} else {
-		h.sandboxes.Suspend()
-	}
+	h.sandboxes.SetSuspended(!state.Valid)
 	h.sessions.SetLease(state)
 }
 

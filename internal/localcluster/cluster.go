@@ -6,6 +6,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -133,44 +134,35 @@ func (c *Cluster) Describe() (description Description, err error) {
 	return description, nil
 }
 
-func (c *Cluster) writeDescription(description Description) error {
-	content, err := json.MarshalIndent(description, "", "  ")
+// updateDescription saves the description that update returns, unless it fails. It excludes other writers, in this
+// process and in others.
+func (c *Cluster) updateDescription(update func(current Description, readErr error) (Description, error)) error {
+	directory, err := os.Open(c.directory)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(c.directory, descriptionFile), append(content, '\n'), 0o600)
-}
-
-// lock excludes other writers of the description, in this process and in others.
-func (c *Cluster) lock() (unlock func(), err error) {
-	directory, err := os.Open(c.directory)
-	if err != nil {
-		return nil, err
-	}
+	defer directory.Close()
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
-		directory.Close()
-		return nil, fmt.Errorf("lock %s: %w", c.directory, err)
+		return fmt.Errorf("lock %s: %w", c.directory, err)
 	}
-	return func() { directory.Close() }, nil
+	description, err := update(c.Describe())
+	if err != nil {
+		return err
+	}
+	content, _ := json.MarshalIndent(description, "", "  ") // the type has no field that can fail
+	return renameio.WriteFile(filepath.Join(c.directory, descriptionFile), append(content, '\n'), 0o600)
 }
 
 // GetNode reads a node's current description.
 func (c *Cluster) GetNode(name string) (Node, error) {
 	description, err := c.Describe()
-	if err != nil {
-		return Node{}, err
+	if index := description.findNode(name); index >= 0 {
+		return description.Nodes[index], err
 	}
-	node, err := description.findNode(name)
-	if err != nil {
-		return Node{}, err
-	}
-	return *node, nil
+	return Node{}, cmp.Or(err, fmt.Errorf("the cluster has no node %q (`burst status` lists them)", name))
 }
 
-func (d *Description) findNode(name string) (*Node, error) {
-	index := slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name })
-	if index < 0 {
-		return nil, fmt.Errorf("the cluster has no node %q (`burst status` lists them)", name)
-	}
-	return &d.Nodes[index], nil
+// findNode returns an index, or -1.
+func (d Description) findNode(name string) int {
+	return slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name })
 }

@@ -74,37 +74,21 @@ func (c *Cluster) RestartWithBinary(ctx context.Context, name, binary string) er
 	if err := c.Kill(ctx, name); err != nil {
 		return err
 	}
-	node, err := c.startAgain(name, binary)
+	var node *Node
+	err := c.updateDescription(func(description Description, err error) (Description, error) {
+		if err != nil {
+			return description, err
+		}
+		if node = &description.Nodes[description.findNode(name)]; node.IsRunning() {
+			return description, nil // a concurrent restart came first
+		}
+		node.Command[0] = cmp.Or(binary, node.Command[0])
+		return description, c.startProcess(node)
+	})
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	return c.waitForNode(ctx, node, func(int) bool { return true })
-}
-
-func (c *Cluster) startAgain(name, binary string) (Node, error) {
-	unlock, err := c.lock()
-	if err != nil {
-		return Node{}, err
-	}
-	defer unlock()
-	description, err := c.Describe()
-	if err != nil {
-		return Node{}, err
-	}
-	node, err := description.findNode(name)
-	if err != nil {
-		return Node{}, err
-	}
-	if node.IsRunning() {
-		return *node, nil // a concurrent restart came first
-	}
-	node.Command[0] = cmp.Or(binary, node.Command[0])
-	if err := c.startProcess(node); err != nil {
-		return Node{}, err
-	}
-	return *node, c.writeDescription(description)
+	return c.waitForNode(ctx, *node, false)
 }
 
 // Wipe empties a stopped node's data directory.
@@ -135,14 +119,10 @@ func (c *Cluster) Heal(ctx context.Context, name string) error {
 
 // DropCaches makes every running host discard its chunks and idle sandboxes.
 func (c *Cluster) DropCaches(ctx context.Context) error {
-	description, err := c.Describe()
-	if err != nil {
-		return err
-	}
 	var group errgroup.Group
-	for _, node := range description.Nodes {
-		if node.HasRole(api.RoleHost) && node.IsRunning() {
-			group.Go(func() error { return c.postFault(ctx, node, "drop-caches") })
+	for _, name := range c.NodeNames(api.RoleHost) {
+		if c.checkStopped(name) != nil {
+			group.Go(func() error { return c.injectFault(ctx, name, "drop-caches") })
 		}
 	}
 	return group.Wait()
@@ -181,23 +161,11 @@ func (c *Cluster) injectFault(ctx context.Context, name, fault string) error {
 	if err != nil {
 		return err
 	}
-	return c.postFault(ctx, node, fault)
-}
-
-func (c *Cluster) postFault(ctx context.Context, node Node, fault string) error {
 	if node.isPaused() {
-		return fmt.Errorf("%s on %s: the node is paused; resume it first", fault, node.Name)
+		return fmt.Errorf("%s on %s: the node is paused; resume it first", fault, name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
-	defer cancel()
-	status, body, err := c.callNode(ctx, node, http.MethodPost, "/faults/"+fault)
-	if err == nil && status != http.StatusNoContent {
-		err = fmt.Errorf("HTTP %d: %s", status, body)
-	}
-	if err != nil {
-		return fmt.Errorf("%s on %s: %w", fault, node.Name, err)
-	}
-	return nil
+	_, err = c.callNode(ctx, node, http.MethodPost, "/faults/"+fault, exitTimeout)
+	return err
 }
 
 func (c *Cluster) getRunningNode(name string) (Node, error) {

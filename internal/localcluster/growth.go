@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -35,10 +34,7 @@ func (c *Cluster) bootstrapFirstStore(ctx context.Context) error {
 	if err := c.startProcess(&first); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	err := c.waitForNode(ctx, first, func(status int) bool { return status == http.StatusOK })
-	if err := errors.Join(err, killNodes([]Node{first})); err != nil {
+	if err := errors.Join(c.waitForNode(ctx, first, true), killNodes([]Node{first})); err != nil {
 		return err
 	}
 	return CopyDirectory(ctx, c.DataDirectory(first.Name), c.UngrownDiskPath())

@@ -3,14 +3,18 @@ package localcluster
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
 )
@@ -92,11 +96,8 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 	// A loopback address of its own keeps a stopped node's ports free from other clusters.
 	ip := netip.AddrFrom4([4]byte{127, byte(100 + mathrand.N(150)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
 	var stores []string
-	cpus, err := newCPUAllocator()
-	if err != nil {
-		return description, err
-	}
-	sharedCPUs := cpus.allocate(options.CoreCount)
+	allocateCPUs := newCPUAllocator()
+	sharedCPUs := allocateCPUs(options.CoreCount)
 	for _, group := range options.listNodeGroups() {
 		if group.count < 1 || group.count > maxNodeCount-len(description.Nodes) {
 			return description, fmt.Errorf("%s count %d must be at least 1, with at most %d nodes in all", group.name, group.count, maxNodeCount)
@@ -108,6 +109,10 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 				Name:        fmt.Sprintf("%s-%d", group.name, index),
 				Roles:       group.roles,
 				HTTPAddress: netip.AddrPortFrom(ip, port+1).String(),
+			}
+			// A new cluster must not adopt, or discard, files that it did not write.
+			if _, err := os.Lstat(c.DataDirectory(node.Name)); err == nil {
+				return description, fmt.Errorf("%s exists but %s does not; choose another --dir, or empty this one", c.DataDirectory(node.Name), descriptionFile)
 			}
 			node.MetricsURL = "http://" + node.HTTPAddress + "/metrics"
 			node.Command = []string{
@@ -126,7 +131,7 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 			if !node.HasRole(api.RoleHost) {
 				node.CPUs = sharedCPUs
 			} else if len(options.HostCores) > 0 {
-				node.CPUs = cpus.allocate(options.HostCores[index%len(options.HostCores)])
+				node.CPUs = allocateCPUs(options.HostCores[index%len(options.HostCores)])
 			} else {
 				threadCount := min(runtime.NumCPU(), max(minThreadsPerNode, oversubscription*runtime.NumCPU()/group.count))
 				node.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
@@ -141,17 +146,26 @@ func (c *Cluster) planNodes(options Options) (Description, error) {
 	return description, nil
 }
 
+// newCPUAllocator hands out the CPUs that this process may use, as values for Node.CPUs, and begins again after the last.
+func newCPUAllocator() func(count int) string {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // fails only above 1,024 CPUs, and then confines no node
+	nextID := 0
+	return func(count int) string {
+		var ids []string
+		for ; len(ids) < min(count, allowed.Count()); nextID = (nextID + 1) % (8 * binary.Size(allowed)) {
+			if allowed.IsSet(nextID) {
+				ids = append(ids, strconv.Itoa(nextID))
+			}
+		}
+		return strings.Join(ids, ",")
+	}
+}
+
 func (o Options) formatFlags() []string {
-	var flags []string
+	flags := []string{"--cache-size", fmt.Sprint(cmp.Or(o.CacheBytes, defaultCacheBytes)), "--link-mbit", fmt.Sprint(o.LinkMbit), "--origin", o.Origin}
 	if o.Slots != 0 {
-		flags = append(flags, "--slots", strconv.Itoa(o.Slots))
-	}
-	flags = append(flags, "--cache-size", strconv.FormatInt(cmp.Or(o.CacheBytes, defaultCacheBytes), 10))
-	if o.LinkMbit != 0 {
-		flags = append(flags, "--link-mbit", strconv.Itoa(o.LinkMbit))
-	}
-	if o.Origin != "" {
-		flags = append(flags, "--origin", o.Origin)
+		flags = append(flags, "--slots", fmt.Sprint(o.Slots))
 	}
 	return append(flags, o.NodeFlags...)
 }

@@ -25,7 +25,7 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if c.directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
-	if options.Binary, err = FindBinary(options.Binary); err != nil {
+	if options.Binary, err = findBinary(options.Binary); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
@@ -46,8 +46,8 @@ func Up(ctx context.Context, options Options) (_ *Cluster, err error) {
 	return nil, err
 }
 
-// FindBinary returns the absolute path of the executable name, or of this process's if name is empty.
-func FindBinary(name string) (string, error) {
+// findBinary returns the absolute path of the executable name, or of this process's if name is empty.
+func findBinary(name string) (string, error) {
 	if name == "" {
 		return os.Executable()
 	}
@@ -60,42 +60,23 @@ func FindBinary(name string) (string, error) {
 
 // startNodes leaves no node running if it fails. isNew reports that it has planned a new cluster.
 func (c *Cluster) startNodes(ctx context.Context, options Options) (isNew bool, err error) {
-	unlock, err := c.lock()
-	if err != nil {
-		return false, err
-	}
-	defer unlock()
-
-	description, err := c.Describe()
-	if isNew = errors.Is(err, os.ErrNotExist); isNew {
-		if description, err = c.planNodes(options); err == nil {
-			err = c.checkNoData(description.Nodes)
+	err = c.updateDescription(func(description Description, err error) (Description, error) {
+		isAbsent := errors.Is(err, os.ErrNotExist)
+		if isAbsent {
+			description, err = c.planNodes(options)
+		} else if !c.IsStopped() {
+			err = fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
 		}
-	}
-	if err != nil {
-		return false, err
-	}
-	if !c.IsStopped() {
-		return false, fmt.Errorf("a cluster is running in %s; stop it with `burst cluster down --dir %[1]s`", c.directory)
-	}
-	c.initial = description
-	if err = c.startProcesses(ctx, options.Binary, isNew && options.GrowFromOneStore); err == nil {
-		err = c.writeDescription(c.initial)
-	}
+		if err != nil {
+			return description, err
+		}
+		c.initial, isNew = description, isAbsent
+		return description, c.startProcesses(ctx, options.Binary, isNew && options.GrowFromOneStore)
+	})
 	if err != nil {
 		err = errors.Join(err, killNodes(c.initial.Nodes))
 	}
 	return isNew, err
-}
-
-// checkNoData keeps a new cluster from adopting, or discarding, files that it did not write.
-func (c *Cluster) checkNoData(nodes []Node) error {
-	for _, node := range nodes {
-		if _, err := os.Lstat(c.DataDirectory(node.Name)); err == nil {
-			return fmt.Errorf("%s exists but %s does not; choose another --dir, or empty this one", c.DataDirectory(node.Name), descriptionFile)
-		}
-	}
-	return nil
 }
 
 func (c *Cluster) startProcesses(ctx context.Context, binary string, growsFromOneStore bool) error {
@@ -151,14 +132,8 @@ func (c *Cluster) Down() error {
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), cgroupRemovalTimeout)
-	defer cancel()
 	for parent := range cgroupParents {
-		err := pollUntil(ctx, func() (bool, error) {
-			err := cgroup.RemoveStalePools(parent)
-			return err == nil, err
-		})
-		if err != nil {
+		if err := pollUntil(context.Background(), cgroupRemovalTimeout, func() error { return cgroup.RemoveStalePools(parent) }); err != nil {
 			// The busy one may be another cluster's, and the next host to start tries again.
 			slog.Warn("a stale cgroup is still in use", "parent", parent, "error", fmt.Sprintf("%.300v", err))
 		}

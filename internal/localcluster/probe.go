@@ -1,14 +1,16 @@
 package localcluster
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 const (
@@ -18,29 +20,29 @@ const (
 	logTailBytes = 3000
 )
 
-// probeClient ignores proxy settings, since nodes listen on loopback.
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
-func (c *Cluster) callNode(ctx context.Context, node Node, method, path string) (status int, body string, err error) {
+// callNode fails unless the status is a success. hasAnswered is set for any status.
+func (c *Cluster) callNode(ctx context.Context, node Node, method, path string, timeout time.Duration) (hasAnswered bool, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.HTTPAddress+path, nil)
 	if err != nil {
-		return 0, "", err
+		return false, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.initial.Token)
-	response, err := probeClient.Do(request)
+	// This transport ignores proxy settings, since nodes listen on loopback.
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: timeout}).Do(request)
 	if err != nil {
-		return 0, "", err
+		return false, fmt.Errorf("%s: %w", node.Name, err)
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return response.StatusCode, strings.TrimSpace(string(content)), err
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode >= http.StatusBadRequest {
+		err = fmt.Errorf("%s answered %s with HTTP %d: %s", node.Name, path, response.StatusCode, bytes.TrimSpace(body))
+	}
+	return true, err
 }
 
 func (c *Cluster) waitServing(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
 	for _, node := range c.initial.Nodes {
-		if err := c.waitForNode(ctx, node, func(status int) bool { return status == http.StatusOK }); err != nil {
+		if err := c.waitForNode(ctx, node, true); err != nil {
 			return err
 		}
 	}
@@ -51,12 +53,12 @@ func (c *Cluster) waitServing(ctx context.Context) error {
 	}
 	defer gateways.Close()
 	for range c.initial.Gateways {
-		err := pollUntil(ctx, func() (bool, error) {
+		err := pollUntil(ctx, startTimeout, func() error {
 			status, err := gateways.GetStatus(ctx)
 			if err == nil && (len(status.Problems) > 0 || len(status.Nodes) < len(c.initial.Nodes)) {
 				err = fmt.Errorf("%d of %d nodes have joined: %s", len(status.Nodes), len(c.initial.Nodes), strings.Join(status.Problems, "; "))
 			}
-			return err == nil, err
+			return err
 		})
 		if err != nil {
 			return err
@@ -65,35 +67,24 @@ func (c *Cluster) waitServing(ctx context.Context) error {
 	return nil
 }
 
-// waitForNode polls a node's health until isExpected accepts the status. It fails if the node exits.
-func (c *Cluster) waitForNode(ctx context.Context, node Node, isExpected func(status int) bool) error {
-	return pollUntil(ctx, func() (bool, error) {
+// waitForNode polls until a node answers HTTP and, with mustBeHealthy, passes its health check. It fails if the node exits.
+func (c *Cluster) waitForNode(ctx context.Context, node Node, mustBeHealthy bool) error {
+	return pollUntil(ctx, startTimeout, func() error {
 		if !node.IsRunning() {
-			return true, fmt.Errorf("%s exited: %s", node.Name, c.readLogTail(node))
+			return backoff.Permanent(fmt.Errorf("%s exited: %s", node.Name, c.readLogTail(node)))
 		}
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		status, body, err := c.callNode(probeCtx, node, http.MethodGet, "/healthz")
-		if err == nil && !isExpected(status) {
-			err = fmt.Errorf("%s is not ready: %s", node.Name, body)
+		if hasAnswered, err := c.callNode(ctx, node, http.MethodGet, "/healthz", probeTimeout); mustBeHealthy || !hasAnswered {
+			return err
 		}
-		return err == nil, err
+		return nil
 	})
 }
 
-// pollUntil calls check until it is done, and returns its last error.
-func pollUntil(ctx context.Context, check func() (done bool, err error)) error {
-	for {
-		done, err := check()
-		if done {
-			return err
-		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
-	}
+// pollUntil calls check until it succeeds or fails permanently, or for timeout. It returns the last error.
+func pollUntil(ctx context.Context, timeout time.Duration, check func() error) error {
+	_, err := backoff.Retry(ctx, func() (struct{}, error) { return struct{}{}, check() },
+		backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(timeout))
+	return err
 }
 
 // FormatLogTails returns the end of every node's log.

@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -134,19 +133,14 @@ func killNodesAndSandboxes(nodes []Node) error {
 			_ = signalProcesses(syscall.SIGSTOP, node.PID) // killNodes reports a node that takes no signal
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), sandboxExitTimeout)
-	defer cancel()
 	for _, node := range nodes {
-		if pollUntil(ctx, func() (bool, error) { return !node.IsRunning() || node.isPaused(), nil }) == nil && node.IsRunning() {
+		if waitForNone(sandboxExitTimeout, []Node{node}, func(node Node) bool { return node.IsRunning() && !node.isPaused() }) == nil && node.IsRunning() {
 			descendants := listDescendants(node.PID)
 			_ = signalProcesses(syscall.SIGKILL, descendants...) // any that survive die with the host
 			sandboxPIDs = append(sandboxPIDs, descendants...)
 		}
 	}
-	_ = pollUntil(ctx, func() (bool, error) {
-		sandboxPIDs = slices.DeleteFunc(sandboxPIDs, func(pid int) bool { return !isRunnable(pid) })
-		return len(sandboxPIDs) == 0, nil
-	})
+	_ = waitForNone(sandboxExitTimeout, sandboxPIDs, isRunnable)
 	return killNodes(nodes)
 }
 
@@ -174,11 +168,19 @@ func killNodes(nodes []Node) error {
 }
 
 func waitForExit(nodes []Node) error {
-	ctx, cancel := context.WithTimeout(context.Background(), exitTimeout)
-	defer cancel()
-	for _, node := range nodes {
-		if err := pollUntil(ctx, func() (bool, error) { return !node.IsRunning(), nil }); err != nil {
-			return fmt.Errorf("wait for %s (process %d) to exit: %w", node.Name, node.PID, err)
+	if remaining := waitForNone(exitTimeout, nodes, Node.IsRunning); remaining != nil {
+		return fmt.Errorf("%s (process %d) has not exited after %s", remaining[0].Name, remaining[0].PID, exitTimeout)
+	}
+	return nil
+}
+
+// waitForNone returns nil once each of items has stopped being pending, or after timeout the items from the first pending one.
+func waitForNone[Item any](timeout time.Duration, items []Item, isPending func(Item) bool) []Item {
+	for deadline := time.Now().Add(timeout); len(items) > 0; {
+		if !isPending(items[0]) {
+			items = items[1:]
+		} else if time.Sleep(pollInterval); time.Now().After(deadline) {
+			return items
 		}
 	}
 	return nil

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -35,18 +34,12 @@ const (
 
 // runExitReporter keeps an exit reporter running, and leaves it running when ctx ends.
 func (n *node) runExitReporter(ctx context.Context) error {
-	for {
-		exited := make(chan error, 1)
-		go func() { exited <- n.runReporterProcess() }()
-		select {
-		case err := <-exited:
-			n.logger.Warn("the exit reporter has failed; starting it again", "error", err)
-		case <-ctx.Done():
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(reporterRestartDelay) {
+			n.logger.Warn("the exit reporter has failed; starting it again", "error", n.runReporterProcess())
 		}
-		if !clock.Sleep(ctx, reporterRestartDelay) {
-			return nil
-		}
-	}
+	}()
+	return nil
 }
 
 func (n *node) runReporterProcess() error {

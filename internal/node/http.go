@@ -23,7 +23,6 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
-	"github.com/burst-runtime/burst/internal/transport/link"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
 
@@ -69,9 +68,7 @@ func (n *node) addHTTPServer() error {
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		server.Handler = gateway.LimitWriteTime(n.handler, transferTimeout)
-		if err := httpserver.Configure(ctx, server, n.shedder); err != nil {
-			return err
-		}
+		httpserver.Configure(ctx, server, n.shedder)
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
 		listenConfig := net.ListenConfig{Control: limitUnsentBytes}
@@ -81,7 +78,7 @@ func (n *node) addHTTPServer() error {
 			return fmt.Errorf("listen for HTTP: %w", err)
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := serve(link.TimedListener{Listener: n.link.WrapListener(listener, nil)}); !errors.Is(err, http.ErrServerClosed) {
+		if err := serve(n.link.WrapListener(listener, nil)); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

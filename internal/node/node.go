@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway"
+	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -30,10 +31,10 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// heapBallastBytes is allocated and never touched. Gateways, schedulers and stores keep little on the
-// heap but allocate for every request, so without it they would collect many times a second at the
-// start of a burst. Hosts go without, since a machine may run many.
-const heapBallastBytes = 128 << 20
+// heapBallastBytes is allocated and never touched. Nodes keep little on the heap but allocate for every
+// request and chunk, so without it they would collect many times a second at the start of a burst.
+// A host's is smaller, since its memory belongs to sandboxes, and covers the opening of a few versions.
+const heapBallastBytes, hostBallastBytes = 128 << 20, 32 << 20
 
 // node holds what all roles of a process share.
 type node struct {
@@ -67,6 +68,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	config.InstanceID = cmp.Or(config.InstanceID, rand.Text())
+	parallelism.SlowMonitorThread()
 	if nice := config.getNice(); nice != 0 {
 		if err := setNice(nice); err != nil {
 			logger.Warn("the node keeps its CPU priority; raising it needs CAP_SYS_NICE", "error", err)
@@ -80,9 +82,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	if !config.HasRole(api.RoleHost) {
-		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	ballastBytes := heapBallastBytes
+	if config.HasRole(api.RoleHost) {
+		ballastBytes = hostBallastBytes
 	}
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	n := &node{config: config, logger: logger, metrics: prometheus.NewRegistry(), functionMetrics: prometheus.NewRegistry(), clock: &clock.Clock{}, mux: http.NewServeMux()}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, add := range []func() error{n.addTransport, n.addClusterView, n.addHTTPServer, n.addRoles} {
@@ -139,7 +143,7 @@ func (n *node) addClusterView() (err error) {
 		seeds = append(seeds, n.endpoint.Address())
 	}
 	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
-	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
+	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, ListsSeveralStores: len(n.stores) > 1, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})

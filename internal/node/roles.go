@@ -60,6 +60,7 @@ func (n *node) addStore() error {
 		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
 		DataDirectory: n.config.DataDirectory, ResultQuotaBytes: n.config.ResultQuotaBytes, FunctionMetrics: n.functionMetrics,
 		CountTableBytes: func() int64 { return replicationNode.CountTableBytes() },
+		ExchangeSpace:   func(own *wire.StoreSpace) map[string]*wire.StoreSpace { return replicationNode.ExchangeSpace(own) },
 	})
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func (n *node) addScheduler() error {
 
 func (n *node) addGateway() error {
 	handler, shedder, run := gateway.Mount(n.mux, gateway.Config{
-		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress,
+		Lease: n.addLease(wire.Role_ROLE_GATEWAY), HTTPAddress: n.httpAddress, DataDirectory: n.config.DataDirectory,
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Clock: n.clock, Tokens: n.config.Tokens, Logger: n.logger, Metrics: n.metrics,
 	})
 	n.handler, n.shedder, n.tasks = handler, shedder, append(n.tasks, run)

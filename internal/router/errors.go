@@ -3,30 +3,16 @@ package router
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
 var errNoLeader = errors.New("no leader is announced")
 
-// NotLeaderError returns the error with which a store rejects a call for a group that it does not
-// lead. Its gRPC code is Unavailable.
+// NotLeaderError returns the error with which a store rejects a call for a group that it does not lead.
 func NotLeaderError(groupID uint32) error {
-	plain := status.Newf(codes.Unavailable, "this store is not the leader of group %d", groupID)
-	detailed, _ := plain.WithDetails(&wire.NotLeader{Group: groupID}) // fails only for code OK
-	return detailed.Err()
-}
-
-// IsNotLeader reports whether err is or wraps a NotLeaderError, also after it has crossed gRPC.
-func IsNotLeader(err error) bool {
-	return slices.ContainsFunc(status.Convert(err).Details(), func(detail any) bool {
-		_, isNotLeader := detail.(*wire.NotLeader)
-		return isNotLeader
-	})
+	return status.Errorf(codes.Unavailable, "this store is not the leader of group %d", groupID)
 }
 
 // expiredError reports that a call's context ended before a leader answered.

@@ -43,6 +43,8 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	// Seeds are addresses of stores. One reachable seed is enough.
 	Seeds []string
+	// ListsSeveralStores shows that the cluster has more than one store.
+	ListsSeveralStores bool
 	// IsDeferrable lets stores announce a new leader to other nodes first. Hosts set it.
 	IsDeferrable bool
 	Logger       *slog.Logger
@@ -95,19 +97,10 @@ func (r *Router) ShardCount() int { return int(r.table.Load().shardCount) }
 // Stores returns the current stores sorted by name, reachable or not. The caller must not modify them.
 func (r *Router) Stores() []*wire.Store { return r.table.Load().stores }
 
-// Route is one leadership of a group.
-type Route struct {
-	// Address may be a detour.
-	Address string
-	Term    uint64
-	// Current ends when the route is replaced.
-	Current context.Context
-}
-
 // GetRoute returns the announced leader of a group, if there is one.
 func (r *Router) GetRoute(groupID uint32) (_ Route, isKnown bool) {
 	if leader := r.table.Load().routes[groupID]; leader != nil {
-		return Route{Address: leader.address, Term: leader.term, Current: leader.current}, true
+		return *leader, true
 	}
 	return Route{}, false
 }
@@ -169,11 +162,11 @@ func (r *Router) callOnClass(ctx context.Context, groupID uint32, class transpor
 	}
 }
 
-func (r *Router) callLeader(ctx context.Context, leader *route, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
+func (r *Router) callLeader(ctx context.Context, leader *Route, class transport.Class, call func(context.Context, grpc.ClientConnInterface) error) (isFinal bool, err error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(leader.current, cancel)()
-	err = call(callContext, r.config.Endpoint.Conn(leader.address, class))
+	defer context.AfterFunc(leader.Current, cancel)()
+	err = call(callContext, r.config.Endpoint.Conn(leader.Address, class))
 	if err == nil {
 		return true, nil
 	}

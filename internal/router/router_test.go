@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -27,11 +26,17 @@ type fakeStore struct {
 	terms  chan map[uint32]uint64
 	stores *[]*wire.Store
 	handle func(context.Context) error
+	// isAlone makes the store announce only the first of stores.
+	isAlone atomic.Bool
 }
 
 func (s *fakeStore) WatchLeaders(_ *wire.WatchLeadersRequest, stream wire.StoreRouting_WatchLeadersServer) error {
 	for terms := map[uint32]uint64(nil); ; {
-		if err := stream.Send(&wire.LeaderAnnouncement{DirectoryVersion: 1, Stores: *s.stores, ShardCount: shardCount, Terms: terms}); err != nil {
+		stores := *s.stores
+		if s.isAlone.Load() {
+			stores = stores[:1]
+		}
+		if err := stream.Send(&wire.LeaderAnnouncement{DirectoryVersion: 1, Stores: stores, ShardCount: shardCount, Terms: terms}); err != nil {
 			return err
 		}
 		select {
@@ -121,10 +126,14 @@ func TestShardForIsStableAndEven(t *testing.T) {
 	require.Equal(t, []uint32{2, 5}, []uint32{routes.ShardFor("payment", "order-1"), routes.ShardFor("seat-hold", "a")}, "saved results depend on these values")
 }
 
-func TestIsNotLeaderSurvivesWrapping(t *testing.T) {
-	require.True(t, router.IsNotLeader(fmt.Errorf("propose: %w", router.NotLeaderError(3))))
-	require.False(t, router.IsNotLeader(status.Error(codes.Unavailable, "connection refused")))
-	require.False(t, router.IsNotLeader(errors.New("other")))
-	require.False(t, router.IsNotLeader(status.Error(codes.Unavailable, "quoted: "+router.NotLeaderError(3).Error())))
-	require.False(t, router.IsNotLeader(nil))
+func TestStoreThatHasForgottenTheOthersIsNotUsed(t *testing.T) {
+	answer := func(context.Context) error { return nil }
+	stores, routes := startStores(t, answer, answer)
+	stores[0].terms <- map[uint32]uint64{1: 5}
+	require.NoError(t, callGroup(t.Context(), routes))
+
+	stores[0].isAlone.Store(true)
+	stores[0].terms <- map[uint32]uint64{1: 6}
+	require.Eventually(t, func() bool { _, isKnown := routes.GetRoute(1); return !isKnown }, time.Minute, time.Millisecond)
+	require.Len(t, routes.Stores(), 2)
 }

@@ -6,12 +6,13 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// route is one leadership of a group.
-type route struct {
-	address string
-	term    uint64
-	// current ends when another leadership is announced.
-	current   context.Context
+// Route is one leadership of a group.
+type Route struct {
+	// Address may be a detour.
+	Address string
+	Term    uint64
+	// Current ends when another leadership is announced.
+	Current   context.Context
 	supersede context.CancelFunc
 }
 
@@ -19,17 +20,20 @@ type route struct {
 type table struct {
 	stores     []*wire.Store
 	shardCount uint32
-	routes     map[uint32]*route
+	routes     map[uint32]*Route
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}
 }
+
+// outdatedAnnouncement replaces that of a store which must not be used.
+var outdatedAnnouncement = &wire.LeaderAnnouncement{}
 
 // merge returns the table that follows from t and the last announcement of each address.
 //
 // A route that nobody claims any more stays until the next claim, which cancels its calls in
 // flight. That claim may have a lower term, which happens after a restore from a backup.
 func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table {
-	next := &table{stores: t.stores, shardCount: t.shardCount, routes: map[uint32]*route{}, replaced: make(chan struct{})}
+	next := &table{stores: t.stores, shardCount: t.shardCount, routes: map[uint32]*Route{}, replaced: make(chan struct{})}
 	var directoryVersion uint64
 	for address, announcement := range announcements {
 		if announcement.DirectoryVersion > directoryVersion {
@@ -37,22 +41,22 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 			next.stores, next.shardCount = announcement.Stores, announcement.ShardCount
 		}
 		for groupID, term := range announcement.Terms {
-			if best := next.routes[groupID]; best == nil || term > best.term {
-				next.routes[groupID] = &route{address: address, term: term}
+			if best := next.routes[groupID]; best == nil || term > best.Term {
+				next.routes[groupID] = &Route{Address: address, Term: term}
 			}
 		}
 	}
 	for groupID, previous := range t.routes {
 		claim := next.routes[groupID]
-		if claim == nil || claim.term == previous.term && announcements[previous.address].GetTerms()[groupID] == claim.term {
+		if claim == nil && announcements[previous.Address] != outdatedAnnouncement || claim != nil && claim.Term == previous.Term && announcements[previous.Address].GetTerms()[groupID] == claim.Term {
 			next.routes[groupID] = previous
 		} else {
 			previous.supersede()
 		}
 	}
 	for _, claim := range next.routes {
-		if claim.current == nil {
-			claim.current, claim.supersede = context.WithCancel(context.Background())
+		if claim.Current == nil {
+			claim.Current, claim.supersede = context.WithCancel(context.Background())
 		}
 	}
 	return next

@@ -162,8 +162,18 @@ func (r *Router) refreshConnection(ctx context.Context, address string) {
 func (r *Router) setAnnouncement(address string, announcement *wire.LeaderAnnouncement) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// No cluster shrinks to one store, so this one has returned with a disk from before the others joined. It cannot
+	// know that while they are down.
+	isOutdated := len(announcement.GetStores()) == 1 && (r.config.ListsSeveralStores || len(r.Stores()) > 1)
+	if isOutdated {
+		announcement = outdatedAnnouncement
+	}
 	if proto.Equal(r.announcements[address], announcement) {
 		return
+	}
+	if isOutdated {
+		r.config.Logger.Warn("not using a store that knows no other store, because its disk may be outdated: start the others, "+
+			"or remove them from --stores if they never joined", "address", address)
 	}
 	if announcement == nil {
 		delete(r.announcements, address)

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/scheduler/policy"
@@ -9,7 +8,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// hostStream is the scheduler's end of one host's stream. It implements policy.Commander.
+// hostStream is the scheduler's end of one host's stream. It implements placement.Commander.
 type hostStream struct {
 	stream *transport.Stream
 	// The remaining fields are zero before the first report.
@@ -18,24 +17,7 @@ type hostStream struct {
 	host  *policy.Host
 }
 
-// Send ends the stream of a host that has stopped reading. Its next stream starts from a complete report.
-func (h *hostStream) Send(commands *wire.HostCommands) {
-	if !h.stream.Send(commands) {
-		h.stream.Close()
-	}
-}
-
-func (h *hostStream) Prefetch(prefetch *wire.Prefetch) {
-	h.Send(&wire.HostCommands{Prefetches: []*wire.Prefetch{prefetch}})
-}
-
-func (h *hostStream) UpdatePlan(entry *wire.PlanEntry) {
-	h.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{cmp.Or(entry, &wire.PlanEntry{})}})
-}
-
-func (h *hostStream) PauseStoring(duration time.Duration) {
-	h.Send(&wire.HostCommands{PauseStoringMs: uint32(duration.Milliseconds())})
-}
+func (h *hostStream) Send(commands *wire.HostCommands) { h.stream.Send(commands) }
 
 // serveHost grants credits for a host while its stream lasts.
 func (s *Scheduler) serveHost(stream *transport.Stream) {

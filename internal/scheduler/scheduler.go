@@ -53,7 +53,7 @@ type Scheduler struct {
 	planner *placement.Planner
 	cells   map[string]*policy.Cell
 	hosts   map[uint64]*hostStream // by epoch
-	placers map[placerStream]struct{}
+	placers map[*transport.Stream]struct{}
 	// reservedCounts holds the reserved concurrency of each function that has any.
 	reservedCounts map[string]uint32
 }
@@ -70,7 +70,7 @@ func New(config Config) (*Scheduler, error) {
 		planner:    placement.NewPlanner(config.Policy.Options),
 		cells:      make(map[string]*policy.Cell),
 		hosts:      make(map[uint64]*hostStream),
-		placers:    make(map[placerStream]struct{}),
+		placers:    make(map[*transport.Stream]struct{}),
 
 		reservedCounts: make(map[string]uint32),
 	}
@@ -81,8 +81,8 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.planning = newPlanning(s)
 	wire.RegisterSchedulerServer(config.Endpoint, s)
-	config.Endpoint.RegisterStream(wire.CreditsService, transport.StreamOptions{}, s.servePlacer)
-	config.Endpoint.RegisterStream(wire.HostReportsService, transport.StreamOptions{FlushInterval: policy.FlushInterval}, s.serveHost)
+	config.Endpoint.RegisterStream(wire.CreditsService, transport.StreamOptions{IsLossless: true}, s.servePlacer)
+	config.Endpoint.RegisterStream(wire.HostReportsService, transport.StreamOptions{IsLossless: true, FlushInterval: policy.FlushInterval}, s.serveHost)
 	membership.RegisterRelay(membership.Config{Endpoint: config.Endpoint, Router: config.Router})
 	relay.Register(relay.Config{Endpoint: config.Endpoint, Router: config.Router, Members: config.Members})
 	return s, nil
@@ -156,7 +156,7 @@ func (s *Scheduler) tick() {
 		return
 	}
 	for placer := range s.placers {
-		placer.send(&wire.PlacerUpdate{Summaries: summaries})
+		placer.Send(&wire.PlacerUpdate{Summaries: summaries})
 	}
 }
 

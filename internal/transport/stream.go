@@ -21,7 +21,7 @@ const (
 
 // RunStreamOptions is for both ends of the streams between a store and a host. Admission and the host's slots bound
 // what they carry, so the limit is a backstop. A deferred message is an answer or an acknowledgement that delays no caller.
-var RunStreamOptions = StreamOptions{MaxPendingBytes: 256 << 20, FlushInterval: BatchInterval, MaxDeferral: 50 * time.Millisecond}
+var RunStreamOptions = StreamOptions{MaxPendingBytes: 256 << 20, IsLossless: true, FlushInterval: BatchInterval, MaxDeferral: 50 * time.Millisecond}
 
 // StreamOptions configures the sending side of a Stream.
 type StreamOptions struct {
@@ -30,6 +30,8 @@ type StreamOptions struct {
 	// MaxPendingBytes bounds the messages that wait for a write. The default is 4 MiB. A single message
 	// may exceed it, up to the 8 MiB of a frame.
 	MaxPendingBytes int
+	// IsLossless ends the stream instead of dropping a message, so that the peer learns of the loss.
+	IsLossless bool
 	// FlushInterval is the time between two writes while Send or Flush is called more often than that.
 	FlushInterval time.Duration
 	// MaxDeferral is how long a message of SendDeferred waits for another one.
@@ -59,9 +61,7 @@ type Stream struct {
 	// fullFrames precede pending, and hold fullBytes.
 	fullFrames [][]byte
 	fullBytes  int
-	// pendingSince is when Send added to an empty frame, and writingSince is the same for the frame being written.
-	pendingSince, writingSince time.Time
-	collect                    func()
+	collect    func()
 }
 
 // RegisterStream makes serve handle each stream that is opened for service. It must precede Serve.
@@ -134,10 +134,15 @@ func (s *Stream) Send(message proto.Message) bool {
 // SendDeferred is Send for a message that may wait MaxDeferral to share the frame of a later one.
 func (s *Stream) SendDeferred(message proto.Message) bool { return s.appendMessage(message, true) }
 
-func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
+func (s *Stream) appendMessage(message proto.Message, isDeferred bool) (isQueued bool) {
 	if s == nil || s.ctx.Err() != nil {
 		return false
 	}
+	defer func() {
+		if !isQueued && s.options.IsLossless {
+			s.Close()
+		}
+	}()
 	byteCount := proto.Size(message)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -156,8 +161,6 @@ func (s *Stream) appendMessage(message proto.Message, isDeferred bool) bool {
 	s.pending = pending
 	if isDeferred && pendingBytes == 0 {
 		s.deferral.Reset(s.options.MaxDeferral)
-	} else if !isDeferred && s.pendingSince.IsZero() {
-		s.pendingSince = time.Now()
 	}
 	return true
 }
@@ -197,9 +200,6 @@ func (s *Stream) writeFrames(pacer *pacer) {
 			if pacer.WaitToSend(s.ctx, s.options.Class, len(frame)) != nil || s.conn.writeFrame(frame) != nil {
 				return
 			}
-			s.mu.Lock()
-			s.writingSince = time.Time{}
-			s.mu.Unlock()
 			if writes.isPauseWorthwhile(startTime, s.flushCount.Swap(0), s.options.FlushInterval) {
 				time.Sleep(s.options.FlushInterval - time.Since(startTime))
 			}
@@ -222,26 +222,13 @@ func (s *Stream) takeFrame(spare []byte) (frame []byte) {
 	}
 	if len(s.fullFrames) > 0 {
 		frame, s.fullFrames = s.fullFrames[0], slices.Clone(s.fullFrames[1:])
-		s.fullBytes, s.writingSince = s.fullBytes-len(frame)+frameHeaderSize, s.pendingSince
+		s.fullBytes -= len(frame) - frameHeaderSize
 		s.Flush()
 		return frame
 	}
 	s.deferral.Stop()
-	if frame, s.pending = s.pending, spare; len(frame) > frameHeaderSize {
-		s.writingSince = s.pendingSince
-	}
-	s.pendingSince = time.Time{}
+	frame, s.pending = s.pending, spare
 	return frame
-}
-
-// GetSendDelay returns the age of the oldest message of Send that the socket has not taken.
-func (s *Stream) GetSendDelay() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if oldest := cmp.Or(s.writingSince, s.pendingSince); !oldest.IsZero() {
-		return time.Since(oldest)
-	}
-	return 0
 }
 
 // GetArrivalTime returns when the kernel received the current batch. Only the handler of ReceiveBatches may call it.

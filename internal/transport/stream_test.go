@@ -47,7 +47,6 @@ func TestStreamMergesWhatWaitsAndRefusesBeyondItsBound(t *testing.T) {
 		expected = append(expected, value)
 	}
 	require.Less(t, len(expected), 1000)
-	require.Positive(t, stream.GetSendDelay())
 
 	p.client.SetIsolated(false)
 	batchCount := 0
@@ -56,6 +55,16 @@ func TestStreamMergesWhatWaitsAndRefusesBeyondItsBound(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 	require.LessOrEqual(t, batchCount, 2)
+}
+
+func TestLosslessStreamEndsAtItsBound(t *testing.T) {
+	p := startStreamPair(t, transport.StreamOptions{MaxPendingBytes: 1000, IsLossless: true})
+	stream := <-p.streams
+	p.client.SetIsolated(true)
+	defer p.client.SetIsolated(false)
+	for stream.Send(buildItem(1)) {
+	}
+	require.Error(t, stream.Context().Err())
 }
 
 func TestDeferredMessageWaitsForTheNextOneOrItsLimit(t *testing.T) {

@@ -86,6 +86,7 @@ func (s *runState) injectResultLoss(ctx context.Context, fault *plannedFault) er
 		nodes, intactNodes = append(nodes, others[0]), others[1:2]
 	}
 	// The intact store falls behind, so that the damaged one wins the elections.
+	pauseTime := s.getElapsed()
 	if err := runSteps(ctx, intactNodes, cluster.Pause); err != nil || !probe.Sleep(ctx, maxShortFault) {
 		return cmp.Or(err, ctx.Err())
 	}
@@ -100,6 +101,11 @@ func (s *runState) injectResultLoss(ctx context.Context, fault *plannedFault) er
 	err := runSteps(ctx, nodes, cluster.Kill, damageDisk, cluster.Restart)
 	if err := errors.Join(err, runSteps(ctx, intactNodes, cluster.Resume)); err != nil {
 		return err
+	}
+	for _, node := range cluster.ListNodes() {
+		if slices.Contains(intactNodes, node.Name) {
+			fault.Pause = &history.Fault{Action: history.ActionPause, Node: node.Name, NodeRoles: node.Roles, Began: pauseTime, Recovered: s.getElapsed()}
+		}
 	}
 	if err := s.waitForRecovery(ctx); err != nil {
 		return err

@@ -11,9 +11,12 @@ import (
 	"github.com/burst-runtime/burst/internal/verify/history"
 )
 
-// planUpgrade returns one upgrade for each node, in a seeded order.
-func planUpgrade(seed uint64, nodes []localcluster.Node) (plan []plannedFault) {
-	for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(nodes)) {
+// planUpgrade returns one upgrade of all nodes, or one for each node in a seeded order.
+func planUpgrade(options Options, nodes []localcluster.Node) (plan []plannedFault) {
+	if options.UpgradesByRestart {
+		return []plannedFault{{Fault: history.Fault{Role: history.RoleAll, Action: history.ActionUpgrade}}}
+	}
+	for _, index := range rand.New(rand.NewPCG(options.Seed, 0)).Perm(len(nodes)) {
 		node := nodes[index]
 		plan = append(plan, plannedFault{Fault: history.Fault{Role: node.Roles[0], Action: history.ActionUpgrade, Node: node.Name, NodeRoles: node.Roles}})
 	}
@@ -30,7 +33,7 @@ func (s *runState) listUpgradeSteps(fault *plannedFault) []step {
 		return func(ctx context.Context, node string) error { return s.cluster.SetDraining(ctx, node, isDraining) }
 	}
 	// Draining a store removes it.
-	if slices.Contains(fault.NodeRoles, api.RoleStore) {
+	if fault.Role == history.RoleAll || slices.Contains(fault.NodeRoles, api.RoleStore) {
 		return []step{s.waitForDeploy, cluster.Stop, restart}
 	}
 	return []step{s.waitForDeploy, setDraining(true), cluster.Stop, restart, setDraining(false)}

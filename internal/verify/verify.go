@@ -30,7 +30,9 @@ type Options struct {
 	Cluster *localcluster.Cluster
 	// UpgradeBinary, if set, replaces the executable of each node of Cluster in turn, before the faults.
 	UpgradeBinary string
-	Seed          uint64
+	// UpgradesByRestart replaces all at once instead.
+	UpgradesByRestart bool
+	Seed              uint64
 	// FaultKinds comes from SelectFaultKinds.
 	FaultKinds         []string
 	FaultCount         int
@@ -176,12 +178,15 @@ func (s *runState) runUntilDone(ctx context.Context) (faults []history.Fault) {
 	if cluster := s.options.Cluster; cluster != nil {
 		plan := planFaults(s.options.Seed, s.options.FaultCount, s.options.FaultKinds, cluster.ListNodes())
 		if s.options.UpgradeBinary != "" {
-			plan = append(planUpgrade(s.options.Seed, cluster.ListNodes()), plan...)
+			plan = append(planUpgrade(s.options, cluster.ListNodes()), plan...)
 		}
 		faults = s.injectFaults(ctx, plan)
 	}
 	if len(faults) > 0 && faults[len(faults)-1].Error != "" {
 		return faults
+	}
+	if s.options.UpgradesByRestart { // The first deploy to finish may have begun before the restart.
+		_ = runSteps(ctx, []string{""}, s.waitForDeploy, s.waitForDeploy)
 	}
 	for probe.Sleep(ctx, faultInterval) && (time.Now().Before(end) || s.invocationCount.Load() < int64(s.options.MinInvocationCount)) {
 		fmt.Fprintf(s.options.Progress, "%6.1f s  %d invocations so far\n", s.getElapsed().Seconds(), s.invocationCount.Load())

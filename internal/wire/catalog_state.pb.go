@@ -55,6 +55,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_DrainStore_
 	//	*CatalogCommand_FinishStoreRemoval
 	//	*CatalogCommand_RecordDemand
+	//	*CatalogCommand_IssueChange
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -325,6 +326,15 @@ func (x *CatalogCommand) GetRecordDemand() *DemandRecords {
 	return nil
 }
 
+func (x *CatalogCommand) GetIssueChange() *Change {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_IssueChange); ok {
+			return x.IssueChange
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -383,7 +393,7 @@ type CatalogCommand_FinishPrewarm struct {
 }
 
 type CatalogCommand_BeginChange struct {
-	// Cluster version 2.
+	// Only in logs of cluster version 2.
 	BeginChange *Change `protobuf:"bytes,16,opt,name=begin_change,json=beginChange,proto3,oneof"`
 }
 
@@ -428,6 +438,10 @@ type CatalogCommand_FinishStoreRemoval struct {
 
 type CatalogCommand_RecordDemand struct {
 	RecordDemand *DemandRecords `protobuf:"bytes,44,opt,name=record_demand,json=recordDemand,proto3,oneof"`
+}
+
+type CatalogCommand_IssueChange struct {
+	IssueChange *Change `protobuf:"bytes,45,opt,name=issue_change,json=issueChange,proto3,oneof"`
 }
 
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
@@ -475,6 +489,8 @@ func (*CatalogCommand_DrainStore_) isCatalogCommand_Operation() {}
 func (*CatalogCommand_FinishStoreRemoval) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_RecordDemand) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1195,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xa2\x10\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xd9\x10\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12+\n" +
@@ -1210,7 +1226,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\vdrain_store\x18* \x01(\v2#.burst.v1.CatalogCommand.DrainStoreH\x00R\n" +
 	"drainStore\x122\n" +
 	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x12>\n" +
-	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x1a\x7f\n" +
+	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
+	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1332,20 +1349,21 @@ var file_catalog_state_proto_depIdxs = []int32{
 	21, // 18: burst.v1.CatalogCommand.refuse_change:type_name -> burst.v1.Empty
 	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
 	22, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
-	23, // 21: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	24, // 22: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	24, // 23: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	25, // 24: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	26, // 25: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	24, // 26: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	24, // 27: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	27, // 28: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 29: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
+	23, // 22: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	24, // 23: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	24, // 24: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	25, // 25: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	26, // 26: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	24, // 27: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	24, // 28: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	27, // 29: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 30: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1382,6 +1400,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_DrainStore_)(nil),
 		(*CatalogCommand_FinishStoreRemoval)(nil),
 		(*CatalogCommand_RecordDemand)(nil),
+		(*CatalogCommand_IssueChange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

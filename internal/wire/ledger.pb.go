@@ -916,7 +916,9 @@ type StoreSpace struct {
 	// The large results that are expected from the unfinished invocations of the shards that it leads.
 	ExpectedBytes int64 `protobuf:"varint,5,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
 	// Free space above the reserve that is kept for the results of accepted invocations.
-	MarginBytes   int64 `protobuf:"varint,6,opt,name=margin_bytes,json=marginBytes,proto3" json:"margin_bytes,omitempty"`
+	MarginBytes int64 `protobuf:"varint,6,opt,name=margin_bytes,json=marginBytes,proto3" json:"margin_bytes,omitempty"`
+	// The part of result_bytes of each function that is near its share.
+	FunctionBytes map[string]int64 `protobuf:"bytes,7,rep,name=function_bytes,json=functionBytes,proto3" json:"function_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,13 @@ func (x *StoreSpace) GetMarginBytes() int64 {
 		return x.MarginBytes
 	}
 	return 0
+}
+
+func (x *StoreSpace) GetFunctionBytes() map[string]int64 {
+	if x != nil {
+		return x.FunctionBytes
+	}
+	return nil
 }
 
 type ListInvocationsRequest struct {
@@ -1989,7 +1998,9 @@ type LedgerRecord struct {
 	RetryCount  uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
 	RetryUnixNs int64  `protobuf:"varint,22,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	// The number of invocations in the chain of calls that has led to this one.
-	CallDepth     uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	CallDepth uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// The caller used a public function URL.
+	IsAnonymous   bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2152,13 @@ func (x *LedgerRecord) GetCallDepth() uint32 {
 		return x.CallDepth
 	}
 	return 0
+}
+
+func (x *LedgerRecord) GetIsAnonymous() bool {
+	if x != nil {
+		return x.IsAnonymous
+	}
+	return false
 }
 
 // FailedEvent is what a replay needs.
@@ -2375,7 +2393,6 @@ type LedgerCommand struct {
 	//	*LedgerCommand_GrantTokens_
 	//	*LedgerCommand_AdvanceTime_
 	//	*LedgerCommand_SplitResult_
-	//	*LedgerCommand_Retry_
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2481,15 +2498,6 @@ func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
 	return nil
 }
 
-func (x *LedgerCommand) GetRetry() *LedgerCommand_Retry {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Retry_); ok {
-			return x.Retry
-		}
-	}
-	return nil
-}
-
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -2522,10 +2530,6 @@ type LedgerCommand_SplitResult_ struct {
 	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
 }
 
-type LedgerCommand_Retry_ struct {
-	Retry *LedgerCommand_Retry `protobuf:"bytes,12,opt,name=retry,proto3,oneof"`
-}
-
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -2539,8 +2543,6 @@ func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2556,7 +2558,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2570,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2629,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2641,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,13 +2693,15 @@ type LedgerCommand_Move struct {
 	// Whether the superseded assignment may have run.
 	Rerun         bool  `protobuf:"varint,3,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	StartedUnixNs int64 `protobuf:"varint,4,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
+	// Set for a rerun whose handler has failed: the invocation gives up its token, and runs again at this time.
+	RetryUnixNs   int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2713,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,6 +2757,13 @@ func (x *LedgerCommand_Move) GetStartedUnixNs() int64 {
 	return 0
 }
 
+func (x *LedgerCommand_Move) GetRetryUnixNs() int64 {
+	if x != nil {
+		return x.RetryUnixNs
+	}
+	return 0
+}
+
 type LedgerCommand_Complete struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -2760,14 +2771,16 @@ type LedgerCommand_Complete struct {
 	// Store a large body in parts, index the result for listing, and count its bytes. Since cluster version 2.
 	UseParts bool `protobuf:"varint,3,opt,name=use_parts,json=useParts,proto3" json:"use_parts,omitempty"`
 	// Save the event with the result. Logs of earlier releases lack it.
-	KeepsEvent    bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
+	KeepsEvent bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
+	// Count the bytes for the function too. Logs of earlier releases lack it.
+	CountsUsage   bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2792,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,65 +2836,11 @@ func (x *LedgerCommand_Complete) GetKeepsEvent() bool {
 	return false
 }
 
-// Retry supersedes the named assignment, whose handler has failed.
-type LedgerCommand_Retry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	DueUnixNs     int64                  `protobuf:"varint,2,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
-	StartedUnixNs int64                  `protobuf:"varint,3,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerCommand_Retry) Reset() {
-	*x = LedgerCommand_Retry{}
-	mi := &file_ledger_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerCommand_Retry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerCommand_Retry) ProtoMessage() {}
-
-func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+func (x *LedgerCommand_Complete) GetCountsUsage() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.CountsUsage
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
-func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
-}
-
-func (x *LedgerCommand_Retry) GetRun() *RunID {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *LedgerCommand_Retry) GetDueUnixNs() int64 {
-	if x != nil {
-		return x.DueUnixNs
-	}
-	return 0
-}
-
-func (x *LedgerCommand_Retry) GetStartedUnixNs() int64 {
-	if x != nil {
-		return x.StartedUnixNs
-	}
-	return 0
+	return false
 }
 
 // SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
@@ -2920,7 +2879,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2972,7 +2931,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -3025,7 +2984,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 6}
+	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3110,7 +3069,7 @@ const file_ledger_proto_rawDesc = "" +
 	"part_index\x18\x05 \x01(\rR\tpartIndex\" \n" +
 	"\n" +
 	"ResultPart\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xde\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xf0\x02\n" +
 	"\n" +
 	"StoreSpace\x12\x1d\n" +
 	"\n" +
@@ -3120,7 +3079,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12%\n" +
 	"\x0eexpected_bytes\x18\x05 \x01(\x03R\rexpectedBytes\x12!\n" +
-	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\"\xd8\x01\n" +
+	"\fmargin_bytes\x18\x06 \x01(\x03R\vmarginBytes\x12N\n" +
+	"\x0efunction_bytes\x18\a \x03(\v2'.burst.v1.StoreSpace.FunctionBytesEntryR\rfunctionBytes\x1a@\n" +
+	"\x12FunctionBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd8\x01\n" +
 	"\x16ListInvocationsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1f\n" +
@@ -3200,7 +3163,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\xdd\x04\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x80\x05\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3226,7 +3189,8 @@ const file_ledger_proto_rawDesc = "" +
 	"retryCount\x12\"\n" +
 	"\rretry_unix_ns\x18\x16 \x01(\x03R\vretryUnixNs\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x17 \x01(\rR\tcallDepth\"\x8d\x01\n" +
+	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12!\n" +
+	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\"\x8d\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
@@ -3247,7 +3211,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\x8c\v\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa8\n" +
+	"\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3255,29 +3220,26 @@ const file_ledger_proto_rawDesc = "" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
-	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x1a\xae\x01\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x1a\x91\x01\n" +
+	"callerKind\x1a\xb5\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x1a\x95\x01\n" +
+	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
+	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x1a\xb8\x01\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
 	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x12\x1f\n" +
 	"\vkeeps_event\x18\x04 \x01(\bR\n" +
-	"keepsEvent\x1ar\n" +
-	"\x05Retry\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
-	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
-	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
+	"keepsEvent\x12!\n" +
+	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
@@ -3306,13 +3268,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xae\x05\n" +
+	"2\xf6\x04\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
 	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12G\n" +
-	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x126\n" +
-	"\rGetStoreSpace\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.StoreSpace\x128\n" +
+	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
@@ -3368,12 +3329,12 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerMetadata)(nil),            // 31: burst.v1.LedgerMetadata
 	(*LedgerTokenAccount)(nil),        // 32: burst.v1.LedgerTokenAccount
 	(*LedgerCommand)(nil),             // 33: burst.v1.LedgerCommand
-	nil,                               // 34: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 35: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 36: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 37: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 38: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_Retry)(nil),       // 39: burst.v1.LedgerCommand.Retry
+	nil,                               // 34: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                               // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 36: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 37: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 38: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 39: burst.v1.LedgerCommand.Complete
 	(*LedgerCommand_SplitResult)(nil), // 40: burst.v1.LedgerCommand.SplitResult
 	(*LedgerCommand_GrantTokens)(nil), // 41: burst.v1.LedgerCommand.GrantTokens
 	(*LedgerCommand_AdvanceTime)(nil), // 42: burst.v1.LedgerCommand.AdvanceTime
@@ -3391,62 +3352,59 @@ var file_ledger_proto_depIdxs = []int32{
 	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
 	43, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	16, // 7: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 8: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 9: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
-	1,  // 10: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	44, // 11: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 12: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	45, // 13: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	34, // 14: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	23, // 15: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	45, // 16: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	27, // 17: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	19, // 18: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	35, // 19: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	23, // 20: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	36, // 21: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	37, // 22: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	38, // 23: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	20, // 24: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	41, // 25: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	42, // 26: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	40, // 27: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	39, // 28: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	34, // 7: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	16, // 8: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	16, // 9: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	18, // 10: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	1,  // 11: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
+	44, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	10, // 13: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	45, // 14: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	35, // 15: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	23, // 16: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	45, // 17: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	27, // 18: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	19, // 19: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	36, // 20: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	23, // 21: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	37, // 22: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	38, // 23: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	39, // 24: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	20, // 25: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	41, // 26: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	42, // 27: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	40, // 28: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
 	28, // 29: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
 	0,  // 30: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
 	46, // 31: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
 	27, // 32: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
 	46, // 33: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
 	44, // 34: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	46, // 35: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
-	24, // 36: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	23, // 37: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	14, // 38: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 39: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 40: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	7,  // 41: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	47, // 42: burst.v1.Ledger.GetStoreSpace:input_type -> burst.v1.Empty
-	47, // 43: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 44: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	21, // 45: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	24, // 46: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	26, // 47: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	15, // 48: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 49: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	29, // 50: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	8,  // 51: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	13, // 52: burst.v1.Ledger.GetStoreSpace:output_type -> burst.v1.StoreSpace
-	17, // 53: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	47, // 54: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	22, // 55: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	25, // 56: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	23, // 57: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 35: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	23, // 36: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	14, // 37: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	11, // 38: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	9,  // 39: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	7,  // 40: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	47, // 41: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	20, // 42: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	21, // 43: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	24, // 44: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	26, // 45: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	15, // 46: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	12, // 47: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	29, // 48: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	8,  // 49: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	17, // 50: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	47, // 51: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	22, // 52: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	25, // 53: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	23, // 54: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	46, // [46:55] is the sub-list for method output_type
+	37, // [37:46] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3463,7 +3421,6 @@ func file_ledger_proto_init() {
 		(*LedgerCommand_GrantTokens_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
 		(*LedgerCommand_SplitResult_)(nil),
-		(*LedgerCommand_Retry_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -23,7 +23,6 @@ const (
 	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
 	Ledger_ReadFailedEvent_FullMethodName = "/burst.v1.Ledger/ReadFailedEvent"
 	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
-	Ledger_GetStoreSpace_FullMethodName   = "/burst.v1.Ledger/GetStoreSpace"
 	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
 	Ledger_SetFunction_FullMethodName     = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName  = "/burst.v1.Ledger/GetShardStatus"
@@ -44,8 +43,6 @@ type LedgerClient interface {
 	ReadFailedEvent(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*FailedEvent, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
-	// GetStoreSpace is served by every store, about itself.
-	GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
 	GetActivity(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ActivityReport, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -100,16 +97,6 @@ func (c *ledgerClient) GetFunctionURL(ctx context.Context, in *GetFunctionURLReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CurrentURL)
 	err := c.cc.Invoke(ctx, Ledger_GetFunctionURL_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *ledgerClient) GetStoreSpace(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreSpace, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(StoreSpace)
-	err := c.cc.Invoke(ctx, Ledger_GetStoreSpace_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -179,8 +166,6 @@ type LedgerServer interface {
 	ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
-	// GetStoreSpace is served by every store, about itself.
-	GetStoreSpace(context.Context, *Empty) (*StoreSpace, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
 	GetActivity(context.Context, *Empty) (*ActivityReport, error)
 	// SetFunction commits a function's current version, or its deletion. The highest generation wins;
@@ -212,9 +197,6 @@ func (UnimplementedLedgerServer) ReadFailedEvent(context.Context, *GetRequest) (
 }
 func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFunctionURL not implemented")
-}
-func (UnimplementedLedgerServer) GetStoreSpace(context.Context, *Empty) (*StoreSpace, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetStoreSpace not implemented")
 }
 func (UnimplementedLedgerServer) GetActivity(context.Context, *Empty) (*ActivityReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
@@ -320,24 +302,6 @@ func _Ledger_GetFunctionURL_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).GetFunctionURL(ctx, req.(*GetFunctionURLRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Ledger_GetStoreSpace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LedgerServer).GetStoreSpace(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Ledger_GetStoreSpace_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).GetStoreSpace(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -454,10 +418,6 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetFunctionURL",
 			Handler:    _Ledger_GetFunctionURL_Handler,
-		},
-		{
-			MethodName: "GetStoreSpace",
-			Handler:    _Ledger_GetStoreSpace_Handler,
 		},
 		{
 			MethodName: "GetActivity",

@@ -204,51 +204,6 @@ func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
 	return nil
 }
 
-// NotLeader is the detail of the error with which a store rejects a call for a group that it does not lead.
-type NotLeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NotLeader) Reset() {
-	*x = NotLeader{}
-	mi := &file_replication_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NotLeader) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NotLeader) ProtoMessage() {}
-
-func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
-func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *NotLeader) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
 // StoreDirectory lists the stores and the intended placement of every group.
 type StoreDirectory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +220,7 @@ type StoreDirectory struct {
 
 func (x *StoreDirectory) Reset() {
 	*x = StoreDirectory{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +232,7 @@ func (x *StoreDirectory) String() string {
 func (*StoreDirectory) ProtoMessage() {}
 
 func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +245,7 @@ func (x *StoreDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDirectory.ProtoReflect.Descriptor instead.
 func (*StoreDirectory) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreDirectory) GetVersion() uint64 {
@@ -339,7 +294,7 @@ type StoreRemoval struct {
 
 func (x *StoreRemoval) Reset() {
 	*x = StoreRemoval{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +306,7 @@ func (x *StoreRemoval) String() string {
 func (*StoreRemoval) ProtoMessage() {}
 
 func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +319,7 @@ func (x *StoreRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRemoval.ProtoReflect.Descriptor instead.
 func (*StoreRemoval) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreRemoval) GetChangeId() uint64 {
@@ -400,7 +355,7 @@ type ClusterIdentity struct {
 
 func (x *ClusterIdentity) Reset() {
 	*x = ClusterIdentity{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +367,7 @@ func (x *ClusterIdentity) String() string {
 func (*ClusterIdentity) ProtoMessage() {}
 
 func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +380,7 @@ func (x *ClusterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIdentity.ProtoReflect.Descriptor instead.
 func (*ClusterIdentity) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterIdentity) GetShardCount() uint32 {
@@ -474,7 +429,7 @@ type StoreEntry struct {
 
 func (x *StoreEntry) Reset() {
 	*x = StoreEntry{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +441,7 @@ func (x *StoreEntry) String() string {
 func (*StoreEntry) ProtoMessage() {}
 
 func (x *StoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +454,7 @@ func (x *StoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEntry.ProtoReflect.Descriptor instead.
 func (*StoreEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreEntry) GetName() string {
@@ -533,7 +488,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +500,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +513,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupPlacement) GetStoreIds() []uint64 {
@@ -581,7 +536,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +548,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +561,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaSet) GetIndex() uint64 {
@@ -648,7 +603,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +615,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +628,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -730,7 +685,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +697,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +710,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateChecksum) GetUnbucketed() uint64 {
@@ -783,7 +738,7 @@ type ChecksumSample struct {
 
 func (x *ChecksumSample) Reset() {
 	*x = ChecksumSample{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +750,7 @@ func (x *ChecksumSample) String() string {
 func (*ChecksumSample) ProtoMessage() {}
 
 func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +763,7 @@ func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
 func (*ChecksumSample) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChecksumSample) GetIndex() uint64 {
@@ -840,7 +795,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +807,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +820,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -910,7 +865,7 @@ type PeerHello struct {
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +877,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +890,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -979,7 +934,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +946,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +959,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShutdownRecord) GetRunId() uint64 {
@@ -1034,8 +989,8 @@ type PeerHeartbeat struct {
 	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The sender has received nothing from the receiver for the failure timeout.
 	IsReceiverSilent bool `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"`
-	// Ticks for which log writes have been pending and none has completed.
-	StalledTicks uint32 `protobuf:"varint,3,opt,name=stalled_ticks,json=stalledTicks,proto3" json:"stalled_ticks,omitempty"`
+	// Log writes have made no progress for so long that the sender counts as failed.
+	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// The sender started with an empty disk and has not been an active store since.
 	IsJoining bool `protobuf:"varint,4,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set on every few heartbeats.
@@ -1046,8 +1001,8 @@ type PeerHeartbeat struct {
 	IsDirectorySettled bool `protobuf:"varint,7,opt,name=is_directory_settled,json=isDirectorySettled,proto3" json:"is_directory_settled,omitempty"`
 	// The groups that the sender leads and the receiver is a replica of. They stand in for Raft's heartbeats.
 	Leaderships []*GroupHeartbeat `protobuf:"bytes,8,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
-	// The median time of the recent synced log writes.
-	SyncTimeNs int64 `protobuf:"varint,9,opt,name=sync_time_ns,json=syncTimeNs,proto3" json:"sync_time_ns,omitempty"`
+	// The mean time of the recent log writes.
+	WriteDelayNs int64 `protobuf:"varint,9,opt,name=write_delay_ns,json=writeDelayNs,proto3" json:"write_delay_ns,omitempty"`
 	// The tick of the sender, and that of the last heartbeat that it has received from the receiver.
 	Tick             int64 `protobuf:"varint,10,opt,name=tick,proto3" json:"tick,omitempty"`
 	AcknowledgedTick int64 `protobuf:"varint,11,opt,name=acknowledged_tick,json=acknowledgedTick,proto3" json:"acknowledged_tick,omitempty"`
@@ -1057,7 +1012,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1024,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1037,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1099,11 +1054,11 @@ func (x *PeerHeartbeat) GetIsReceiverSilent() bool {
 	return false
 }
 
-func (x *PeerHeartbeat) GetStalledTicks() uint32 {
+func (x *PeerHeartbeat) GetIsDiskStalled() bool {
 	if x != nil {
-		return x.StalledTicks
+		return x.IsDiskStalled
 	}
-	return 0
+	return false
 }
 
 func (x *PeerHeartbeat) GetIsJoining() bool {
@@ -1141,9 +1096,9 @@ func (x *PeerHeartbeat) GetLeaderships() []*GroupHeartbeat {
 	return nil
 }
 
-func (x *PeerHeartbeat) GetSyncTimeNs() int64 {
+func (x *PeerHeartbeat) GetWriteDelayNs() int64 {
 	if x != nil {
-		return x.SyncTimeNs
+		return x.WriteDelayNs
 	}
 	return 0
 }
@@ -1174,7 +1129,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1141,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1154,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupHeartbeat) GetGroup() uint32 {
@@ -1228,14 +1183,15 @@ type StoreReport struct {
 	// Groups of which the store holds a replica.
 	Replicas []*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The store keeps a damaged database, which may hold records that its present one lacks.
-	HasDamagedDatabase bool `protobuf:"varint,2,opt,name=has_damaged_database,json=hasDamagedDatabase,proto3" json:"has_damaged_database,omitempty"`
+	HasDamagedDatabase bool        `protobuf:"varint,2,opt,name=has_damaged_database,json=hasDamagedDatabase,proto3" json:"has_damaged_database,omitempty"`
+	Space              *StoreSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1203,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1216,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1275,6 +1231,13 @@ func (x *StoreReport) GetHasDamagedDatabase() bool {
 		return x.HasDamagedDatabase
 	}
 	return false
+}
+
+func (x *StoreReport) GetSpace() *StoreSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -1297,7 +1260,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1272,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1285,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1398,7 +1361,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1373,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1386,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1487,7 +1450,7 @@ type RecoveryPoll struct {
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1462,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1475,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1577,7 +1540,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1552,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1565,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1627,20 +1590,17 @@ func (x *SnapshotPart) GetIsLast() bool {
 }
 
 type SnapshotHeader struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	State *AppliedState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// Set by InstallSnapshot only.
-	Hello          *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
-	LeaderTerm     uint64     `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	ClusterVersion uint32     `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	State          *AppliedState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1612,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1625,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1680,20 +1640,6 @@ func (x *SnapshotHeader) GetState() *AppliedState {
 		return x.State
 	}
 	return nil
-}
-
-func (x *SnapshotHeader) GetHello() *PeerHello {
-	if x != nil {
-		return x.Hello
-	}
-	return nil
-}
-
-func (x *SnapshotHeader) GetLeaderTerm() uint64 {
-	if x != nil {
-		return x.LeaderTerm
-	}
-	return 0
 }
 
 func (x *SnapshotHeader) GetClusterVersion() uint32 {
@@ -1714,7 +1660,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1672,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1685,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1766,15 +1712,15 @@ func (x *BackupHeader) GetShardCount() uint32 {
 type ExportGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Any replica answers, with the state that it has applied.
-	AllowsStale   bool `protobuf:"varint,2,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
+	// Set by a store. Any replica answers it, with the state that it has applied.
+	Hello         *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1732,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1745,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1809,11 +1755,11 @@ func (x *ExportGroupRequest) GetGroup() uint32 {
 	return 0
 }
 
-func (x *ExportGroupRequest) GetAllowsStale() bool {
+func (x *ExportGroupRequest) GetHello() *PeerHello {
 	if x != nil {
-		return x.AllowsStale
+		return x.Hello
 	}
-	return false
+	return nil
 }
 
 type RemoveStoreRequest struct {
@@ -1825,7 +1771,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1783,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1796,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1874,7 +1820,7 @@ type StoreClusterStatus struct {
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1832,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1845,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1944,7 +1890,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +1902,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +1915,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2027,7 +1973,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +1985,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[28]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +1998,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{28}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2087,7 +2033,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\":\n" +
+	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\":\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
 	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xaa\x03\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
@@ -2103,9 +2049,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
-	"\tNotLeader\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcd\x03\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2181,29 +2125,29 @@ const file_replication_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd8\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x03\n" +
 	"\rPeerHeartbeat\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12,\n" +
-	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12#\n" +
-	"\rstalled_ticks\x18\x03 \x01(\rR\fstalledTicks\x12\x1d\n" +
+	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12&\n" +
+	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
 	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
-	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12 \n" +
-	"\fsync_time_ns\x18\t \x01(\x03R\n" +
-	"syncTimeNs\x12\x12\n" +
+	"\vleaderships\x18\b \x03(\v2\x18.burst.v1.GroupHeartbeatR\vleaderships\x12$\n" +
+	"\x0ewrite_delay_ns\x18\t \x01(\x03R\fwriteDelayNs\x12\x12\n" +
 	"\x04tick\x18\n" +
 	" \x01(\x03R\x04tick\x12+\n" +
 	"\x11acknowledged_tick\x18\v \x01(\x03R\x10acknowledgedTick\"e\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"t\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xa0\x01\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
-	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\"\xb5\x02\n" +
+	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
+	"\x05space\x18\x03 \x01(\v2\x14.burst.v1.StoreSpaceR\x05space\"\xb5\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2233,22 +2177,19 @@ const file_replication_proto_rawDesc = "" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xc9\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"}\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
-	"\x05state\x18\x02 \x01(\v2\x16.burst.v1.AppliedStateR\x05state\x12)\n" +
-	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12\x1f\n" +
-	"\vleader_term\x18\x04 \x01(\x04R\n" +
-	"leaderTerm\x12'\n" +
+	"\x05state\x18\x02 \x01(\v2\x16.burst.v1.AppliedStateR\x05state\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"s\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"M\n" +
+	"shardCount\"U\n" +
 	"\x12ExportGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
-	"\fallows_stale\x18\x02 \x01(\bR\vallowsStale\"(\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12)\n" +
+	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb9\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
@@ -2277,10 +2218,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x13STORE_STATE_REMOVED\x10\x042\x87\x01\n" +
 	"\fStoreRouting\x12M\n" +
 	"\fWatchLeaders\x12\x1d.burst.v1.WatchLeadersRequest\x1a\x1c.burst.v1.LeaderAnnouncement0\x01\x12(\n" +
-	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2\x84\x01\n" +
+	"\x04Ping\x12\x0f.burst.v1.Empty\x1a\x0f.burst.v1.Empty2F\n" +
 	"\tStorePeer\x129\n" +
-	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory\x12<\n" +
-	"\x0fInstallSnapshot\x12\x16.burst.v1.SnapshotPart\x1a\x0f.burst.v1.Empty(\x012\xcd\x01\n" +
+	"\fGetDirectory\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.StoreDirectory2\xcd\x01\n" +
 	"\n" +
 	"StoreAdmin\x12:\n" +
 	"\tGetStatus\x12\x0f.burst.v1.Empty\x1a\x1c.burst.v1.StoreClusterStatus\x12<\n" +
@@ -2300,100 +2240,99 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
 	(*LeaderAnnouncement)(nil),  // 2: burst.v1.LeaderAnnouncement
-	(*NotLeader)(nil),           // 3: burst.v1.NotLeader
-	(*StoreDirectory)(nil),      // 4: burst.v1.StoreDirectory
-	(*StoreRemoval)(nil),        // 5: burst.v1.StoreRemoval
-	(*ClusterIdentity)(nil),     // 6: burst.v1.ClusterIdentity
-	(*StoreEntry)(nil),          // 7: burst.v1.StoreEntry
-	(*GroupPlacement)(nil),      // 8: burst.v1.GroupPlacement
-	(*ReplicaSet)(nil),          // 9: burst.v1.ReplicaSet
-	(*AppliedState)(nil),        // 10: burst.v1.AppliedState
-	(*StateChecksum)(nil),       // 11: burst.v1.StateChecksum
-	(*ChecksumSample)(nil),      // 12: burst.v1.ChecksumSample
-	(*PeerFrame)(nil),           // 13: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
-	(*ShutdownRecord)(nil),      // 15: burst.v1.ShutdownRecord
-	(*PeerHeartbeat)(nil),       // 16: burst.v1.PeerHeartbeat
-	(*GroupHeartbeat)(nil),      // 17: burst.v1.GroupHeartbeat
-	(*StoreReport)(nil),         // 18: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 19: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 20: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 21: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 22: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 23: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 24: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 25: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 26: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 27: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 28: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 29: burst.v1.GroupStatus
-	nil,                         // 30: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
-	(*Store)(nil),               // 36: burst.v1.Store
+	(*StoreDirectory)(nil),      // 3: burst.v1.StoreDirectory
+	(*StoreRemoval)(nil),        // 4: burst.v1.StoreRemoval
+	(*ClusterIdentity)(nil),     // 5: burst.v1.ClusterIdentity
+	(*StoreEntry)(nil),          // 6: burst.v1.StoreEntry
+	(*GroupPlacement)(nil),      // 7: burst.v1.GroupPlacement
+	(*ReplicaSet)(nil),          // 8: burst.v1.ReplicaSet
+	(*AppliedState)(nil),        // 9: burst.v1.AppliedState
+	(*StateChecksum)(nil),       // 10: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),      // 11: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),           // 12: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 13: burst.v1.PeerHello
+	(*ShutdownRecord)(nil),      // 14: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),       // 15: burst.v1.PeerHeartbeat
+	(*GroupHeartbeat)(nil),      // 16: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),         // 17: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 18: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 19: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 20: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 21: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 22: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 23: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 24: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 25: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 26: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 27: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 28: burst.v1.GroupStatus
+	nil,                         // 29: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 30: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 31: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 32: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 33: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 34: burst.v1.ShutdownRecord.WitnessesEntry
+	(*Store)(nil),               // 35: burst.v1.Store
+	(*StoreSpace)(nil),          // 36: burst.v1.StoreSpace
 	(*Empty)(nil),               // 37: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	36, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	6,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
-	7,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	32, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	33, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	35, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	29, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	30, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
+	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
+	31, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	32, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
 	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	9,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	34, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	14, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	4,  // 12: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	20, // 13: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	16, // 14: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	36, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	4,  // 16: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	35, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	18, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	19, // 20: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	12, // 21: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 22: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 23: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	9,  // 24: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	23, // 25: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	10, // 26: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 27: burst.v1.SnapshotHeader.hello:type_name -> burst.v1.PeerHello
-	28, // 28: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 29: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	7,  // 30: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	8,  // 31: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	5,  // 32: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 33: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	37, // 34: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	37, // 35: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	22, // 36: burst.v1.StorePeer.InstallSnapshot:input_type -> burst.v1.SnapshotPart
+	8,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	33, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	13, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 12: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	19, // 13: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	15, // 14: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	35, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 16: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	34, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	17, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	16, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	18, // 20: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	36, // 21: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	11, // 22: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	20, // 23: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	20, // 24: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 25: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	22, // 26: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 27: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	13, // 28: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	27, // 29: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	28, // 30: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 31: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 32: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 33: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 34: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	37, // 35: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	37, // 36: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
 	37, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	25, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	24, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
 	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
 	37, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	4,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	37, // 43: burst.v1.StorePeer.InstallSnapshot:output_type -> burst.v1.Empty
-	27, // 44: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	37, // 45: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 46: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	40, // [40:47] is the sub-list for method output_type
-	33, // [33:40] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	26, // 43: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	37, // 44: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	21, // 45: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	40, // [40:46] is the sub-list for method output_type
+	34, // [34:40] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2402,13 +2341,14 @@ func file_replication_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -173,8 +173,7 @@ var StoreRouting_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	StorePeer_GetDirectory_FullMethodName    = "/burst.v1.StorePeer/GetDirectory"
-	StorePeer_InstallSnapshot_FullMethodName = "/burst.v1.StorePeer/InstallSnapshot"
+	StorePeer_GetDirectory_FullMethodName = "/burst.v1.StorePeer/GetDirectory"
 )
 
 // StorePeerClient is the client API for StorePeer service.
@@ -185,8 +184,6 @@ const (
 type StorePeerClient interface {
 	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*StoreDirectory, error)
-	// InstallSnapshot returns once the receiver has every record.
-	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotPart, Empty], error)
 }
 
 type storePeerClient struct {
@@ -207,19 +204,6 @@ func (c *storePeerClient) GetDirectory(ctx context.Context, in *Empty, opts ...g
 	return out, nil
 }
 
-func (c *storePeerClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotPart, Empty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &StorePeer_ServiceDesc.Streams[0], StorePeer_InstallSnapshot_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[SnapshotPart, Empty]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type StorePeer_InstallSnapshotClient = grpc.ClientStreamingClient[SnapshotPart, Empty]
-
 // StorePeerServer is the server API for StorePeer service.
 // All implementations must embed UnimplementedStorePeerServer
 // for forward compatibility.
@@ -228,8 +212,6 @@ type StorePeer_InstallSnapshotClient = grpc.ClientStreamingClient[SnapshotPart, 
 type StorePeerServer interface {
 	// GetDirectory returns the store's directory. Its version is zero before the cluster is bootstrapped.
 	GetDirectory(context.Context, *Empty) (*StoreDirectory, error)
-	// InstallSnapshot returns once the receiver has every record.
-	InstallSnapshot(grpc.ClientStreamingServer[SnapshotPart, Empty]) error
 	mustEmbedUnimplementedStorePeerServer()
 }
 
@@ -242,9 +224,6 @@ type UnimplementedStorePeerServer struct{}
 
 func (UnimplementedStorePeerServer) GetDirectory(context.Context, *Empty) (*StoreDirectory, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDirectory not implemented")
-}
-func (UnimplementedStorePeerServer) InstallSnapshot(grpc.ClientStreamingServer[SnapshotPart, Empty]) error {
-	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
 }
 func (UnimplementedStorePeerServer) mustEmbedUnimplementedStorePeerServer() {}
 func (UnimplementedStorePeerServer) testEmbeddedByValue()                   {}
@@ -285,13 +264,6 @@ func _StorePeer_GetDirectory_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _StorePeer_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(StorePeerServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotPart, Empty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type StorePeer_InstallSnapshotServer = grpc.ClientStreamingServer[SnapshotPart, Empty]
-
 // StorePeer_ServiceDesc is the grpc.ServiceDesc for StorePeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -304,13 +276,7 @@ var StorePeer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _StorePeer_GetDirectory_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "InstallSnapshot",
-			Handler:       _StorePeer_InstallSnapshot_Handler,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "replication.proto",
 }
 

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -86,4 +88,26 @@ def handler(event, context):
 	}
 	require.Equal(t, replays, decodeJSON[[]replay](t, run("replay", "mail", "waited", "lost", "--json")))
 	require.Equal(t, []int{1, 1, 1}, []int{deliveries.get("waited"), deliveries.get("lost"), deliveries.get("late")})
+}
+
+func TestReplayOfAServerErrorThatRepeatsIsAFailure(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	deployment := newPythonDeployment(t, "shop", `def handler(event, context): return {"statusCode": 500}`)
+	deployment.URL = api.URLPublic
+	cluster.deploy(t, deployment)
+	var failedID string
+	require.Eventually(t, func() bool {
+		response, _ := cluster.sendRequest(t, http.MethodGet, "/fn/shop/", nil, "")
+		failedID = response.Header.Get(api.HeaderInvocationID)
+		return response.StatusCode == http.StatusInternalServerError
+	}, waitTimeout, pollInterval)
+
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		replays := decodeJSON[[]struct{ State string }](t, runCommand(t, cluster.newCommand(t, "replay", "shop", failedID, "--json")))
+		require.NotEqual(collect, api.StateUnfinished, replays[0].State)
+		assert.Equal(t, api.StateFailed, replays[0].State)
+	}, waitTimeout, pollInterval)
+	page, err := cluster.client.ListInvocations(newContext(t), "shop", client.ListOptions{OnlyFailed: true})
+	require.NoError(t, err)
+	require.Len(t, page.Invocations, 2)
 }

@@ -23,7 +23,7 @@ import (
 // requires that it leaves no file behind. An exit status of 0 means that no promise was violated.
 func runOnTemporaryCluster(t *testing.T, arguments string) string {
 	t.Helper()
-	reserveCluster(t)
+	reserveCluster(t, 0)
 	command := exec.CommandContext(t.Context(), binaryPath, strings.Fields(arguments)...)
 	command.Dir = t.TempDir()
 	command.Env = append(os.Environ(), "TMPDIR="+command.Dir, "BURST_ENDPOINT=")
@@ -61,11 +61,12 @@ func TestOverloadKeepsMemoryBounded(t *testing.T) {
 	}
 	for _, class := range []report.Class{report.ClassBystander, report.ClassRecovery} {
 		traffic := actual.Traffic[class]
-		require.GreaterOrEqual(t, traffic.CorrectCount, traffic.OfferedCount*9/10, "%s traffic", class)
+		require.GreaterOrEqual(t, traffic.CorrectCount, traffic.OfferedCount*9/10, "%s traffic: %+v", class, traffic)
 	}
 }
 
 func TestOrdinaryProfilesKeepThePromises(t *testing.T) {
+	t.Parallel()
 	run := func(t *testing.T, arguments string) report.Report {
 		return decodeJSON[report.Report](t, runOnTemporaryCluster(t, "bench "+arguments+" --hosts 3 --seed 1 --state-mb 2 --lead-in 1s --ignore-timing --json"))
 	}

@@ -34,7 +34,9 @@ func (c *testCluster) submitAtOnce(t *testing.T, function, idPrefix, event strin
 				if isRefused && refusal.Status == http.StatusServiceUnavailable {
 					continue
 				}
-				if !isRefused && assert.NoError(t, err) {
+				if isRefused {
+					t.Logf("%s %s: %v", function, id, err)
+				} else if assert.NoError(t, err) {
 					mu.Lock()
 					defer mu.Unlock()
 					acceptedIDs = append(acceptedIDs, id)
@@ -51,13 +53,14 @@ func (c *testCluster) submitAtOnce(t *testing.T, function, idPrefix, event strin
 func (c *testCluster) restartWithMemoryLimit(t *testing.T, name string, limitBytes int64) {
 	pool, err := cgroup.NewPool()
 	require.NoError(t, err)
-	group, err := pool.Acquire(cgroup.Limits{MemoryBytes: limitBytes})
+	group, err := pool.Acquire()
 	require.NoError(t, err)
+	require.NoError(t, group.SetMemoryLimit(limitBytes))
 	node, err := c.GetNode(name)
 	require.NoError(t, err)
 	applyFaults(t, name, c.Stop)
 	c.waitForStatus(t, func(status api.Status) bool { return len(status.AbsentNodes) == 1 })
-	host := exec.Command("sh", slices.Concat([]string{"-c", `echo 0 > "$0" && exec "$@"`, group.AttachPath()}, node.Command)...)
+	host := exec.Command("sh", slices.Concat([]string{"-c", `echo 0 > "$0" && exec "$@"`, group.GetAttachment().Path}, node.Command)...)
 	host.Env, host.Stderr = append(os.Environ(), "BURST_TOKEN="+c.ClientConfig().Token), t.Output()
 	require.NoError(t, host.Start())
 	t.Cleanup(func() {

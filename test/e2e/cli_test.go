@@ -15,7 +15,7 @@ import (
 )
 
 func TestDailyCommands(t *testing.T) {
-	reserveCluster(t)
+	reserveCluster(t, 0)
 	directory, cacheDirectory := t.TempDir(), t.TempDir()
 	newCommand := func(arguments ...string) *exec.Cmd {
 		command := exec.CommandContext(newContext(t), binaryPath, arguments...)

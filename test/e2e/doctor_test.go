@@ -12,7 +12,7 @@ import (
 // checkSandboxes runs setup and then burst doctor in new PID and mount namespaces, and returns the
 // problem that doctor has with sandboxes.
 func checkSandboxes(t *testing.T, setup string) string {
-	reserveCluster(t)
+	reserveCluster(t, 0)
 	script := `test $$ = 1 && mount -t proc proc /proc && ` + setup + ` && exec "$0" doctor --json`
 	command := exec.CommandContext(t.Context(), "sh", "-c", script, binaryPath)
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,7 +29,9 @@ const (
 	// waitTimeout bounds every wait. It is long because no test here measures speed.
 	waitTimeout     = 2 * time.Minute
 	pollInterval    = 50 * time.Millisecond
-	coresPerCluster = 6
+	coresPerCluster = 4
+	// shortTestDelay lets the long tests reserve their clusters first, so that none of them runs alone at the end.
+	shortTestDelay = time.Second
 )
 
 var (
@@ -48,6 +51,10 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/burst").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build burst: %v\n%s", err, output))
 	}
+	// Every parallel test waits in reserveCluster, which decides their order.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -57,9 +64,10 @@ type testCluster struct {
 	client *client.Client
 }
 
-// reserveCluster marks the test as parallel, and waits until the machine has room for its cluster.
-func reserveCluster(t *testing.T) {
+// reserveCluster marks the test as parallel, and waits for delay and then until the machine has room for its cluster.
+func reserveCluster(t *testing.T, delay time.Duration) {
 	t.Parallel()
+	time.Sleep(delay)
 	clusterTokens <- struct{}{}
 	t.Cleanup(func() { <-clusterTokens })
 }
@@ -67,7 +75,7 @@ func reserveCluster(t *testing.T) {
 // startCluster marks the test as parallel and starts a cluster that stops when the test ends.
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	t.Helper()
-	reserveCluster(t)
+	reserveCluster(t, shortTestDelay)
 	options.Directory, options.Binary = t.TempDir(), binaryPath
 	cluster, err := localcluster.Up(t.Context(), options)
 	require.NoError(t, err)

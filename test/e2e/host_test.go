@@ -157,7 +157,7 @@ func TestHostWithFullDiskRunsFunctionsAndDeclinesBuilds(t *testing.T) {
 	require.NoError(t, cluster.Kill(newContext(t), hosts[0]))
 	require.NoError(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=1m"))
 	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
-	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "ballast"), make([]byte, 2<<20), 0o600), syscall.ENOSPC)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 2<<20), 0o600), syscall.ENOSPC)
 	require.NoError(t, cluster.Restart(newContext(t), hosts[0]))
 	cluster.waitFullyReplicated(t)
 

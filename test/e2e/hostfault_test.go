@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,7 +33,13 @@ func TestBrokenHostTakesItselfOutAndCostsNoAttempt(t *testing.T) {
 
 	const invocationCount = 4
 	for index := range invocationCount {
-		_, err := c.client.Submit(newContext(t), client.Request{Function: "sleep", ID: fmt.Sprint(index), Event: []byte("2")}, 0)
+		// If host-0 has already taken itself out, the other host's slots are full until its first runs end.
+		var err error
+		require.Eventually(t, func() bool {
+			_, err = c.client.Submit(newContext(t), client.Request{Function: "sleep", ID: fmt.Sprint(index), Event: []byte("2")}, 0)
+			_, isRefused := errors.AsType[*client.RefusedError](err)
+			return !isRefused
+		}, waitTimeout, pollInterval)
 		require.NoError(t, err)
 	}
 	for index := range invocationCount {

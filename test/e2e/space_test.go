@@ -119,11 +119,15 @@ func TestOneSmallDiskRefusesNewWorkUntilResultsExpire(t *testing.T) {
 	c := startSmallDiskCluster(t, "40s")
 	ids := c.fillResultSpace(t, event, "the disk of store "+smallDiskStore)
 	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
-	initialBytes := c.freeBytes.Load()
-	t.Logf("accepted %d invocations, which left %d MB free", len(ids), initialBytes/1e6)
+	// Slow hosts let more be accepted than fit, and the last results then commit only after the first have expired.
+	retained, err := c.client.ListInvocations(newContext(t), "padding", client.ListOptions{Limit: api.MaxListLimit})
+	require.NoError(t, err)
+	retainedCount, initialBytes := len(retained.Invocations), c.freeBytes.Load()
+	t.Logf("accepted %d invocations, of which %d are retained and leave %d MB free", len(ids), retainedCount, initialBytes/1e6)
+	require.Greater(t, retainedCount, len(ids)/4)
 
 	// With no new invocation, only expiry writes to the disk.
-	require.Eventually(t, func() bool { return c.freeBytes.Load()-initialBytes > int64(len(ids)*resultBytes/2) }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return c.freeBytes.Load()-initialBytes > int64(retainedCount*resultBytes/2) }, waitTimeout, pollInterval)
 	c.invoke(t, "padding", "", event)
 }
 

@@ -61,6 +61,8 @@ func TestScopedTokens(t *testing.T) {
 	update := cluster.newCommand(t, "update", "own", "--env", "A=1")
 	update.Env = append(update.Env, "BURST_TOKEN="+tokens[api.ScopeDeploy].Secret)
 	require.Contains(t, runCommand(t, update), "added   env.A")
+	runCommand(t, cluster.newCommand(t, "update", "own", "--allow-invoke", ""))
+	expect(403, tokens[api.ScopeDeploy], "POST /v1/functions/own/rollback")
 
 	invokeWithSDK := func(token api.Token, function string, logType types.LogType) error {
 		_, err := lambda.New(lambda.Options{
@@ -81,7 +83,7 @@ func TestScopedTokens(t *testing.T) {
 	require.Len(t, decodeJSON[[]api.Token](t, listing), 3)
 	require.NotContains(t, listing, "burst_")
 
-	// One gateway learns nothing of the revocation until it has been acknowledged.
+	// One gateway does not receive the revocation until it has been acknowledged.
 	paused := cluster.NodeNames("gateway")[0]
 	require.NoError(t, cluster.Pause(t.Context(), paused))
 	revoke := cluster.newCommand(t, "token", "revoke", fmt.Sprint(revoked.ID))

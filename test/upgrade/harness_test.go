@@ -146,11 +146,21 @@ type deployment struct {
 // deployExample deploys with b's command line, so the bundle has b's language bootstrap.
 func (c *testCluster) deployExample(t *testing.T, b build, example examples.Example, seed uint64, flags ...string) deployment {
 	t.Helper()
+	d, err := c.tryDeploy(t, b, example.Name, example, seed, flags...)
+	require.NoError(t, err)
+	return d
+}
+
+func (c *testCluster) tryDeploy(t *testing.T, b build, function string, example examples.Example, seed uint64, flags ...string) (deployment, error) {
 	arguments := []string{
-		"deploy", example.Name, filepath.Join(b.exampleDirectory, example.Name), "--json", "--runtime", example.Runtime, "--handler", example.Handler,
+		"deploy", function, filepath.Join(b.exampleDirectory, example.Name), "--json", "--runtime", example.Runtime, "--handler", example.Handler,
 		"--timeout", "5m", "--env", "STATE_SEED=" + strconv.FormatUint(seed, 10), "--env", "STATE_MB=" + strconv.Itoa(stateMB),
 	}
-	return deployment{decodeJSON[api.Version](t, b.run(t, c.environment, append(arguments, flags...)...)), seed}
+	output, err := b.execute(t.Context(), c.environment, append(arguments, flags...)...)
+	if err != nil {
+		return deployment{}, err
+	}
+	return deployment{decodeJSON[api.Version](t, output), seed}, nil
 }
 
 // invoke retries refusals until the request has a result.

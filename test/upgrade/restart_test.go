@@ -3,110 +3,141 @@
 package upgrade
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/examples"
 	"github.com/burst-runtime/burst/internal/bench/workload"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/verify/history"
 )
 
-// acceptance is an invocation that the cluster has acknowledged, with or without its result.
-type acceptance struct {
-	deployment
-	event workload.Event
-	savedResult
-}
-
-// startLoad submits invocations until stop is called, and ignores those that are not acknowledged.
-func (c *testCluster) startLoad(t *testing.T, deployments []deployment) (waitForMore func(), stop func() []acceptance) {
-	const clientCount = 6
-	var (
-		mu        sync.Mutex
-		accepted  []acceptance
-		isStopped atomic.Bool
-		clients   sync.WaitGroup
-	)
-	for index := range clientCount {
-		clients.Go(func() {
-			d := deployments[index%len(deployments)]
-			for key := uint64(0); !isStopped.Load(); key++ {
-				// Every fourth invocation is acknowledged before its result, and stays unfinished for a while.
-				event, wait := workload.Event{Key: key}, time.Second
-				if key%4 == 0 {
-					event.HoldMs, wait = 300, 0
-				}
-				request := d.newRequest(rand.Text(), event, 0)
-				if invocation, err := c.client.Submit(t.Context(), request, wait); err == nil {
-					mu.Lock()
-					accepted = append(accepted, acceptance{d, event, savedResult{request, invocation}})
-					mu.Unlock()
-				}
-				time.Sleep(50 * time.Millisecond)
-			}
-		})
+// verifyUpgrade runs `burst verify` with upgradeFlag, which replaces the nodes under its own load, witness and deploys,
+// and checks the history. Meanwhile both command lines deploy every runtime, and the earlier snapshots keep answering.
+// Only a deploy that meets a restart of the whole cluster may fail.
+func (c *testCluster) verifyUpgrade(t *testing.T, first build, upgradeFlag, seed string, expectedFaultCount int) {
+	var deployments []deployment
+	for _, example := range releasedExamples {
+		deployments = append(deployments, c.deployExample(t, first, example, 1, "--no-reuse"))
 	}
-	countAccepted := func() int {
-		mu.Lock()
-		defer mu.Unlock()
-		return len(accepted)
-	}
-	waitForMore = func() {
-		expectedCount := countAccepted() + 100
-		require.Eventually(t, func() bool { return countAccepted() >= expectedCount }, waitTimeout, 10*time.Millisecond)
-	}
-	stop = func() []acceptance {
-		isStopped.Store(true)
-		clients.Wait()
-		return accepted
-	}
-	t.Cleanup(func() { stop() })
-	return waitForMore, stop
-}
-
-// checkAcceptances requires the right result of each, and the same bytes if the client had a result.
-func (c *testCluster) checkAcceptances(t *testing.T, acceptances []acceptance) {
-	for _, a := range acceptances {
-		_, err := c.readInvocation(newContext(t), a.request)
-		require.NoError(t, err, "read %s/%s", a.request.Function, a.request.ID)
-		a.checkAnswer(t, a.request.ID, a.event, c.invoke(t, a.request))
-		if a.invocation.Attempt > 0 {
-			c.checkResults(t, []savedResult{a.savedResult})
+	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+	verified, finish := context.WithCancelCause(context.Background())
+	t.Cleanup(func() { <-verified.Done() }) // The end of the test's context kills the verifier.
+	go func() {
+		_, err := current.execute(t.Context(), nil, append(strings.Fields(
+			"verify --faults 0 --duration 0 --clients 8 --rate 40 --state-mb 2 --deploy-interval 500ms --ignore-timing"),
+			upgradeFlag, "--dir", c.Directory(), "--seed", seed, "--history", historyPath)...)
+		finish(err)
+	}()
+	var failures []history.Deploy
+	startTime, failedRound := time.Now(), -1
+	for round := 0; verified.Err() == nil || round == failedRound; {
+		index, callTime := round%len(releasedExamples), time.Since(startTime)
+		d, err := c.tryDeploy(t, []build{current, lastRelease}[round%2], releasedExamples[index].Name, releasedExamples[index], uint64(round)+2, "--no-reuse")
+		if err != nil { // It may have taken effect, so the same function is deployed again.
+			failures = append(failures, history.Deploy{Call: callTime, Return: time.Since(startTime), Error: err.Error()})
+			require.NoError(t, verified.Err(), "a deploy failed after the upgrade: %v; verifier: %v", err, context.Cause(verified))
+			failedRound = round
+			continue
 		}
+		deployments[index] = d
+		for _, d := range deployments {
+			c.checkCurrent(t, d)
+		}
+		round++
+	}
+	require.ErrorIs(t, context.Cause(verified), context.Canceled)
+
+	lines, err := os.ReadFile(historyPath)
+	require.NoError(t, err)
+	header, _, _ := bytes.Cut(lines, []byte("\n"))
+	record := decodeJSON[history.History](t, header)
+	require.True(t, record.HasWitness)
+	require.Len(t, record.Faults, expectedFaultCount)
+	requireOutage := func(deploy history.Deploy, offset time.Duration) {
+		fault := record.Faults[0]
+		require.True(t, fault.Role == history.RoleAll && deploy.Call+offset <= fault.Recovered && fault.Began <= deploy.Return+offset, deploy.Error)
+	}
+	for _, deploy := range failures {
+		requireOutage(deploy, startTime.Sub(record.BeganAt))
+	}
+	for _, deploy := range record.Deploys {
+		if deploy.Version == "" {
+			requireOutage(deploy, 0)
+		}
+	}
+	description, err := c.Describe()
+	require.NoError(t, err)
+	for _, node := range description.Nodes {
+		require.Equal(t, current.binary, node.Command[0])
+	}
+	require.NoError(t, c.DropCaches(t.Context()))
+	for _, d := range deployments {
+		c.checkCurrent(t, d)
+	}
+}
+
+// keepUnfinished has invocations of d running at all times, until check is called. That requires the answer of each that
+// was acknowledged, and that a restart has interrupted one.
+func (c *testCluster) keepUnfinished(t *testing.T, d deployment) (check func()) {
+	event := workload.Event{HoldMs: 3000}
+	ctx, stop := context.WithCancel(t.Context())
+	accepted := make(chan []client.Request, 1)
+	go func() {
+		var requests []client.Request
+		for clock.Sleep(ctx, time.Second) {
+			request := d.newRequest(rand.Text(), event, 0)
+			if _, err := c.client.Enqueue(ctx, request); err == nil {
+				requests = append(requests, request)
+			}
+		}
+		accepted <- requests
+	}()
+	return func() {
+		stop()
+		wasInterrupted := false
+		for _, request := range <-accepted {
+			_, err := c.readInvocation(newContext(t), request)
+			require.NoError(t, err, "read %s/%s", request.Function, request.ID)
+			invocation := c.invoke(t, request)
+			d.checkAnswer(t, request.ID, event, invocation)
+			wasInterrupted = wasInterrupted || invocation.Attempt > 1
+		}
+		require.True(t, wasInterrupted, "no invocation of %s was running at the restart", d.Function)
 	}
 }
 
 func TestUpgradeByRestartUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
-	for name, flags := range map[string][]string{"separate roles": nil, "combined roles": {"--combine-roles"}} {
+	for name, combinesRoles := range map[string]bool{"separate roles": false, "combined roles": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := lastRelease.startCluster(t, t.TempDir(), append(flags, "--hosts", "3", "--slots", "16")...)
-			var deployments []deployment
+			cluster, err := localcluster.Up(t.Context(), localcluster.Options{
+				Directory: t.TempDir(), Binary: lastRelease.binary, Hosts: 3, Slots: 16, CombineRoles: combinesRoles,
+			})
+			require.NoError(t, err)
+			c := adoptCluster(t, cluster)
+			var checks []func()
 			for _, example := range releasedExamples {
-				deployments = append(deployments, c.deployExample(t, lastRelease, example, 1, "--no-reuse"))
+				d, err := c.tryDeploy(t, lastRelease, "held-"+example.Name, example, 1, "--no-reuse")
+				require.NoError(t, err)
+				checks = append(checks, c.keepUnfinished(t, d))
 			}
-			waitForMore, stop := c.startLoad(t, deployments)
-			waitForMore()
-			lastRelease.run(t, nil, "cluster", "down", "--dir", c.Directory())
-			c = current.startCluster(t, c.Directory())
-			waitForMore()
-			c.checkAcceptances(t, stop())
-
-			require.NoError(t, c.DropCaches(t.Context()))
-			for _, d := range deployments {
-				c.checkCurrent(t, d)
+			c.verifyUpgrade(t, lastRelease, "--upgrade-by-restart", "1", 1)
+			for _, check := range checks {
+				check()
 			}
 		})
 	}
@@ -135,8 +166,7 @@ func TestNodesOfDifferentReleasesRefuseEachOther(t *testing.T) {
 	c.checkCurrent(t, d)
 }
 
-// Builds that speak one protocol still replace each other one node at a time. `burst verify --upgrade` does
-// that under its own load and deploys, and checks the history.
+// Builds that speak one protocol still replace each other one node at a time.
 func TestRollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	firstBinary := filepath.Join(t.TempDir(), "burst")
@@ -144,14 +174,5 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: t.TempDir(), Binary: firstBinary, Hosts: 3, Slots: 16})
 	require.NoError(t, err)
 	c := adoptCluster(t, cluster)
-	summary := decodeJSON[history.Summary](t, current.run(t, nil, append(strings.Fields(
-		"verify --upgrade --faults 0 --duration 0 --clients 8 --rate 40 --state-mb 2 --deploy-interval 500ms --ignore-timing --json --seed 1"),
-		"--dir", c.Directory())...))
-	require.Equal(t, len(c.ListNodes()), summary.FaultCount)
-	require.Zero(t, summary.FailedDeployCount)
-	description, err := c.Describe()
-	require.NoError(t, err)
-	for _, node := range description.Nodes {
-		require.Equal(t, current.binary, node.Command[0])
-	}
+	c.verifyUpgrade(t, current, "--upgrade", "1", len(c.ListNodes()))
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -113,7 +114,10 @@ func (r *Report) checkGoals() []Check {
 	case ProfileCold:
 		goals = []Check{checkStart(150), checkOverhead(1000), origin, firstTry, concurrency}
 	case ProfileOnsale:
-		goals = []Check{checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency}
+		goals = []Check{
+			checkStart(50), checkAtMost(KindGoal, "long-tail p99 start (ms)", r.Traffic[ClassTail].Start.P99, 150), checkOverhead(150), firstTry, concurrency,
+			checkBelow(KindGoal, "sent (% of a copy for each start)", 100*divide(r.Usage.SentBytes, 1e6*float64(r.Settings.StateMB*r.Settings.StartCount)), 5),
+		}
 	case ProfileMixed:
 		goals = []Check{checkOverhead(100), firstTry}
 	case ProfileSustained:
@@ -140,12 +144,16 @@ func (r *Report) checkGoals() []Check {
 		goals = []Check{firstTry}
 	}
 	if r.Crash != nil {
-		goals = append(goals, checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, 300))
+		limitMs := 300.0
+		if r.Crash.IsSilent {
+			limitMs = 3000
+		}
+		goals = append(goals, checkAtMost(KindGoal, "longest rerun delay (ms)", r.RerunDelay.Max, limitMs))
 	}
 	return goals
 }
 
-// GetViolation returns an error that names every broken promise, or nil.
+// GetViolation returns an error that names every broken promise and every step of the run that failed, or nil.
 func (r *Report) GetViolation(ignoreTiming bool) error {
 	var violations []string
 	for _, check := range r.Checks {
@@ -153,8 +161,12 @@ func (r *Report) GetViolation(ignoreTiming bool) error {
 			violations = append(violations, fmt.Sprintf("%s is %s", check.Name, formatNumber(check.Actual)))
 		}
 	}
-	if len(violations) == 0 {
-		return nil
+	var errs []error
+	if len(violations) > 0 {
+		errs = append(errs, fmt.Errorf("violated promise %s", strings.Join(violations, "; promise ")))
 	}
-	return fmt.Errorf("violated promise %s", strings.Join(violations, "; promise "))
+	for _, failure := range r.Failures {
+		errs = append(errs, fmt.Errorf("the run is incomplete: %s", failure))
+	}
+	return errors.Join(errs...)
 }

@@ -129,6 +129,8 @@ type Crash struct {
 	AtMs float64 `json:"at_ms"`
 	// ServedBytes is what the host had served to its peers since the measured load began.
 	ServedBytes float64 `json:"served_bytes"`
+	// IsSilent is set if no process was left to report the crash, so that it took a lease to detect.
+	IsSilent bool `json:"silent,omitempty"`
 }
 
 // Deploy describes the deploy under load.
@@ -193,6 +195,8 @@ type Observations struct {
 	// Probe is the time of a TCP handshake between the generator and a host during the measured load.
 	Probe    Distribution `json:"tcp_probe"`
 	Versions []VersionUse `json:"-"`
+	// Failures holds the errors of the kills, the deploys and the reads of Versions.
+	Failures []string `json:"failures,omitempty"`
 }
 
 // Generator describes the process that sent one part of the load.
@@ -220,9 +224,9 @@ type Recording struct {
 	Evidence []string
 }
 
-// SetOutsideCrash notes a crash, at the given cluster time, that the benchmark did not cause.
+// SetOutsideCrash notes the loss of a machine at the given cluster time.
 func (r *Recording) SetOutsideCrash(at time.Time) {
-	r.Observations.Crash = &Crash{Host: "outside fault", AtMs: ToMilliseconds(at.Sub(time.Unix(0, r.StartUnixNs)))}
+	r.Observations.Crash = &Crash{Host: "outside fault", IsSilent: true, AtMs: ToMilliseconds(at.Sub(time.Unix(0, r.StartUnixNs)))}
 }
 
 // Write encodes the recording.

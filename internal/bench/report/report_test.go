@@ -79,6 +79,7 @@ func TestGetViolationNamesThePromise(t *testing.T) {
 		"wrong answers":                {change: func(r *Recording) { r.Samples[0].Outcome = OutcomeWrong }},
 		"invocations that completed":   {change: func(r *Recording) { r.Samples = []Sample{{Class: ClassMain}} }},
 		"changed results":              {change: func(r *Recording) { r.ChangedCount = 1 }},
+		"incomplete: kill host-1":      {change: func(r *Recording) { r.Observations.Failures = []string{"kill host-1: exit status 1"} }},
 		"origin reads":                 {change: func(r *Recording) { r.Observations.Versions[0].OriginReadBytes = 300 }},
 		"replaced version": {change: func(r *Recording) {
 			r.Observations.Deploy, r.Samples[51].OnReplacedVersion = &Deploy{AcknowledgedMs: 500}, true

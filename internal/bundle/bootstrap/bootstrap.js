@@ -21,9 +21,10 @@ const hooks = require("./snapshot-restore.js");
 
 const { gc, setImmediate } = globalThis; // the function may replace them
 
-const { now } = Date;
+const { cpuUsage } = process;
 
-const MAX_FILE_WAIT_MS = 100; // after a result
+// The wait after a result keeps the event loop busy, so its limit is in CPU time, which a loaded host does not use up.
+const MAX_FILE_WAIT_US = 100_000;
 const WARM_UP_COUNT = 64; // their replies must fit in the client's first read
 const WARM_UP_REPLY =
   'HTTP/1.1 200 OK\r\nContent-Length: 15\r\nLambda-Runtime-Deadline-Ms: 1\r\n\r\n{"key":[1,"a"]}';
@@ -121,15 +122,20 @@ async function runHooks(list, errorType) {
 /** Loggers such as pino write through the thread pool, and start each write in the previous one's callback. */
 const hasFileRequest = () => process._getActiveRequests().some((request) => request.constructor?.name.startsWith("FSReq"));
 
+function getCPUMicroseconds() {
+  const { user, system } = cpuUsage();
+  return user + system;
+}
+
 function serve(handler) {
   // The result is sent at once, since the process may exit next. The next event is requested from the
   // event loop, not from a microtask: otherwise a handler that never waits would keep the loop from running.
   const sendResult = (request) => {
     client.send(request);
-    setImmediate(serveNext, now() + MAX_FILE_WAIT_MS);
+    setImmediate(serveNext);
   };
   const serveNext = (deadline) => {
-    if (hasFileRequest() && now() < deadline) {
+    if (hasFileRequest() && (deadline ??= getCPUMicroseconds() + MAX_FILE_WAIT_US) > getCPUMicroseconds()) {
       setImmediate(serveNext, deadline);
       return;
     }

@@ -45,6 +45,18 @@ type Source interface {
 	Get(ctx context.Context, hash Hash) (stored []byte, err error)
 }
 
+// Access says why a list of chunks is read, which selects its priority and its routes.
+type Access int
+
+const (
+	// AccessPrivate is for a list of this host's own, such as readahead. It goes after faults on each link.
+	AccessPrivate Access = iota
+	// AccessShared is AccessPrivate for a list that many hosts may read at once.
+	AccessShared
+	// AccessBlocking is for a short list that a start waits for. It has the priority of faults, and no flow control.
+	AccessBlocking
+)
+
 // String returns the hash in hexadecimal.
 func (h Hash) String() string {
 	return hex.EncodeToString(h[:])

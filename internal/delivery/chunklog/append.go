@@ -5,8 +5,13 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
+
+// maxWriteCount is the number of records, of two parts each, that one system call takes.
+const maxWriteCount = 512
 
 // Entry is a verified chunk to append.
 type Entry struct {
@@ -19,7 +24,7 @@ func (l *Log) Append(hash chunk.Hash, stored []byte, tag uint32) error {
 	return l.AppendBatch([]Entry{{Record: Record{Hash: hash, Tag: tag}, Stored: stored}})
 }
 
-// AppendBatch is Append with one write for each segment. After an error, a prefix of entries is in the log.
+// AppendBatch is Append with few writes. After an error, a prefix of entries is in the log.
 func (l *Log) AppendBatch(entries []Entry) error {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
@@ -50,15 +55,22 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 		l.active = created
 	}
 	target := l.active
-	l.writeBuffer = l.writeBuffer[:0]
+	// The chunks are written from where they are. A buffer for them would be new memory in a host's first burst.
+	entries = entries[:min(len(entries), maxWriteCount)]
+	headers, parts, byteCount := make([]byte, 0, len(entries)*RecordOverhead), make([][]byte, 0, 2*len(entries)), 0
 	for _, entry := range entries {
-		if count > 0 && target.size+int64(len(l.writeBuffer)+RecordOverhead+len(entry.Stored)) > l.segmentSize {
+		if count > 0 && target.size+int64(byteCount+RecordOverhead+len(entry.Stored)) > l.segmentSize {
 			break
 		}
-		l.writeBuffer = append(appendHeader(l.writeBuffer, entry.Hash, uint32(len(entry.Stored))), entry.Stored...)
-		count++
+		headers = appendHeader(headers, entry.Hash, uint32(len(entry.Stored)))
+		parts = append(parts, headers[count*RecordOverhead:], entry.Stored)
+		count, byteCount = count+1, byteCount+RecordOverhead+len(entry.Stored)
 	}
-	if _, err := target.file.WriteAt(l.writeBuffer, target.size); err != nil {
+	writtenBytes, err := unix.Pwritev(target.descriptor, parts, target.size)
+	if err == nil && writtenBytes < byteCount {
+		err = unix.ENOSPC // A write to a file is short only for lack of space.
+	}
+	if err != nil {
 		return 0, errors.Join(err, target.file.Truncate(target.size))
 	}
 
@@ -68,6 +80,6 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 		l.insertLocked(entry.Hash, location{segmentID: target.id, offset: target.size + RecordOverhead, length: uint32(len(entry.Stored)), tag: entry.Tag})
 		target.size += RecordOverhead + int64(len(entry.Stored))
 	}
-	l.size += int64(len(l.writeBuffer))
+	l.size += int64(byteCount)
 	return count, nil
 }

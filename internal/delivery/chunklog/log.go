@@ -34,7 +34,6 @@ type Log struct {
 	writeMu       sync.Mutex
 	active        *segment // nil when the next append starts a segment
 	lastSegmentID uint64
-	writeBuffer   []byte
 	closed        bool
 
 	indexMu  sync.Mutex

@@ -31,6 +31,26 @@ func openLog(t *testing.T, directory string, segmentSize int64) *chunklog.Log {
 	return log
 }
 
+func TestBatchLargerThanOneSystemCallIsWrittenWhole(t *testing.T) {
+	directory := t.TempDir()
+	log, err := chunklog.Open(directory, 1<<20)
+	require.NoError(t, err)
+	entries := make([]chunklog.Entry, 2000)
+	for index := range entries {
+		entries[index].Hash, entries[index].Stored = chunk.Encode([]byte{byte(index), byte(index >> 8)})
+	}
+	require.NoError(t, log.AppendBatch(entries))
+	require.NoError(t, log.Close())
+	log, err = chunklog.Open(directory, 1<<20)
+	require.NoError(t, err)
+	defer log.Close()
+	for _, entry := range entries {
+		stored, err := log.Read(entry.Hash)
+		require.NoError(t, err)
+		require.Equal(t, entry.Stored, stored)
+	}
+}
+
 func TestDamagedFileNeverYieldsWrongBytes(t *testing.T) {
 	chunks := chunktest.GenerateSet(1, 8, 50)
 	recordSize := chunklog.RecordOverhead + len(chunks.Stored[0])

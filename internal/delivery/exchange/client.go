@@ -40,6 +40,8 @@ type Client struct {
 	// mu guards the state of every Peer too.
 	mu     sync.Mutex
 	window receiveWindow
+	// faultCount is the number of open requests on all fault connections.
+	faultCount int
 	// unflushed lists the lanes that have a message and no writer yet.
 	unflushed []*lane
 

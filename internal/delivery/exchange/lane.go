@@ -39,6 +39,7 @@ func (l *lane) addLocked(query Query) {
 	if l.isBulk {
 		l.peer.client.window.enqueue(l.peer, opened)
 	} else {
+		l.peer.client.faultCount++
 		l.releaseLocked(opened)
 	}
 }
@@ -60,6 +61,9 @@ func (l *lane) removeLocked(hash chunk.Hash) *openQuery {
 		return nil
 	}
 	delete(l.queries, hash)
+	if !l.isBulk {
+		l.peer.client.faultCount--
+	}
 	if query.isReleased {
 		l.releasedCount--
 	}

@@ -120,8 +120,10 @@ func (s *Server) serveFrames(conn *transport.FrameConn, isBulk bool) {
 
 func (s *Server) loadMessage(from *serverConn, buffer []byte) *wire.ChunkReplies {
 	message := &wire.ChunkReplies{}
-	if !from.isBulk || s.LoadConcurrency > 1 {
+	if s.LoadConcurrency > 1 {
 		message.Replies = from.loadReplies(buffer, 0)
+	} else if !from.isBulk {
+		message.Replies = from.loadReplies(buffer, chunk.Size)
 	}
 	if from.isBulk {
 		lease := s.window.acquire(&from.isUrgent)

@@ -13,6 +13,9 @@ const (
 	// minBulkProbeTimeout applies while no fault waits. A hedge would repeat all of the server's bulk
 	// requests, and the probes of a host that reads from a whole cell would cost more than its chunks.
 	minBulkProbeTimeout = 300 * time.Millisecond
+	// The probe timeout is at least replyTime for each open fault, up to minBulkProbeTimeout, since their replies may come
+	// first. A host that opens a version would otherwise probe half of its cell.
+	replyTime = time.Millisecond
 	// maxSilence ends the connections of a silent server, which bounds the requests queued for it.
 	maxSilence = 10 * time.Second
 	// maxGraceCount is how often one timeout is extended because this process itself ran late.
@@ -45,6 +48,7 @@ func (p *Peer) CheckHealth() {
 
 func (p *Peer) getTimeoutLocked(now time.Time) time.Duration {
 	timeout := p.client.config.Congestion.getTimeout(now, p.client.config.MinProbeTimeout)
+	timeout = max(timeout, min(time.Duration(p.client.faultCount)*replyTime, minBulkProbeTimeout))
 	switch {
 	case p.fault.releasedCount == 0:
 		return max(timeout, minBulkProbeTimeout)

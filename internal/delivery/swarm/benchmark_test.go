@@ -60,7 +60,7 @@ func getCPUTime() time.Duration {
 }
 
 func discardAll(ctx context.Context, host *testHost, deployed version) error {
-	return host.SubscribeShared(ctx, deployed.id, deployed.Hashes, func(int, []byte) {})
+	return host.Subscribe(ctx, deployed.id, deployed.Hashes, chunk.AccessShared, func(int, []byte) {})
 }
 
 // runBroadcast reports the median and the worst time until the last host has the last chunk. The lower

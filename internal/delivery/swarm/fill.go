@@ -47,22 +47,31 @@ const (
 
 // fillSet holds what a node's fills share.
 type fillSet struct {
-	measureUtilization     func() float64
+	config                 Config
 	sparePacer, aheadPacer pacer
+	// faultTimeNs is when another host last sent a fault.
+	faultTimeNs atomic.Int64
 	// demandedCount is the number of running fills above fillAhead.
 	demandedCount atomic.Int32
 }
 
 func newFillSet(config Config) *fillSet {
-	s := &fillSet{
-		measureUtilization: config.MeasureUtilization,
-		sparePacer:         pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
-		aheadPacer:         pacer{targetUtilization: aheadUtilization, maxRate: float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8},
+	return &fillSet{
+		config:     config,
+		sparePacer: pacer{targetUtilization: spareUtilization, maxRate: math.MaxFloat64},
+		aheadPacer: pacer{targetUtilization: aheadUtilization, maxRate: float64(cmp.Or(config.StoreAheadBitsPerSecond, DefaultStoreAheadMbit*1e6)) / 8},
 	}
-	if s.measureUtilization == nil {
-		s.measureUtilization = func() float64 { return 0 }
+}
+
+func (s *fillSet) observeFault() { s.faultTimeNs.Store(time.Now().UnixNano()) }
+
+// measureUtilization is zero unless the host has work that a fill could delay: its own handlers, or the faults of other
+// hosts. Otherwise other programs on its machine could stop its fills for good.
+func (s *fillSet) measureUtilization() float64 {
+	if s.config.MeasureUtilization == nil || !s.config.HasRunningSandbox() && time.Since(time.Unix(0, s.faultTimeNs.Load())) > paceInterval {
+		return 0
 	}
-	return s
+	return s.config.MeasureUtilization()
 }
 
 func (s *fillSet) getPacer(priority Priority) *pacer {

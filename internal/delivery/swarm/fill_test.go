@@ -79,6 +79,17 @@ func TestFillsLearnTheUtilizationOfTheOriginThroughOwners(t *testing.T) {
 	}
 }
 
+func TestHostWithoutSandboxesYieldsOnlyWhileItServesFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fills := newFillSet(Config{MeasureUtilization: func() float64 { return 1 }, HasRunningSandbox: func() bool { return false }})
+		require.Zero(t, fills.measureUtilization())
+		fills.observeFault()
+		require.Equal(t, 1.0, fills.measureUtilization())
+		time.Sleep(2 * paceInterval)
+		require.Zero(t, fills.measureUtilization())
+	})
+}
+
 func TestOnlyAScanIgnoresThePacerAndStoringAheadGoesLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fills := newFillSet(Config{})

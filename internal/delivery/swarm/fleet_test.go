@@ -92,7 +92,8 @@ func (f *fleet) startHost(host *testHost) {
 	host.Node, err = New(Config{
 		Endpoint: host.endpoint, Router: host.stores, Members: host.members, DataDirectory: host.directory, CacheBytes: f.config.cacheBytes,
 		StoreAheadBitsPerSecond: f.config.storeAheadBitsPerSecond, MeasureUtilization: f.config.measureUtilization,
-		Shape: f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry,
+		HasRunningSandbox: func() bool { return true },
+		Shape:             f.config.shape, Logger: slog.New(slog.DiscardHandler), Metrics: host.registry,
 	})
 	require.NoError(f.t, err)
 	host.stop = transporttest.Start(f.t, host.endpoint.Serve, host.Run)
@@ -133,17 +134,21 @@ func (f *fleet) deploy(seed uint64, chunkCount, chunkBytes int) version {
 type reader func(ctx context.Context, host *testHost, deployed version) error
 
 func subscribeAll(ctx context.Context, host *testHost, deployed version) error {
-	return checkSubscription(ctx, host.Subscribe, deployed)
+	return checkSubscription(ctx, host, chunk.AccessPrivate, deployed)
 }
 
 func subscribeShared(ctx context.Context, host *testHost, deployed version) error {
-	return checkSubscription(ctx, host.SubscribeShared, deployed)
+	return checkSubscription(ctx, host, chunk.AccessShared, deployed)
 }
 
-func checkSubscription(ctx context.Context, subscribe func(context.Context, chunk.Hash, []chunk.Hash, func(int, []byte)) error, deployed version) error {
+func subscribeBlocking(ctx context.Context, host *testHost, deployed version) error {
+	return checkSubscription(ctx, host, chunk.AccessBlocking, deployed)
+}
+
+func checkSubscription(ctx context.Context, host *testHost, access chunk.Access, deployed version) error {
 	received := make([][]byte, len(deployed.Hashes))
 	deliveryCount := 0
-	err := subscribe(ctx, deployed.id, deployed.Hashes, func(index int, stored []byte) {
+	err := host.Subscribe(ctx, deployed.id, deployed.Hashes, access, func(index int, stored []byte) {
 		received[index] = stored
 		deliveryCount++
 	})
@@ -176,7 +181,7 @@ func subscribeAndFault(ctx context.Context, host *testHost, deployed version) er
 	return group.Wait()
 }
 
-var readers = map[string]reader{"subscription": subscribeAll, "shared": subscribeShared, "faults": faultAll, "both": subscribeAndFault}
+var readers = map[string]reader{"subscription": subscribeAll, "shared": subscribeShared, "blocking": subscribeBlocking, "faults": faultAll, "both": subscribeAndFault}
 
 // startReads starts read on every one of hosts. The returned function waits for all to succeed.
 func (f *fleet) startReads(hosts []*testHost, deployed version, read reader) (wait func()) {

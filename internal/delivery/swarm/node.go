@@ -43,9 +43,10 @@ type Config struct {
 	CacheBytes int64
 	// StoreAheadBitsPerSecond limits StoreAhead. The default is DefaultStoreAheadMbit.
 	StoreAheadBitsPerSecond int64
-	// MeasureUtilization returns the share of the processors' time that was recently in use, or zero if the host has no
-	// work of its own that a fill could delay. It is called for each message, and may be nil.
+	// MeasureUtilization returns the share of the processors' time that was recently in use, and HasRunningSandbox
+	// whether any handler needs them. They are called for each message, and may both be nil.
 	MeasureUtilization func() float64
+	HasRunningSandbox  func() bool
 	// Shape defaults to tree.DefaultShape.
 	Shape   tree.Shape
 	Logger  *slog.Logger
@@ -91,8 +92,8 @@ func New(config Config) (*Node, error) {
 	registerWindowGauge(config.Metrics, "origin", n.fetcher.stores)
 	n.updateTopology()
 
-	service := &server{fetcher: n.fetcher}
-	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: config.MeasureUtilization}
+	service := &server{fetcher: n.fetcher, fills: n.fills}
+	service.exchange = exchange.Server{Handle: service.handleRequests, HasFastLoads: true, MeasureUtilization: n.fills.measureUtilization}
 	service.exchange.Register(config.Endpoint, exchange.HostService)
 	return n, nil
 }

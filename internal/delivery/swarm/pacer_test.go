@@ -61,6 +61,15 @@ func TestPacerTakesTheSpareProcessorTime(t *testing.T) {
 	})
 }
 
+func TestFillThatBeginsInASurgeWaitsForItsEnd(t *testing.T) {
+	f := newSimulatedFill(1 << 30)
+	f.foregroundShare = 0.85
+	require.Less(t, f.run(time.Second), 1.5*getMinRate())
+	f.foregroundShare = 0.3
+	f.run(2 * paceInterval)
+	require.GreaterOrEqual(t, f.run(paceInterval), 0.9*idleFillRate)
+}
+
 func TestPacerYieldsToItsOwnNodeAndToSenders(t *testing.T) {
 	for name, saturate := range map[string]func(*simulatedFill){
 		"reader": func(f *simulatedFill) { f.foregroundShare = 1 },

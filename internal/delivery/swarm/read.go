@@ -80,28 +80,21 @@ func (n *Node) getChunk(ctx context.Context, version, hash chunk.Hash, fetchMode
 	}
 }
 
-// Subscribe fetches chunks in bulk. It requests them in the given order, a bounded number ahead of deliver,
+// Subscribe fetches a list of chunks. It requests them in the given order, a bounded number ahead of deliver,
 // and takes turns with other subscriptions. It calls deliver on the caller's goroutine, once for each index,
 // in the order of arrival. The bytes are verified and must not be modified. A slow deliver does not delay
 // forwarding to other hosts.
-func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
-	return n.subscribe(ctx, version, hashes, false, deliver)
-}
-
-// SubscribeShared is Subscribe for a list that many hosts may fetch at once. Unless it is short, other hosts than
-// the owners relay a part of it; see tree.Plan.ListBalancedRoutes.
-func (n *Node) SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error {
-	return n.subscribe(ctx, version, hashes, true, deliver)
-}
-
-func (n *Node) subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, isShared bool, deliver func(int, []byte)) error {
+func (n *Node) Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current := &subscription{
 		node: n, version: version, hashes: hashes, deliver: deliver, arrivals: make(chan arrival, min(len(hashes), maxSubscribedCount)),
-		mode: mode{isBulk: true, isDirect: n.hasFewUncached(hashes), flow: n.subscriptionCount.Add(1)},
+		mode: faultMode,
 	}
-	if isShared && !current.mode.isDirect {
+	if access != chunk.AccessBlocking {
+		current.mode = mode{isBulk: true, isDirect: n.hasFewUncached(hashes), flow: n.subscriptionCount.Add(1)}
+	}
+	if access == chunk.AccessShared && !current.mode.isDirect {
 		current.routes = n.fetcher.getTopology().plan.ListBalancedRoutes(hashes)
 	}
 	for current.nextIndex < len(hashes) || current.pendingCount > 0 {

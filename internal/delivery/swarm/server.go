@@ -12,10 +12,14 @@ import (
 // server answers other hosts from the cache, or as soon as this host's own fetch ends.
 type server struct {
 	fetcher  *fetcher
+	fills    *fillSet
 	exchange exchange.Server
 }
 
 func (s *server) handleRequests(requests []exchange.Request) {
+	if !requests[0].IsBulk {
+		s.fills.observeFault()
+	}
 	isFetching := false
 	for _, request := range requests {
 		if s.fetcher.cache.Has(request.Hash) {

@@ -15,7 +15,7 @@ func TestBlockedSubscriptionIsBoundedAndDelaysNoOther(t *testing.T) {
 	large, small, host := f.deploy(1, 2*maxSubscribedCount, 100), f.deploy(2, 200, 100), f.hosts[0]
 	unblocked := make(chan struct{})
 	wait := f.startReads(f.hosts[:1], large, func(ctx context.Context, host *testHost, deployed version) error {
-		return host.Subscribe(ctx, deployed.id, deployed.Hashes, func(int, []byte) { <-unblocked })
+		return host.Subscribe(ctx, deployed.id, deployed.Hashes, chunk.AccessPrivate, func(int, []byte) { <-unblocked })
 	})
 	f.waitUntil(func() bool { return hasAllChunks(host, large.Hashes[:maxSubscribedCount]) })
 	f.runReads(f.hosts[:1], small, subscribeAll)

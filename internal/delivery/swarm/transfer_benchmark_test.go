@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -183,7 +184,7 @@ func BenchmarkReadsDuringFill(b *testing.B) {
 			break
 		}
 		measure(&workingSetTimes, func() error {
-			return host.Subscribe(b.Context(), read.id, hashes[:workingSetCount], func(int, []byte) {})
+			return host.Subscribe(b.Context(), read.id, hashes[:workingSetCount], chunk.AccessBlocking, func(int, []byte) {})
 		})
 		for _, hash := range hashes[workingSetCount:] {
 			time.Sleep(time.Millisecond)

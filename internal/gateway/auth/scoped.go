@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -48,8 +50,8 @@ func (s *ScopedTokens) getList() (*tokenList, error) {
 	return &tokenList{}, errListStale
 }
 
-// Run keeps the copy current until ctx ends. fetch calls wire.TokensClient.ListTokens.
-func (s *ScopedTokens) Run(ctx context.Context, fetch func(context.Context, *wire.ListTokensRequest) (*wire.TokenList, error)) {
+// Run keeps the copy current until ctx ends. fetch is wire.TokensClient.ListTokens.
+func (s *ScopedTokens) Run(ctx context.Context, fetch func(context.Context, *wire.ListTokensRequest, ...grpc.CallOption) (*wire.TokenList, error)) {
 	for list := new(tokenList); ctx.Err() == nil; clock.Sleep(ctx, refreshInterval) {
 		expiry := time.Now().Add(listLifetime)
 		fetchCtx, cancel := context.WithDeadline(ctx, expiry)

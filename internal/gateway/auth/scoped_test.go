@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -20,7 +21,7 @@ func TestListExpiresFromItsRequest(t *testing.T) {
 		digest := ComputeDigest(secret)
 		tokens := Tokens{Admin: []string{"admin"}, Scoped: new(ScopedTokens)}
 		var callCount atomic.Int32
-		go tokens.Scoped.Run(t.Context(), func(context.Context, *wire.ListTokensRequest) (*wire.TokenList, error) {
+		go tokens.Scoped.Run(t.Context(), func(context.Context, *wire.ListTokensRequest, ...grpc.CallOption) (*wire.TokenList, error) {
 			if callCount.Add(1) > 1 {
 				return nil, errors.New("the catalog is unreachable")
 			}

@@ -1,33 +1,21 @@
 package httpserver
 
 import (
-	"hash/maphash"
-	"runtime"
-	"strconv"
-	"sync"
-	"sync/atomic"
+	"net/http"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 )
 
-const (
-	// maxQueueDelay is how long a request may wait for CPU. It leaves most of the promised 50 ms to the decision.
-	// A queue that has existed for less than transientDuration is a burst or a pause, and may take that long to drain.
-	maxQueueDelay     = 10 * time.Millisecond
-	transientDuration = 40 * time.Millisecond
-	// runnablePerCore keeps every core busy while a reader wakes, and is about a millisecond of work.
-	runnablePerCore = 16
-	accountCount    = 256
-)
+// maxRefusalDelay lets a refusal share its system call and its packet with other responses.
+const maxRefusalDelay = 4 * time.Millisecond
 
-// Shedder tells which requests may be refused for lack of CPU. The connection's reader calls it, so it must not block.
+// Shedder decides on a request before it has a handler.
 type Shedder interface {
-	// Classify returns what the request shares the CPU by, or "" for a request that never waits. One that is not
-	// refusable is served however long it has waited.
-	Classify(method, path string, getHeader func(lowerCaseName string) string) (account string, isRefusable bool)
-	// Refuse returns the response to a request that has waited for queueDelay.
-	Refuse(path string, getHeader func(lowerCaseName string) string, queueDelay time.Duration) Refusal
+	// Admit returns a refusal, or else the request's ticket, which may be nil. While it blocks, the connection is not read.
+	Admit(method, path string, getHeader func(lowerCaseName string) string, isMultiplexed bool) (*admission.Ticket, *Refusal)
 }
 
 // Refusal is a response whose body fits one frame.
@@ -37,97 +25,41 @@ type Refusal struct {
 	Body           []byte
 }
 
-// admission keeps the queue of new requests in the sockets, where the kernel's timestamps measure it, and out of
-// Go's scheduler, where it would delay the goroutines that finish accepted work.
-//
-// Each account has an equal share of the handlers that have not reached their first wait. That includes those that
-// contend for a lock. A request within its
-// account's share is admitted however late it is, so shedding never leaves a core idle. Any other waits, and its
-// connection with it, until it is within the share or has waited for maxQueueDelay.
-type admission struct {
-	seed        maphash.Seed
-	maxRunnable int
-
-	mu sync.Mutex // guards the fields below
-	// runnableCounts is indexed by the account's hash. activeCount of them are positive.
-	runnableCounts [accountCount]int
-	activeCount    int
-	drained        sync.Cond
-	// Requests have exceeded their share from queueStart to queueEnd, with no gap of transientDuration.
-	queueStart, queueEnd time.Time
+func (s *service) serveHTTP1(w http.ResponseWriter, r *http.Request) {
+	ticket, refusal := s.shedder.Admit(r.Method, r.RequestURI, r.Header.Get, false)
+	if refusal == nil {
+		defer ticket.Release()
+		s.handler.ServeHTTP(w, r.WithContext(admission.WithTicket(r.Context(), ticket)))
+		return
+	}
+	for index := 0; index < len(refusal.NamesAndValues); index += 2 {
+		w.Header().Set(refusal.NamesAndValues[index], refusal.NamesAndValues[index+1])
+	}
+	w.WriteHeader(refusal.Status)
+	_, _ = w.Write(refusal.Body) // fails only when the client has gone
 }
 
-func newAdmission() *admission {
-	a := &admission{seed: maphash.MakeSeed(), maxRunnable: runnablePerCore * runtime.GOMAXPROCS(0)}
-	a.drained.L = &a.mu
-	return a
-}
-
-func (a *admission) getIndex(account string) uint64 {
-	return maphash.String(a.seed, account) % accountCount
-}
-
-// admit returns nil for a request that must be refused. Otherwise its handler must call leaveQueue at least once.
-func (a *admission) admit(account string, isRefusable bool, arrivalTime time.Time) (leaveQueue func()) {
-	count := &a.runnableCounts[a.getIndex(account)]
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for *count*a.activeCount >= a.maxRunnable {
-		now := time.Now()
-		if now.Sub(a.queueEnd) > transientDuration {
-			a.queueStart = now
-		}
-		if a.queueEnd = now; isRefusable && now.Sub(a.queueStart) > transientDuration && now.Sub(arrivalTime) > maxQueueDelay {
-			return nil
-		}
-		a.drained.Wait()
-	}
-	if *count++; *count == 1 {
-		a.activeCount++
-	}
-	var hasLeft atomic.Bool
-	return func() {
-		if hasLeft.Swap(true) {
-			return
-		}
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		if *count--; *count == 0 {
-			a.activeCount--
-		}
-		if *count*a.activeCount <= a.maxRunnable/2 {
-			a.drained.Broadcast()
-		}
-	}
-}
-
-// admitLocked returns nil if it has answered the request. It releases mu while the request waits.
-func (c *connection) admitLocked(request *http2.MetaHeadersFrame) (leaveQueue func()) {
-	path, getRequestHeader := request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }
-	account, isRefusable := c.shedder.Classify(request.PseudoValue("method"), path, getRequestHeader)
-	if account == "" {
-		return func() {}
-	}
+// startStreamLocked starts the request's handler, or refuses it. It releases mu while the shedder decides.
+func (c *connection) startStreamLocked(request *http2.MetaHeadersFrame) {
 	c.mu.Unlock()
-	arrivalTime := c.timedSocket.GetArrivalTime()
-	var refusal Refusal
-	if leaveQueue = c.admission.admit(account, isRefusable, arrivalTime); leaveQueue == nil {
-		refusal = c.shedder.Refuse(path, getRequestHeader, time.Since(arrivalTime))
-	}
+	ticket, refusal := c.shedder.Admit(request.PseudoValue("method"), request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }, true)
 	c.mu.Lock()
-	if leaveQueue == nil {
-		c.writeRefusalLocked(request, refusal)
+	if refusal != nil {
+		c.writeRefusalLocked(request, *refusal)
+		return
 	}
-	return leaveQueue
+	s := c.newStream(request, ticket)
+	c.streams[s.id] = s
+	go s.serve(request.Fields, request.Truncated)
 }
 
 // writeRefusalLocked needs no stream. Without a window for the body, it sends the headers alone.
 func (c *connection) writeRefusalLocked(request *http2.MetaHeadersFrame, refusal Refusal) {
-	c.encodeField(":status", strconv.Itoa(refusal.Status))
+	c.startHeaderBlock(refusal.Status)
 	for index := 0; index < len(refusal.NamesAndValues); index += 2 {
 		c.encodeField(refusal.NamesAndValues[index], refusal.NamesAndValues[index+1])
 	}
-	c.writeHeaderBlockLocked(request.StreamID)
+	c.writeHeaderBlock(request.StreamID)
 	if int64(len(refusal.Body)) > min(c.sendWindow, c.initialSendWindow) || request.PseudoValue("method") == "HEAD" {
 		refusal.Body = nil
 	}
@@ -137,5 +69,13 @@ func (c *connection) writeRefusalLocked(request *http2.MetaHeadersFrame, refusal
 	if length := getContentLength(request); !request.StreamEnded() && (length < 0 || length > frameBytes) {
 		_ = c.writer.WriteRSTStream(request.StreamID, http2.ErrCodeNo)
 	}
-	c.startFlushLocked()
+	if !c.isFlushScheduled {
+		c.isFlushScheduled = true
+		time.AfterFunc(maxRefusalDelay, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.isFlushScheduled = false
+			c.flushLocked()
+		})
+	}
 }

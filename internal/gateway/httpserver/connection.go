@@ -36,14 +36,11 @@ var (
 //   - A stream is in streams from its HEADERS until its handler returns, also after a reset. The limit on streams
 //     therefore bounds the handlers, however fast the client resets them.
 //   - Every byte of DATA is returned to the receive window once: when a handler reads it, or when it is dropped.
-//   - Frames are encoded under mu, in the order in which they are sent, as header compression requires.
 //   - No system call is made under mu.
 type connection struct {
 	*service
 	socket net.Conn
 	input  *bufio.Reader
-	// timedSocket is socket, or the connection below its TLS.
-	timedSocket TimedConn
 	// baseContext, remoteAddress and tlsState are the same in every request.
 	baseContext   context.Context
 	remoteAddress string
@@ -69,10 +66,9 @@ func (s *service) newConnection(socket net.Conn, input io.Reader) *connection {
 		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
 	if secure, isTLS := socket.(*tls.Conn); isTLS {
-		c.tlsState, socket = new(secure.ConnectionState()), secure.NetConn()
+		c.tlsState = new(secure.ConnectionState())
 	}
-	c.timedSocket = socket.(TimedConn)
-	c.initializeOutput()
+	c.writer, c.writable.L, c.flushed.L = http2.NewFramer(&c.pending, nil), &c.mu, &c.mu
 	return c
 }
 
@@ -145,16 +141,13 @@ func (c *connection) readFrames() error {
 	for {
 		frame, err := reader.ReadFrame()
 		c.mu.Lock()
-		pendingBytes := c.pending.Len()
 		if err == nil {
 			err = c.handleFrameLocked(frame)
 		}
 		if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
 			c.resetStreamLocked(streamError.StreamID, streamError.Code)
-			err = nil
-		}
-		if c.pending.Len() > pendingBytes {
 			c.startFlushLocked()
+			err = nil
 		}
 		// A client that does not read its answers gets no more.
 		for c.pending.Len() > maxPendingBytes {
@@ -180,11 +173,13 @@ func (c *connection) handleFrameLocked(frame http2.Frame) error {
 		if err := c.applySettingsLocked(frame); err != nil {
 			return err
 		}
+		defer c.startFlushLocked()
 		return c.writer.WriteSettingsAck()
 	case *http2.PingFrame:
 		if frame.IsAck() {
 			return nil
 		}
+		defer c.startFlushLocked()
 		return c.writer.WritePing(true, frame.Data)
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
@@ -221,11 +216,7 @@ func (c *connection) handleHeadersLocked(s *stream, frame *http2.MetaHeadersFram
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = frame.StreamID
-	if leaveQueue := c.admitLocked(frame); leaveQueue != nil {
-		s = c.newStream(frame, leaveQueue)
-		c.streams[s.id] = s
-		go s.serve(frame.Fields, frame.Truncated)
-	}
+	c.startStreamLocked(frame)
 	return nil
 }
 
@@ -282,10 +273,7 @@ func (c *connection) handleWindowUpdateLocked(s *stream, frame *http2.WindowUpda
 func (c *connection) applySettingsLocked(frame *http2.SettingsFrame) error {
 	previousWindow := c.initialSendWindow
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
-		switch setting.ID {
-		case http2.SettingHeaderTableSize:
-			c.encoder.SetMaxDynamicTableSize(setting.Val)
-		case http2.SettingInitialWindowSize:
+		if setting.ID == http2.SettingInitialWindowSize {
 			c.initialSendWindow = int64(setting.Val)
 		}
 		return setting.Valid()

@@ -2,14 +2,15 @@ package httpserver
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -18,31 +19,21 @@ const (
 	maxPendingBytes     = 1 << 20
 	// An idle connection keeps no buffer above maxIdleBufferBytes.
 	maxIdleBufferBytes = 16 << 10
-	// The encoder remembers up to maxRememberedFields, whose names and values have up to maxRememberedBytes.
-	maxRememberedFields, maxRememberedBytes = 64, 256
 )
 
 // output holds the frames that wait for a connection's next write. Whoever flushes first writes until nothing is
 // pending, so the busier the connection, the more responses share a system call.
 type output struct {
-	// writer appends to pending, and cannot fail for a valid frame. encoder appends to headerBlock.
-	writer                      *http2.Framer
-	encoder                     *hpack.Encoder
-	pending, spare, headerBlock bytes.Buffer
-	// lastFields has the latest field for each name that a handler has used.
-	lastFields map[string]*hpack.HeaderField
-	isFlushing bool
+	// writer appends to pending, and cannot fail for a valid frame.
+	writer                       *http2.Framer
+	pending, spare               bytes.Buffer
+	headerBlock                  []byte
+	isFlushing, isFlushScheduled bool
 	// isClosing closes the socket after the flush.
 	isClosing bool
 	// writable wakes one body that waits for pending or for the connection's window, and that one the next.
 	// flushed wakes the reader.
 	writable, flushed sync.Cond
-}
-
-func (c *connection) initializeOutput() {
-	c.writer, c.encoder = http2.NewFramer(&c.pending, nil), hpack.NewEncoder(&c.headerBlock)
-	c.lastFields = map[string]*hpack.HeaderField{":status": {Name: ":status"}}
-	c.writable.L, c.flushed.L = &c.mu, &c.mu
 }
 
 // flushLocked writes what is pending, unless another goroutine is doing that. It releases mu during each write.
@@ -86,36 +77,37 @@ func (c *connection) writePendingLocked() {
 	}
 }
 
-// encodeField leaves out a field that HTTP/2 cannot carry. It adds a value to the compression table only once that
-// repeats, because IDs and latencies would evict the entries that are useful.
+// encodeField leaves out a field that HTTP/2 cannot carry. Every field is a plain literal (RFC 7541, section 6.2.2):
+// compression would save 300 bytes of a response, for a tenth of the request's CPU time.
 func (o *output) encodeField(name, value string) {
-	field := o.lastFields[name]
-	if field == nil {
-		field = &hpack.HeaderField{Name: strings.ToLower(name)}
-		if !httpguts.ValidHeaderFieldName(name) || slices.Contains(connectionHeaders, field.Name) {
-			return
-		}
-		if len(o.lastFields) < maxRememberedFields && len(name) <= maxRememberedBytes {
-			o.lastFields[name] = field
-		}
-	}
-	if field.Sensitive = value != field.Value; field.Sensitive && !httpguts.ValidHeaderFieldValue(value) {
+	isConnectionHeader := func(other string) bool { return strings.EqualFold(name, other) }
+	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) || slices.ContainsFunc(connectionHeaders, isConnectionHeader) {
 		return
 	}
-	field.Value = strings.Trim(value, " \t")
-	_ = o.encoder.WriteField(*field) // writes to a bytes.Buffer
-	if len(value) > maxRememberedBytes {
-		field.Value = ""
-	}
+	o.headerBlock = appendLiteral(appendLiteral(append(o.headerBlock, 0), strings.ToLower(name)), strings.Trim(value, " \t"))
 }
 
-// writeHeaderBlockLocked sends what the encoder has produced.
-func (c *connection) writeHeaderBlockLocked(streamID uint32) {
-	fragment := c.headerBlock.Next(frameBytes)
-	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: fragment, EndHeaders: c.headerBlock.Len() == 0})
-	for c.headerBlock.Len() > 0 {
-		fragment = c.headerBlock.Next(frameBytes)
-		_ = c.writer.WriteContinuation(streamID, c.headerBlock.Len() == 0, fragment)
+// appendLiteral precedes text with its length, as an integer with a 7-bit prefix.
+func appendLiteral(block []byte, text string) []byte {
+	const maxPrefix = 1<<7 - 1
+	if block = append(block, byte(min(len(text), maxPrefix))); len(text) >= maxPrefix {
+		block = binary.AppendUvarint(block, uint64(len(text)-maxPrefix))
 	}
-	c.headerBlock.Reset()
+	return append(block, text...)
+}
+
+// startHeaderBlock sets the size of the compression table to zero, which suits any setting of the client. :status is
+// entry 8 of the static table.
+func (o *output) startHeaderBlock(status int) {
+	o.headerBlock = appendLiteral(append(o.headerBlock[:0], 0x20, 8), strconv.Itoa(status))
+}
+
+func (o *output) writeHeaderBlock(streamID uint32) {
+	first := o.headerBlock[:min(len(o.headerBlock), frameBytes)]
+	remainingBytes := len(o.headerBlock) - len(first)
+	_ = o.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: first, EndHeaders: remainingBytes == 0})
+	for fragment := range slices.Chunk(o.headerBlock[len(first):], frameBytes) {
+		remainingBytes -= len(fragment)
+		_ = o.writer.WriteContinuation(streamID, remainingBytes == 0, fragment)
+	}
 }

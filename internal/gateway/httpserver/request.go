@@ -69,5 +69,5 @@ func (s *stream) buildRequest(fields []hpack.HeaderField) *http.Request {
 		!s.hasBody && s.declaredBytes > 0 {
 		return nil
 	}
-	return r.WithContext(streamContext{s.ctx, s.leaveQueue})
+	return r.WithContext(s.ctx)
 }

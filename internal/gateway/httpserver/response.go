@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -27,13 +26,13 @@ func (s *stream) writeHeadersLocked(status int, header http.Header) {
 	if s.needsContinue = false; s.err != nil {
 		return
 	}
-	s.conn.encodeField(":status", strconv.Itoa(status))
+	s.conn.startHeaderBlock(status)
 	for name, values := range header {
 		for _, value := range values {
 			s.conn.encodeField(name, value)
 		}
 	}
-	s.conn.writeHeaderBlockLocked(s.id)
+	s.conn.writeHeaderBlock(s.id)
 }
 
 // Write leaves up to maxPendingDataBytes unsent until the handler flushes or returns.

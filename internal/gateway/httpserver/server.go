@@ -1,9 +1,9 @@
-// Package httpserver adds two things to an http.Server: admission, which keeps a gateway that is short of CPU at its
-// full throughput, and an HTTP/2 server that can refuse a request before it has a handler.
+// Package httpserver gives an http.Server an HTTP/2 server that can refuse a request before it has a handler, and asks
+// the same Shedder about HTTP/1 requests.
 //
 // net/http passes every HTTP/2 frame through three goroutines, and writes a response's headers and body with separate
 // system calls. Here one goroutine reads a connection, and each handler appends its frames to the connection's
-// output, which one write takes whole. Frames and header compression are those of golang.org/x/net/http2.
+// output, which one write takes whole. Frames and the decoding of headers are those of golang.org/x/net/http2.
 // journal/gateway-http2.md has the figures.
 //
 // There is no server push, no prioritization, no CONNECT, and no trailer reaches or leaves a handler.
@@ -15,7 +15,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
-	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -23,29 +22,18 @@ import (
 // prefaceHead is the part of a client's preface that net/http reads as a request.
 const prefaceHead = "PRI * HTTP/2.0\r\n\r\n"
 
-// TimedConn is what the server's listener must return.
-type TimedConn interface {
-	// GetArrivalTime returns when the kernel received the bytes of the last Read.
-	GetArrivalTime() time.Time
-}
-
 // service is what a server's connections share.
 type service struct {
-	server    *http.Server
-	handler   http.Handler
-	shedder   Shedder
-	admission *admission
-	gate      *pollerGate
+	server  *http.Server
+	handler http.Handler
+	shedder Shedder
 }
 
 // Configure adds admission to server and takes over its HTTP/2, with TLS and in cleartext with prior knowledge, until ctx ends. It follows
 // server's Handler, ReadTimeout, IdleTimeout, MaxHeaderBytes and ErrorLog, and the MaxConcurrentStreams and
 // WriteByteTimeout of server.HTTP2. All must be set.
-func Configure(ctx context.Context, server *http.Server, shedder Shedder) (err error) {
-	s := &service{server: server, handler: server.Handler, shedder: shedder, admission: newAdmission()}
-	if s.gate, err = startPollerGate(ctx, s.admission.maxRunnable); err != nil {
-		return err
-	}
+func Configure(ctx context.Context, server *http.Server, shedder Shedder) {
+	s := &service{server: server, handler: server.Handler, shedder: shedder}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
 			s.newConnection(socket, socket).serve(ctx)
@@ -63,5 +51,4 @@ func Configure(ctx context.Context, server *http.Server, shedder Shedder) (err e
 			s.newConnection(socket, input).serve(ctx)
 		}
 	})
-	return nil
 }

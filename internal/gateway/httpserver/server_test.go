@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/burst-runtime/burst/internal/transport/link"
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 )
 
 const maxStreamCount = 16
@@ -34,8 +34,7 @@ func startServer(t testing.TB, isTLS bool, handle http.HandlerFunc, options ...f
 	for _, option := range options {
 		option(config)
 	}
-	require.NoError(t, Configure(t.Context(), config, testShedder{}))
-	server.Listener = link.TimedListener{Listener: link.New(0, nil).WrapListener(server.Listener, nil)}
+	Configure(t.Context(), config, testShedder{admission.NewWindow(1, nil)})
 	if server.EnableHTTP2 = isTLS; isTLS {
 		server.StartTLS()
 	} else {
@@ -84,6 +83,9 @@ func TestConcurrentBodiesArriveWhole(t *testing.T) {
 		server := startServer(t, isTLS, func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
 			case "/ignore":
+			case "/cancel":
+				// It sends no data: Go's client never returns the window of data that arrives just as a request is cancelled.
+				_, _ = io.Copy(io.Discard, r.Body)
 			case "/panic":
 				_, _ = w.Write(content[:100])
 				panic("test")
@@ -99,10 +101,16 @@ func TestConcurrentBodiesArriveWhole(t *testing.T) {
 			var requests sync.WaitGroup
 			defer requests.Wait()
 			for range rapid.IntRange(1, maxStreamCount/2).Draw(r, "count") {
-				body, kind := content[:sizes.Draw(r, "size")], rapid.SampledFrom([]string{"echo", "echo", "ignore", "panic", "cancel"}).Draw(r, "kind")
+				body, kind := content[:sizes.Draw(r, "size")], rapid.SampledFrom([]string{"echo", "echo", "ignore", "panic", "cancel", "close"}).Draw(r, "kind")
 				requests.Go(func() {
 					ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{false: time.Minute, true: time.Millisecond}[kind == "cancel"])
 					defer cancel()
+					if kind == "close" { // resets the stream while its handler writes
+						if response, err := client.Post(server.URL+"/echo", "", bytes.NewReader(body)); assert.NoError(t, err) {
+							assert.NoError(t, response.Body.Close())
+						}
+						return
+					}
 					switch _, actual, err := send(ctx, client, "POST", server.URL+"/"+kind, nil, bytes.NewReader(body)); kind {
 					case "echo":
 						assert.NoError(t, err)

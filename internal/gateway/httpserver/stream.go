@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 )
 
 // expectedHeaderCount covers the response to an invocation.
@@ -24,8 +26,6 @@ type stream struct {
 	id     uint32
 	ctx    context.Context
 	cancel context.CancelFunc
-	// leaveQueue tells admission that the handler waits for something other than CPU, or has returned.
-	leaveQueue func()
 	// declaredBytes is the request's Content-Length, or -1.
 	declaredBytes int64
 	hasBody       bool
@@ -51,24 +51,13 @@ type stream struct {
 	isQueued bool
 }
 
-// streamContext takes a handler's first call of Done as the start of its first wait.
-type streamContext struct {
-	context.Context
-	leaveQueue func()
-}
-
-func (c streamContext) Done() <-chan struct{} {
-	c.leaveQueue()
-	return c.Context.Done()
-}
-
-func (c *connection) newStream(frame *http2.MetaHeadersFrame, leaveQueue func()) *stream {
+func (c *connection) newStream(frame *http2.MetaHeadersFrame, ticket *admission.Ticket) *stream {
 	s := &stream{
-		conn: c, id: frame.StreamID, leaveQueue: leaveQueue,
+		conn: c, id: frame.StreamID,
 		declaredBytes: getContentLength(frame), hasBody: !frame.StreamEnded(), isInputEnded: frame.StreamEnded(), readDeadline: time.Now().Add(c.server.ReadTimeout),
 		receiveWindow: receiveWindow{availableBytes: streamWindowBytes}, sendWindow: c.initialSendWindow,
 	}
-	s.ctx, s.cancel = context.WithCancel(c.baseContext)
+	s.ctx, s.cancel = context.WithCancel(admission.WithTicket(c.baseContext, ticket))
 	s.changed.L = &c.mu
 	s.needsContinue = getHeader(frame, "expect") == "100-continue"
 	return s
@@ -110,7 +99,7 @@ func growStack(index int) byte {
 // finish completes the response, unless failure is an error code.
 func (s *stream) finish(failure http2.ErrCode) {
 	c := s.conn
-	s.leaveQueue()
+	admission.GetTicket(s.ctx).Release()
 	s.cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -153,7 +142,6 @@ func (s *stream) waitLocked(condition *sync.Cond, deadline time.Time) error {
 		}
 		defer time.AfterFunc(remaining, func() { s.update(func() {}) }).Stop()
 	}
-	s.leaveQueue()
 	condition.Wait()
 	return nil
 }

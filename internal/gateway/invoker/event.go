@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -53,6 +54,7 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, options Even
 		return nil, &http.MaxBytesError{Limit: api.MaxEventBytes}
 	}
 	event := &Event{arrivalUnixNs: i.config.Clock.Now().UnixNano(), trace: readTraceContext(r.Header, i.config.Tokens.ContainsToken)}
+	event.isShed = admission.GetTicket(r.Context()) == admission.LookupOnly
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
 	event.lease = lease{budget: i.budget, account: options.Account, abort: abortRead}

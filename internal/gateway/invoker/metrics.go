@@ -50,7 +50,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}, []string{"decision"})
 	m := &metrics{creationTime: time.Now(), recentCounts: map[string]*recentCount{}, decisionSeconds: map[string]prometheus.Observer{}}
 	m.shedRequests = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-		Name: "burst_gateway_shed_total", Help: "Requests that were refused because they had waited too long for the gateway's CPU.",
+		Name: "burst_gateway_shed_total", Help: "Requests that were refused from their headers, because decisions were late.",
 	})
 	for _, decision := range []string{decisionAccepted, decisionRefused, decisionUnconfirmed, decisionInvalid} {
 		m.decisionSeconds[decision] = histogram.WithLabelValues(decision)

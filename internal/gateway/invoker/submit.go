@@ -6,12 +6,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/gateway/admission"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
+	// A reply after lateReplyDelay tells admission of a queue, before most decisions time out.
+	lateReplyDelay = DecisionTimeout * 5 / 7
 	// An event above largeEventBytes gets its replication time on top: three transfers at a third of
 	// 1 Gbit/s.
 	largeEventBytes        = 256 << 10
@@ -60,6 +63,7 @@ func (i *Invoker) Submit(ctx context.Context, request Request) (Outcome, error) 
 	if err != nil && s.IsIDGenerated && s.openTerm == 0 {
 		state, err = &wire.InvocationState{Status: statusRefused, RefusalReason: err.Error(), RetryAfterMs: uint32(drawRetryAfter().Milliseconds())}, nil
 	}
+	admission.GetTicket(ctx).Release()
 	latency := time.Since(request.Event.receivedAt)
 	i.metrics.recordDecision(state, latency)
 	if err != nil {
@@ -179,7 +183,11 @@ func (s *submission) exchange(class transport.Class, request *wire.SubmitRequest
 		return &wire.InvocationState{Status: statusNotLeader}
 	}
 	s.term = call.Term
+	sendTime := time.Now()
 	state := s.receive(deadline)
+	if delay := time.Since(sendTime); delay > lateReplyDelay && class == transport.ClassControl && state.GetStatus() != statusTermEnded {
+		admission.GetTicket(s.ctx).RecordLateDecision(float64(delay) / float64(lateReplyDelay))
+	}
 	if (state == nil || state.Status == statusTermEnded) && request.OfferedEventHash == nil && !request.IsLookupOnly {
 		s.openTerm = max(s.openTerm, s.term)
 	}

@@ -41,9 +41,8 @@ var emptyPayloadHash = sha256.Sum256(nil)
 type Config struct {
 	Invoker *invoker.Invoker
 	// Tokens are the secret access keys. The access key ID is ignored.
-	Tokens auth.Tokens
-	// CheckFunction returns an error with the gRPC code NotFound if a function is not deployed.
-	CheckFunction func(ctx context.Context, function string) error
+	Tokens  auth.Tokens
+	Catalog wire.CatalogClient
 }
 
 type handler struct{ Config }
@@ -91,7 +90,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if request.invocationType == typeDryRun {
-		if err := h.CheckFunction(r.Context(), request.function); err != nil {
+		if _, err := h.Catalog.GetVersion(r.Context(), &wire.VersionKey{Function: request.function}); err != nil {
 			return err
 		}
 		w.WriteHeader(http.StatusNoContent)

@@ -19,6 +19,7 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -84,12 +85,7 @@ func startAPI(t *testing.T) (*lambda.Client, *fakeShard) {
 	lambdaapi.Mount(mux, lambdaapi.Config{
 		Invoker: invoker.New(invoker.Config{Router: shard, Ledger: shard}),
 		Tokens:  auth.Tokens{Admin: []string{adminToken}, Invoke: []string{"", invokeToken}},
-		CheckFunction: func(_ context.Context, function string) error {
-			if function == "missing" {
-				return status.Error(codes.NotFound, "no such function")
-			}
-			return nil
-		},
+		Catalog: fakeCatalog{},
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -271,4 +267,14 @@ func TestOtherOperationsAreUnknown(t *testing.T) {
 	client, _ := startAPI(t)
 	_, err := client.ListFunctions(t.Context(), nil)
 	require.ErrorContains(t, err, "UnknownOperationException")
+}
+
+// fakeCatalog has every function but "missing".
+type fakeCatalog struct{ wire.CatalogClient }
+
+func (fakeCatalog) GetVersion(_ context.Context, key *wire.VersionKey, _ ...grpc.CallOption) (*wire.Version, error) {
+	if key.Function == "missing" {
+		return nil, status.Error(codes.NotFound, "no such function")
+	}
+	return &wire.Version{}, nil
 }

@@ -33,7 +33,7 @@ var httpStatusByCode = map[codes.Code]int{
 	codes.Aborted:            http.StatusConflict,
 }
 
-// From classifies err. An error that is neither a problem nor another node's verdict on the request
+// From classifies err. An error that is neither a problem nor another node's refusal of the request
 // means that a node failed, so the client may try again.
 func From(err error) *api.Problem {
 	if known, ok := errors.AsType[*api.Problem](err); ok {

@@ -78,6 +78,8 @@ type build struct {
 	spool     *spool
 	version   *wire.Version
 	report    *wire.BuildReport
+	// goHandlerGates are empty unless the function has the Go client.
+	goHandlerGates []uint64
 	// stageTimes holds slog attributes.
 	stageTimes []any
 }
@@ -139,7 +141,12 @@ func (b *Builder) Build(ctx context.Context, spec *wire.BuildSpec, bundleReader 
 		Config: &b.config, manifests: b.manifests, spec: spec, directory: filepath.Join(directory, "snapshot"), spool: spool,
 		version: &wire.Version{Function: spec.Function, Config: spec.Config}, report: &wire.BuildReport{},
 	}
-	return current.run(ctx, bundleReader)
+	response, err := current.run(ctx, bundleReader)
+	if _, statErr := os.Stat(directory); err != nil && statErr != nil {
+		// A function whose files vanish fails with an error of its own, which would end the deploy.
+		return nil, fmt.Errorf("the build lost its directory: %w", statErr)
+	}
+	return response, err
 }
 
 func checkFreeSpace(directory string) error {
@@ -195,6 +202,7 @@ func (b *build) takeSnapshot(ctx context.Context) error {
 	})
 	b.version.RequiredCpuFeatures = uint64(info.RequiredCPUFeatures)
 	b.report.Output, b.report.ClosedConnections = info.Output, info.ClosedConnections
+	b.goHandlerGates = info.HandlerGates
 	if err == nil {
 		b.report.EntropyCallSites, err = checkRandomState(info.EntropyCallSites, b.spec.AcceptSharedRandom)
 	}

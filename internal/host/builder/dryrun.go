@@ -1,13 +1,11 @@
 package builder
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"debug/buildinfo"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -26,12 +24,10 @@ const (
 	// settleInterval without a fault shows that a copy has finished resuming.
 	settleInterval = 50 * time.Millisecond
 
-	bootstrapPath     = sandbox.RootDirectory + bundle.TaskRoot + "/bootstrap"
-	maxBootstrapBytes = 256 << 20
-	goClientModule    = "github.com/aws/aws-lambda-go"
-	// The Go client answers malformedClientContext with goClientRejection, without calling the handler.
+	bootstrapPath  = sandbox.RootDirectory + bundle.TaskRoot + "/bootstrap"
+	goClientModule = "github.com/aws/aws-lambda-go"
+	// The Go client answers malformedClientContext with an error, without calling the handler.
 	malformedClientContext = `{"custom":{"dry":"run"}`
-	goClientRejection      = "failed to unmarshal client context json"
 )
 
 func (b *build) newDryRun(volume *imagefs.Volume) runtimeapi.Invocation {
@@ -50,7 +46,7 @@ func (b *build) chooseDryRun(ctx context.Context, volume *imagefs.Volume) func(*
 		// A warm-up event takes that path more exactly.
 		return func(*sandbox.Sandbox) error { return nil }
 	case b.spec.GetConfig().GetRuntime() != bundle.RuntimeProvided:
-	case hasGoClient(b.directory):
+	case b.hasGoClient():
 		invocation.ClientContext = malformedClientContext
 	default:
 		return func(process *sandbox.Sandbox) error { return waitSettled(ctx, process, volume) }
@@ -89,22 +85,17 @@ func waitSettled(ctx context.Context, process *sandbox.Sandbox, volume *imagefs.
 	return nil
 }
 
-// hasGoClient reports whether a snapshot's bootstrap is a Go program that links aws-lambda-go's
-// invocation loop. The linker drops goClientRejection from one that uses only the module's types.
-func hasGoClient(snapshotDirectory string) bool {
-	root, err := os.OpenRoot(snapshotDirectory)
+// hasGoClient reports whether the function's process has aws-lambda-go's invocation loop. A fork of
+// that module may call the handler in other ways.
+func (b *build) hasGoClient() bool {
+	if len(b.goHandlerGates) == 0 {
+		return false
+	}
+	executable, err := os.OpenInRoot(b.directory, bootstrapPath)
 	if err != nil {
 		return false
 	}
-	defer root.Close()
-	if info, err := root.Stat(bootstrapPath); err != nil || info.Size() > maxBootstrapBytes {
-		return false
-	}
-	executable, err := fs.ReadFile(root.FS(), bootstrapPath)
-	if err != nil {
-		return false
-	}
-	info, err := buildinfo.Read(bytes.NewReader(executable))
-	return err == nil && bytes.Contains(executable, []byte(goClientRejection)) &&
-		slices.ContainsFunc(info.Deps, func(module *debug.Module) bool { return module.Path == goClientModule && module.Replace == nil })
+	defer executable.Close()
+	info, err := buildinfo.Read(executable)
+	return err == nil && slices.ContainsFunc(info.Deps, func(module *debug.Module) bool { return module.Path == goClientModule && module.Replace == nil })
 }

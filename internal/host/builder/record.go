@@ -19,9 +19,8 @@ const (
 	// restoreTimeout bounds the wait for a throwaway copy's process.
 	restoreTimeout = time.Minute
 	// Copies are repeated up to maxCopyCount times, until repeatBudget has passed.
-	maxCopyCount    = 24
-	repeatBudget    = time.Second
-	isolatedCopyAge = time.Hour
+	maxCopyCount = 24
+	repeatBudget = time.Second
 	// isolatedTimeout ends a copy that waits for a server, and maxFurtherPages bounds what an overdue timer adds.
 	isolatedTimeout = 3 * time.Second
 	maxFurtherPages = 512
@@ -74,10 +73,7 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 	}
 	traces := [][]manifest.Page{volume.StopTrace()}
 	if len(b.spec.WarmupEvents) == 0 {
-		if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided {
-			return [][]manifest.Page{appendNewPages(traces[0], b.traceGoClient(ctx, volume.Manifest()))}, nil
-		}
-		return [][]manifest.Page{appendNewPages(traces[0], b.traceIsolatedCopies(ctx, volume, true))}, nil
+		return [][]manifest.Page{appendNewPages(traces[0], b.traceIsolatedCopies(ctx, volume))}, nil
 	}
 	volume.StartTrace()
 	for index := range b.spec.WarmupEvents {
@@ -90,22 +86,24 @@ func (b *build) traceCopies(ctx context.Context, volume *imagefs.Volume) ([][]ma
 
 // traceIsolatedCopies returns the pages on which copies without egress fault when they get an event long after
 // the deploy, as most do: their timers are then overdue. The pages are a hint, so it ignores errors.
-func (b *build) traceIsolatedCopies(ctx context.Context, volume *imagefs.Volume, isDryRun bool) []manifest.Page {
-	image, err := b.Sandboxes.OpenImage(volume.Directory(), volume)
+//
+// The Go client knows no dry run, and faults on about 100 pages between its check of the client context and the
+// handler. It gets a real event, and exits wherever it would call the handler.
+func (b *build) traceIsolatedCopies(ctx context.Context, volume *imagefs.Volume) []manifest.Page {
+	if b.spec.GetConfig().GetRuntime() == bundle.RuntimeProvided && !b.hasGoClient() {
+		return nil
+	}
+	image, err := b.Sandboxes.OpenIsolatedImage(volume.Directory(), volume, b.goHandlerGates)
 	if err != nil {
 		return nil
 	}
 	defer image.Close()
-	image.DenyEgress()
-	image.AddAge(isolatedCopyAge)
 	ctx, cancel := context.WithTimeout(ctx, isolatedTimeout)
 	defer cancel()
 	volume.StartTrace()
 	_ = b.useCopies(ctx, image, volume, func(process *sandbox.Sandbox) error {
-		invocation := b.newDryRun(volume)
-		invocation.IsDryRun = isDryRun
 		if b.hasKnownClient(process) {
-			_, _ = process.Invoke(ctx, invocation)
+			_, _ = process.Invoke(ctx, b.newDryRun(volume))
 		}
 		return nil
 	})

@@ -16,15 +16,11 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
-// Limits bound all the processes of a group together. Zero means no limit.
-type Limits struct {
-	// MemoryBytes covers private pages, tmpfs files and kernel memory.
-	MemoryBytes int64
-}
-
-// Pool hands out groups. It is safe for concurrent use.
+// Pool hands out groups. It is safe for concurrent use. A nil Pool hands out nil groups.
 type Pool struct {
 	version version
 	subtree *subtree
@@ -55,6 +51,9 @@ func NewPool() (*Pool, error) {
 
 // Close removes every group. Their processes must have exited.
 func (p *Pool) Close() error {
+	if p == nil {
+		return nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, group := range p.all {
@@ -64,20 +63,11 @@ func (p *Pool) Close() error {
 	return p.subtree.remove()
 }
 
-// Acquire returns an empty group with the given limits.
-func (p *Pool) Acquire(limits Limits) (*Group, error) {
-	group, err := p.takeGroup()
-	if err != nil {
-		return nil, fmt.Errorf("create cgroup: %w", err)
+// Acquire returns an empty group, which may have the memory limit of its last use.
+func (p *Pool) Acquire() (*Group, error) {
+	if p == nil {
+		return nil, nil
 	}
-	if err := group.SetLimits(limits); err != nil {
-		group.Release()
-		return nil, err
-	}
-	return group, nil
-}
-
-func (p *Pool) takeGroup() (*Group, error) {
 	p.mu.Lock()
 	if len(p.idle) > 0 {
 		group := p.idle[0]
@@ -91,7 +81,7 @@ func (p *Pool) takeGroup() (*Group, error) {
 
 	group := &Group{pool: p, directory: filepath.Join(p.subtree.directory, name)}
 	if err := os.Mkdir(group.directory, 0o755); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("create cgroup: %w", err)
 	}
 	// The file is absent on a kernel without swap.
 	if err := writeValue(group.directory, p.version.swapFile, "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -115,32 +105,44 @@ func (p *Pool) takeGroup() (*Group, error) {
 type Group struct {
 	pool                *Pool
 	directory           string
-	limits              Limits
+	limitBytes          int64
 	oomKills, limitHits watchedCounter
 }
 
-// SetLimits makes no system call if the limits are the current ones.
-func (g *Group) SetLimits(limits Limits) error {
-	if limits == g.limits {
+// SetMemoryLimit bounds the private pages, tmpfs files and kernel memory of all the group's processes together.
+// Zero means no limit. It makes no system call for the current limit.
+func (g *Group) SetMemoryLimit(limitBytes int64) error {
+	if limitBytes == g.limitBytes {
 		return nil
 	}
 	value := g.pool.version.unlimitedMemory
-	if limits.MemoryBytes > 0 {
-		value = strconv.FormatInt(limits.MemoryBytes, 10)
+	if limitBytes > 0 {
+		value = strconv.FormatInt(limitBytes, 10)
 	}
 	if err := writeValue(g.directory, g.pool.version.memoryLimitFile, value); err != nil {
-		return fmt.Errorf("set the memory limit to %d bytes: %w", limits.MemoryBytes, err)
+		return fmt.Errorf("set the memory limit to %d bytes: %w", limitBytes, err)
 	}
-	g.limits = limits
+	g.limitBytes = limitBytes
 	return nil
 }
 
-// AttachPath returns the file to which a single-threaded process writes "0" to
-// join the group. On v1 this avoids the global lock that moving another process takes.
-func (g *Group) AttachPath() string { return filepath.Join(g.directory, g.pool.version.attachFile) }
+// Attachment says how a process joins a group. The zero value joins none.
+type Attachment struct {
+	// Path is the file to which a single-threaded process writes "0". On v1 that avoids the global lock that
+	// moving another process takes.
+	Path string
+	// IsUnified reports cgroup v2, where clone3 can create the process in the directory of Path. Moving it there
+	// would take a machine-wide lock that waits for an RCU grace period.
+	IsUnified bool
+}
 
-// IsUnified reports a group of cgroup v2, in which clone3 can create a process.
-func (g *Group) IsUnified() bool { return g.pool.version == version2 }
+// GetAttachment accepts a nil group.
+func (g *Group) GetAttachment() Attachment {
+	if g == nil {
+		return Attachment{}
+	}
+	return Attachment{filepath.Join(g.directory, g.pool.version.attachFile), g.pool.version == version2}
+}
 
 // OOMCause says why the kernel killed a process of a group for lack of memory. Of two causes, the greater
 // value decides.
@@ -169,8 +171,11 @@ func (g *Group) TakeOOMCause() OOMCause {
 	return OuterLimit
 }
 
-// Release returns the group to its pool. Its processes must have exited.
+// Release returns the group to its pool. Its processes must have exited. It accepts a nil group.
 func (g *Group) Release() {
+	if g == nil {
+		return
+	}
 	g.TakeOOMCause()
 	g.pool.mu.Lock()
 	defer g.pool.mu.Unlock()
@@ -204,10 +209,5 @@ func (c *watchedCounter) hasGrown() bool {
 func (c *watchedCounter) close() { unix.Close(c.descriptor) }
 
 func writeValue(directory, name, value string) error {
-	file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(value)
-	return errors.Join(err, file.Close())
+	return procfile.Write(filepath.Join(directory, name), value)
 }

@@ -28,13 +28,14 @@ func openPool(t *testing.T) *Pool {
 
 // runInGroup runs a bash script whose shell has joined group.
 func runInGroup(group *Group, script string) error {
-	return exec.Command("bash", "-c", `echo 0 > "$0"; `+script, group.AttachPath()).Run()
+	return exec.Command("bash", "-c", `echo 0 > "$0"; `+script, group.GetAttachment().Path).Run()
 }
 
 func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	pool := openPool(t)
-	group, err := pool.Acquire(Limits{MemoryBytes: 16 << 20})
+	group, err := pool.Acquire()
 	require.NoError(t, err)
+	require.NoError(t, group.SetMemoryLimit(16<<20))
 	err = runInGroup(group, allocate100MB)
 	require.ErrorContains(t, err, "killed")
 	assert.Equal(t, OwnLimit, group.TakeOOMCause())
@@ -42,8 +43,9 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
 	group.Release()
 
-	reused, err := pool.Acquire(Limits{})
+	reused, err := pool.Acquire()
 	require.NoError(t, err)
+	require.NoError(t, reused.SetMemoryLimit(0))
 	assert.Same(t, group, reused)
 	err = runInGroup(reused, allocate100MB)
 	assert.NoError(t, err)
@@ -53,8 +55,9 @@ func TestMemoryLimitKillsAndReuseForgetsIt(t *testing.T) {
 func TestMemoryLimitOfAParentIsNotTheGroups(t *testing.T) {
 	pool := openPool(t)
 	require.NoError(t, writeValue(pool.subtree.directory, pool.version.memoryLimitFile, strconv.Itoa(16<<20)))
-	group, err := pool.Acquire(Limits{MemoryBytes: 1 << 30})
+	group, err := pool.Acquire()
 	require.NoError(t, err)
+	require.NoError(t, group.SetMemoryLimit(1<<30))
 	require.ErrorContains(t, runInGroup(group, allocate100MB), "killed")
 	assert.Equal(t, OuterLimit, group.TakeOOMCause())
 }

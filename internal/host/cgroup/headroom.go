@@ -4,6 +4,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // Headroom reads the memory limits that apply to this process and its sandboxes.
@@ -41,11 +43,11 @@ func (h Headroom) GetAvailableBytes() int64 {
 func (g *Group) GetUsedBytes() int64 { return int64(readUsedBytes(g.directory, g.pool.version)) }
 
 func readUsedBytes(directory string, v version) int {
-	stat, _ := os.ReadFile(filepath.Join(directory, v.activeFile.file))
-	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(string(stat))-v.inactiveFile.parse(string(stat)))
+	stat, _ := procfile.Read(filepath.Join(directory, v.activeFile.file))
+	return max(0, readCounter(directory, v.usage)-v.activeFile.parse(stat)-v.inactiveFile.parse(stat))
 }
 
 func readCounter(directory string, source counter) int {
-	content, _ := os.ReadFile(filepath.Join(directory, source.file))
-	return source.parse(string(content))
+	content, _ := procfile.Read(filepath.Join(directory, source.file))
+	return source.parse(content)
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const (
@@ -70,6 +72,6 @@ func hasMemoryController(directory string) bool {
 
 // readFields returns nothing for a file that cannot be read.
 func readFields(directory, name string) []string {
-	content, _ := os.ReadFile(filepath.Join(directory, name))
-	return strings.Fields(string(content))
+	content, _ := procfile.Read(filepath.Join(directory, name))
+	return strings.Fields(content)
 }

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // coarseClockLag bounds how far the coarse clocks trail the precise ones.
@@ -42,9 +44,9 @@ type capture struct {
 	mask    *CPUMask
 	process Process
 
-	threads        []*tracee.Thread // the main thread first
-	memory         *os.File         // /proc/PID/mem
-	goProgram      *goProgram       // nil for any other program
+	threads        []*tracee.Thread   // the main thread first
+	memory         *os.File           // /proc/PID/mem
+	goProgram      *entropy.GoProgram // nil for any other program
 	areas          []area
 	syscallAddress uint64 // a SYSCALL instruction in the process
 	scratchAddress uint64 // a page for the results of injected calls
@@ -89,8 +91,8 @@ func (c *capture) captureAll() (err error) {
 		// Work that is in progress at the checkpoint is repeated by every copy.
 		{"an idle process", func() error { return c.runUntil(c.isQuiescent, quiescenceTimeout) }},
 		{"stopped threads", c.stopThreads},
-		{"the Go program", func() (err error) { c.goProgram, err = c.openGoProgram(); return err }},
-		{"an idle Go collector", c.settleGoCollector},
+		{"an idle Go collector", c.runIfGo(c.settleGoCollector)},
+		{"the Go client", c.runIfGo(c.probeGoClient)},
 		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
 		{"threads", c.captureThreads},
@@ -103,7 +105,7 @@ func (c *capture) captureAll() (err error) {
 		{"resource limits", c.captureLimits},
 		{"process settings", c.captureProcessSettings},
 		{"memory layout", c.captureLayout},
-		{"Go runtime state", c.prepareGoRuntime},
+		{"Go runtime state", c.runIfGo(c.prepareGoRuntime)},
 		{"native generators", c.prepareNativeGenerators},
 		{"Ruby runtime state", c.findRubyOwnerFields},
 		{"memory", c.captureMemory},
@@ -115,13 +117,33 @@ func (c *capture) captureAll() (err error) {
 	return nil
 }
 
+// runIfGo returns a step that does nothing for another program.
+func (c *capture) runIfGo(step func() error) func() error {
+	return func() error {
+		if c.goProgram = c.mask.Entropy.GoProgram; c.goProgram == nil {
+			return nil
+		}
+		return step()
+	}
+}
+
+// prepareNativeGenerators makes each copy renew the state that the program itself derived from entropy.
+func (c *capture) prepareNativeGenerators() error {
+	var spans []entropy.Span
+	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(c.memory)
+	for _, span := range spans {
+		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
+	}
+	return nil
+}
+
 func (c *capture) captureAttributes() (err error) {
 	p := &c.process
-	status, err := readFields(c.procPath("status"))
+	status, err := procfile.ReadFields(c.procPath("status"))
 	if err != nil {
 		return err
 	}
-	p.Umask, p.PendingSignals = status.getNumber("Umask", 8), status.getNumber("ShdPnd", 16)
+	p.Umask, p.PendingSignals = status.GetNumber("Umask", 8), status.GetNumber("ShdPnd", 16)
 	if p.SignalQueue, err = readSignalQueue(c.threads[0], unix.PTRACE_PEEKSIGINFO_SHARED, &p.PendingSignals); err != nil {
 		return fmt.Errorf("read pending signals: %w", err)
 	}
@@ -141,7 +163,7 @@ func (c *capture) captureClocks() error {
 }
 
 func (c *capture) captureLayout() error {
-	stat, err := readStat(c.procPath("stat"))
+	stat, err := procfile.ReadStat(c.procPath("stat"))
 	if err != nil {
 		return err
 	}

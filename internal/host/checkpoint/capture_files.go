@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const kcmpFile = 0 // KCMP_FILE
@@ -23,7 +24,7 @@ type openFile struct {
 	local  int    // a duplicate in this process
 	link   string // as in /proc/PID/fd
 	stat   unix.Stat_t
-	info   fields
+	info   procfile.Fields
 }
 
 func (f *openFile) newUnsupportedError(reason string) error {
@@ -85,7 +86,7 @@ func (c *capture) captureFiles() error {
 // listOpenFiles groups the descriptors by description. The caller closes the
 // local duplicates, after an error too.
 func (c *capture) listOpenFiles() (files []*openFile, err error) {
-	numbers, err := listNumbers(c.procPath("fd"))
+	numbers, err := procfile.ListNumbers(c.procPath("fd"))
 	if err != nil {
 		return nil, err
 	}
@@ -96,13 +97,13 @@ func (c *capture) listOpenFiles() (files []*openFile, err error) {
 	defer unix.Close(pidfd)
 	for _, number := range numbers {
 		file := &openFile{number: number}
-		if file.info, err = readFields(c.procPath("fdinfo", strconv.Itoa(number))); err != nil {
+		if file.info, err = procfile.ReadFields(c.procPath("fdinfo", strconv.Itoa(number))); err != nil {
 			return files, err
 		}
 		if file.link, err = os.Readlink(c.procPath("fd", strconv.Itoa(number))); err != nil {
 			return files, err
 		}
-		flags := file.info.getNumber("flags", 8)
+		flags := file.info.GetNumber("flags", 8)
 		descriptor := Descriptor{Number: uint64(number), CloseOnExec: flags&unix.O_CLOEXEC != 0}
 		if original, err := c.findDuplicate(file, files); err != nil {
 			return files, err
@@ -163,7 +164,7 @@ func describeDirectoryPosition(file *openFile, saved *File) error {
 }
 
 func (c *capture) describePath(file *openFile, saved *File) (err error) {
-	saved.Kind, saved.Value = KindPath, file.info.getNumber("pos", 10)
+	saved.Kind, saved.Value = KindPath, file.info.GetNumber("pos", 10)
 	switch translated := c.process.translatePath(file.link); {
 	case strings.HasPrefix(translated, "/proc/self/task/"):
 		return file.newUnsupportedError("files of other threads are not supported")
@@ -206,7 +207,7 @@ func parseLock(line string) (lock Lock, isSupported bool) {
 func describeAnonymousInode(file *openFile, all []*openFile, saved *File) error {
 	switch strings.TrimPrefix(file.link, "anon_inode:") {
 	case "[eventfd]":
-		saved.Kind, saved.Value = KindEventFD, file.info.getNumber("eventfd-count", 16)
+		saved.Kind, saved.Value = KindEventFD, file.info.GetNumber("eventfd-count", 16)
 		isSemaphore, err := probeSemaphore(file.local)
 		if err != nil {
 			return fmt.Errorf("probe eventfd %d: %w", file.number, err)
@@ -214,9 +215,9 @@ func describeAnonymousInode(file *openFile, all []*openFile, saved *File) error 
 			saved.Options = unix.EFD_SEMAPHORE
 		}
 	case "[signalfd]":
-		saved.Kind, saved.Value = KindSignalFD, file.info.getNumber("sigmask", 16)
+		saved.Kind, saved.Value = KindSignalFD, file.info.GetNumber("sigmask", 16)
 	case "[timerfd]":
-		saved.Kind, saved.Value, saved.Timer = KindTimerFD, file.info.getNumber("clockid", 10), &unix.ItimerSpec{}
+		saved.Kind, saved.Value, saved.Timer = KindTimerFD, file.info.GetNumber("clockid", 10), &unix.ItimerSpec{}
 		if err := unix.TimerfdGettime(file.local, saved.Timer); err != nil {
 			return fmt.Errorf("read timerfd %d: %w", file.number, err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // control is an attribute that prctl reads and sets.
@@ -147,24 +148,23 @@ func (c *capture) captureProcessSettings() error {
 // readScheduling returns the settings in which a thread differs from the sandbox's init process, which
 // has those that every thread inherits. The restoring host may have other CPUs or a higher nice value.
 func (c *capture) readScheduling(tid int) (settings []Setting, err error) {
-	const niceField, policyField = 19, 41
-	initDirectory, threadDirectory := c.procPath("root/proc/1"), c.procPath("task", strconv.Itoa(tid))
-	initStat, initStatErr := readStat(initDirectory + "/stat")
-	stat, statErr := readStat(threadDirectory + "/stat")
-	initStatus, initStatusErr := readFields(initDirectory + "/status")
-	status, statusErr := readFields(threadDirectory + "/status")
+	initDirectory := c.procPath("root/proc/1")
+	initStat, initStatErr := procfile.ReadStat(initDirectory + "/stat")
+	stat, statErr := procfile.ReadThreadStat(tid)
+	initStatus, initStatusErr := procfile.ReadFields(initDirectory + "/status")
+	status, statusErr := procfile.ReadFields(procfile.Path(tid, "status"))
 	var affinity unix.CPUSet
 	if err := errors.Join(initStatErr, statErr, initStatusErr, statusErr, unix.SchedGetaffinity(tid, &affinity)); err != nil {
 		return nil, err
 	}
-	if stat[niceField] != initStat[niceField] {
-		nice, _ := strconv.Atoi(stat[niceField])
+	if stat[procfile.StatNice] != initStat[procfile.StatNice] {
+		nice, _ := strconv.Atoi(stat[procfile.StatNice])
 		settings = append(settings, newSetting(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uint64(nice)).asOptional())
 	}
-	if policy, _ := strconv.ParseUint(stat[policyField], 10, 64); policy != unix.SCHED_NORMAL {
+	if policy, _ := strconv.ParseUint(stat[procfile.StatPolicy], 10, 64); policy != unix.SCHED_NORMAL {
 		settings = append(settings, newSetting(unix.SYS_SCHED_SETSCHEDULER, 0, policy).withBuffer(2, make([]byte, 4)).asOptional())
 	}
-	if status.getText("Cpus_allowed") != initStatus.getText("Cpus_allowed") {
+	if status.GetText("Cpus_allowed") != initStatus.GetText("Cpus_allowed") {
 		mask, _ := binary.Append(nil, binary.LittleEndian, affinity)
 		settings = append(settings, newSetting(unix.SYS_SCHED_SETAFFINITY, 0, uint64(len(mask))).withBuffer(2, mask).asOptional())
 	}
@@ -174,7 +174,7 @@ func (c *capture) readScheduling(tid int) (settings []Setting, err error) {
 // rejectThreadState must precede any injected system call, which some of this state would intercept.
 func (c *capture) rejectThreadState(thread *tracee.Thread) error {
 	const kcmpFiles, kcmpFileSystem = 2, 3
-	status, err := readFields(c.procPath("task", strconv.Itoa(thread.ID), "status"))
+	status, err := procfile.ReadFields(c.procPath("task", strconv.Itoa(thread.ID), "status"))
 	if err != nil {
 		return err
 	}
@@ -185,15 +185,15 @@ func (c *capture) rejectThreadState(thread *tracee.Thread) error {
 	}
 	sharesDescriptors, descriptorsErr := isSameObject(c.target.PID, thread.ID, kcmpFiles, 0, 0)
 	sharesDirectory, directoryErr := isSameObject(c.target.PID, thread.ID, kcmpFileSystem, 0, 0)
-	name := fmt.Sprintf("thread %d (%s)", status.getLastNumber("NSpid"), status.getText("Name"))
-	switch addressMask := status.getText("untag_mask"); {
+	name := fmt.Sprintf("thread %d (%s)", status.GetInnermostID("NSpid"), status.GetText("Name"))
+	switch addressMask := status.GetText("untag_mask"); {
 	case descriptorsErr != nil || directoryErr != nil:
 		return errors.Join(descriptorsErr, directoryErr)
-	case status.getLastNumber("Seccomp_filters") > countInheritedFilters():
+	case status.GetNumber("Seccomp_filters", 10) > countInheritedFilters():
 		return newUnsupportedError("a seccomp filter that the function installed in %s", name)
 	case dispatch.mode != 0:
 		return newUnsupportedError("syscall user dispatch in %s", name)
-	case status.getText("x86_Thread_features") != "":
+	case status.GetText("x86_Thread_features") != "":
 		return newUnsupportedError("the shadow stack of %s", name)
 	case addressMask != "" && addressMask != "0xffffffffffffffff":
 		return newUnsupportedError("linear address masking in %s", name)
@@ -204,9 +204,9 @@ func (c *capture) rejectThreadState(thread *tracee.Thread) error {
 }
 
 // countInheritedFilters returns this process's seccomp filters plus the sandbox's.
-func countInheritedFilters() int {
-	status, _ := readFields("/proc/self/status")
-	return status.getLastNumber("Seccomp_filters") + 1
+func countInheritedFilters() uint64 {
+	status, _ := procfile.ReadFields("/proc/self/status")
+	return status.GetNumber("Seccomp_filters", 10) + 1
 }
 
 // isSameObject compares a kernel object of two threads with kcmp.

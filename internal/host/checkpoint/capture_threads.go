@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const (
@@ -53,7 +55,7 @@ func (c *capture) resumeThreads() error {
 }
 
 func (c *capture) rejectExitedMainThread() error {
-	if c.getThreadState(c.target.PID) == "Z" {
+	if procfile.ReadState(c.target.PID) == "Z" {
 		return newUnsupportedError("a process whose main thread has exited")
 	}
 	return nil
@@ -74,14 +76,14 @@ func (c *capture) stopThreads() error {
 				continue
 			}
 			seen[tid] = true
-			thread, err := stopThread(c.mask.tracer, tid)
+			thread, err := c.mask.tracer.StopThread(tid)
 			if err == nil {
 				c.threads = append(c.threads, thread)
-			} else if tid == c.target.PID || !c.hasThreadExited(tid) {
+			} else if tid == c.target.PID || !strings.Contains("XZ", procfile.ReadState(tid)) {
 				return err
 			}
 		}
-		all, err := listNumbers(c.procPath("task"))
+		all, err := procfile.ListNumbers(c.procPath("task"))
 		if err != nil {
 			return err
 		}
@@ -90,31 +92,10 @@ func (c *capture) stopThreads() error {
 	return nil
 }
 
-func stopThread(tracer *tracee.Tracer, tid int) (*tracee.Thread, error) {
-	thread, err := tracer.Interrupt(tid)
-	if err != nil {
-		return nil, err
-	}
-	return thread, thread.WaitInterrupted()
-}
-
-func (c *capture) getThreadState(tid int) string {
-	stat, err := readStat(c.procPath("task", strconv.Itoa(tid), "stat"))
-	if err != nil {
-		return "X"
-	}
-	return stat[3]
-}
-
-func (c *capture) hasThreadExited(tid int) bool {
-	state := c.getThreadState(tid)
-	return state == "X" || state == "Z"
-}
-
 // isQuiescent reports that no thread is runnable, or waits for the tracer.
 func (c *capture) isQuiescent() bool {
-	tids, _ := listNumbers(c.procPath("task"))
-	return !slices.ContainsFunc(tids, func(tid int) bool { return slices.Contains([]string{"R", "t"}, c.getThreadState(tid)) })
+	tids, _ := procfile.ListNumbers(c.procPath("task"))
+	return !slices.ContainsFunc(tids, func(tid int) bool { return strings.Contains("Rt", procfile.ReadState(tid)) })
 }
 
 func (c *capture) captureThreads() (err error) {
@@ -168,11 +149,11 @@ func (c *capture) captureRegisters(thread *tracee.Thread) (state Thread, err err
 }
 
 func (c *capture) captureKernelState(thread *tracee.Thread, state *Thread) error {
-	status, err := readFields(c.procPath("task", strconv.Itoa(thread.ID), "status"))
+	status, err := procfile.ReadFields(c.procPath("task", strconv.Itoa(thread.ID), "status"))
 	if err != nil {
 		return err
 	}
-	state.ID, state.Name, state.PendingSignals = status.getLastNumber("NSpid"), status.getText("Name"), status.getNumber("SigPnd", 16)&^tracee.FaultSignals
+	state.ID, state.Name, state.PendingSignals = status.GetInnermostID("NSpid"), status.GetText("Name"), status.GetNumber("SigPnd", 16)&^tracee.FaultSignals
 
 	if state.SignalQueue, err = readSignalQueue(thread, 0, &state.PendingSignals); err != nil {
 		return fmt.Errorf("read pending signals: %w", err)

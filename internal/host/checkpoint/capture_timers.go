@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // Values of sigev_notify.
@@ -29,7 +31,7 @@ func (c *capture) captureTimers() error {
 			c.process.IntervalTimers[which] = timer
 		}
 	}
-	timers, err := readFields(c.procPath("timers"))
+	timers, err := procfile.ReadFields(c.procPath("timers"))
 	if err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (c *capture) captureTimers() error {
 }
 
 // capturePOSIXTimer reads one record of /proc/PID/timers.
-func (c *capture) capturePOSIXTimer(timers fields, index int) (timer Timer, err error) {
+func (c *capture) capturePOSIXTimer(timers procfile.Fields, index int) (timer Timer, err error) {
 	var notify string
 	record := strings.Join([]string{timers["ID"][index], timers["signal"][index], timers["notify"][index], timers["ClockID"][index]}, " ")
 	if _, err := fmt.Sscanf(record, "%d %d/%x %s %d", &timer.ID, &timer.Signal, &timer.SignalValue, &notify, &timer.Clock); err != nil {
@@ -57,11 +59,11 @@ func (c *capture) capturePOSIXTimer(timers fields, index int) (timer Timer, err 
 	method, recipient, _ := strings.Cut(notify, "/")
 	timer.Notify = map[string]int32{"none": notifyNone, "thread": notifyThread}[method]
 	if tid, isForThread := strings.CutPrefix(recipient, "tid."); isForThread {
-		status, err := readFields(c.procPath("task", tid, "status"))
+		status, err := procfile.ReadFields(c.procPath("task", tid, "status"))
 		if err != nil {
 			return Timer{}, newUnsupportedError("POSIX timer %d, whose thread has exited", timer.ID)
 		}
-		timer.Notify, timer.ThreadID = notifyThreadID, int32(status.getLastNumber("NSpid"))
+		timer.Notify, timer.ThreadID = notifyThreadID, int32(status.GetInnermostID("NSpid"))
 	}
 	err = c.query(c.threads[0], &timer.Setting, unix.SYS_TIMER_GETTIME, uint64(timer.ID), c.scratchAddress)
 	return timer, err

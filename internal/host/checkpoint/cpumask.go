@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,12 +13,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/cpufeature"
 )
 
-const (
-	archSetCPUID = 0x1012
-
-	minStopPollInterval = 10 * time.Microsecond
-	maxStopPollInterval = time.Millisecond
-)
+const archSetCPUID = 0x1012
 
 var cpuidInstruction = []byte{0x0f, 0xa2}
 
@@ -37,9 +31,7 @@ type CPUMask struct {
 // NewCPUMask attaches to pid, which has one thread. The mask takes effect when
 // the process executes a program.
 func NewCPUMask(tracer *tracee.Tracer, pid int, features cpufeature.Set) (*CPUMask, error) {
-	const options = unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
-	_, err := tracer.Seize(pid, options)
-	return &CPUMask{tracer: tracer, pid: pid, features: features&cpufeature.Detect() | cpufeature.SnapshotFormat2}, err
+	return &CPUMask{tracer: tracer, pid: pid, features: features&cpufeature.Detect() | cpufeature.SnapshotFormat2}, tracer.Seize()
 }
 
 // GetVisibleFeatures returns the features that the process has been shown. They
@@ -47,27 +39,7 @@ func NewCPUMask(tracer *tracee.Tracer, pid int, features cpufeature.Set) (*CPUMa
 func (m *CPUMask) GetVisibleFeatures() cpufeature.Set { return m.features }
 
 // Run serves the process until ctx ends or the process exits.
-func (m *CPUMask) Run(ctx context.Context) error {
-	for interval := minStopPollInterval; ctx.Err() == nil; {
-		stop, err := m.tracer.PollStop()
-		switch {
-		case errors.Is(err, tracee.ErrExited):
-			return nil
-		case err != nil:
-			return err
-		case stop.Thread == nil:
-			duration := unix.NsecToTimespec(int64(interval))
-			_ = unix.Nanosleep(&duration, nil)
-			interval = min(2*interval, maxStopPollInterval)
-		default:
-			if err := m.handleStop(stop); err != nil && !errors.Is(err, tracee.ErrExited) {
-				return err
-			}
-			interval = minStopPollInterval
-		}
-	}
-	return nil
-}
+func (m *CPUMask) Run(ctx context.Context) error { return m.tracer.Serve(ctx, m.handleStop) }
 
 func (m *CPUMask) handleStop(stop tracee.Stop) error {
 	thread := stop.Thread

@@ -32,7 +32,6 @@ const DataFileSuffix = ".burst-data"
 
 const (
 	// formatVersion 2 added a new process ID for each copy, elapsed time and more kernel state.
-	// A host advertises it with cpufeature.SnapshotFormat2.
 	formatVersion = 2
 
 	// MaxDataFiles bounds Process.DataFileCount. Mappings are spread over
@@ -88,6 +87,10 @@ type Process struct {
 	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
 	ProcessIDFields []uint64    `json:",omitempty"`
 	patches         []wordPatch // not stored; see retrofit.go
+	// RecordsEntryTime is set if ReadEntryTime applies to a copy.
+	RecordsEntryTime bool `json:",omitempty"`
+	// HandlerGates are the functions of which a copy must pass one to call its handler, if they are known. They are not stored.
+	HandlerGates []uint64 `json:"-"`
 
 	Files          []File
 	TemporaryFiles []TemporaryFile `json:",omitempty"`

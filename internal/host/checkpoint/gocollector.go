@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,36 @@ type goCollector struct {
 	lastCycleTime  uint64 // memstats.last_gc_nanotime; no collection is forced while it is 0
 	sweepState     uint64 // sweep.active.state
 	scavengerGoals []uint64
+}
+
+// variableUse is an instruction that names a global variable.
+type variableUse struct {
+	address           uint64
+	operation, nextOp x86asm.Op
+	byteCount         int // 0 for LEA
+}
+
+// listVariableUses disassembles a function. It returns nothing if the program lacks it.
+func (c *capture) listVariableUses(name string) (uses []variableUse, err error) {
+	function := c.goProgram.FindFunction(name)
+	code := make([]byte, function.Length)
+	if _, err := c.memory.ReadAt(code, int64(function.Address)); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	for offset := 0; offset < len(code); {
+		instruction, _ := x86asm.Decode(code[offset:], 64) // an unknown encoding has no arguments
+		offset += max(instruction.Len, 1)
+		if last := len(uses) - 1; last >= 0 && uses[last].nextOp == 0 && instruction.Op != x86asm.NOP {
+			uses[last].nextOp = instruction.Op
+		}
+		for _, argument := range instruction.Args {
+			if operand, isMemory := argument.(x86asm.Mem); isMemory && operand.Base == x86asm.RIP {
+				address := function.Address + uint64(offset) + uint64(int32(operand.Disp))
+				uses = append(uses, variableUse{address: address, operation: instruction.Op, byteCount: instruction.MemBytes})
+			}
+		}
+	}
+	return uses, nil
 }
 
 // findGoCollector reads the addresses from the code of three functions. It returns nil if that code has an unknown form.
@@ -62,10 +93,10 @@ func (c *capture) findGoCollector() (*goCollector, error) {
 
 // settleGoCollector is called, and returns, with the threads stopped.
 func (c *capture) settleGoCollector() error {
-	if c.goProgram == nil || c.goProgram.collector == nil {
-		return nil
+	collector, err := c.findGoCollector()
+	if collector == nil {
+		return err
 	}
-	collector := c.goProgram.collector
 	var percent int32
 	if err := c.readValue(collector.percent, &percent); err != nil {
 		return err
@@ -95,7 +126,7 @@ func (c *capture) settleGoCollector() error {
 		}
 	}
 	// A copy's own first collection sets both again.
-	err := errors.Join(readErr, c.writeValue(collector.lastCycleTime, int64(0)))
+	err = errors.Join(readErr, c.writeValue(collector.lastCycleTime, int64(0)))
 	for _, goal := range collector.scavengerGoals {
 		err = errors.Join(err, c.writeValue(goal, uint64(math.MaxUint64)))
 	}
@@ -116,7 +147,7 @@ func (c *capture) wakeGoMonitor() error {
 func (c *capture) returnToGoMonitor(thread *tracee.Thread) error {
 	const maxFrameCount = 8
 	isIn := func(name string, address uint64) bool {
-		function := c.mask.Entropy.FindFunction(name)
+		function := c.goProgram.FindFunction(name)
 		return address-function.Address < function.Length
 	}
 	r, err := thread.GetRegisters()

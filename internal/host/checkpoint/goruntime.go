@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -27,9 +28,6 @@ const (
 
 // prepareGoRuntime makes each copy of a Go program reseed the runtime's generators.
 func (c *capture) prepareGoRuntime() error {
-	if c.goProgram == nil {
-		return nil
-	}
 	generators, err := c.findGlobalGenerator()
 	if err != nil {
 		return err
@@ -39,7 +37,7 @@ func (c *capture) prepareGoRuntime() error {
 		generators = append(generators, c.findThreadGenerator(thread.Registers.Fs_base)...)
 	}
 	if globalCount == 0 || len(generators) == globalCount {
-		return newUnsupportedError("the random generators of a program built with %s: build it with Go 1.22 or later", c.goProgram.version)
+		return newUnsupportedError("the random generators of a program built with %s: build it with Go 1.22 or later", c.goProgram.Version)
 	}
 	for _, address := range generators {
 		// An exhausted buffer is refilled from the seed on its next use.
@@ -58,14 +56,14 @@ func (c *capture) prepareGoRuntime() error {
 // follows it, unlike one that the program made from its own seed.
 func (c *capture) findGlobalGenerator() ([]uint64, error) {
 	var addresses []uint64
-	for _, segment := range c.goProgram.data {
-		words, err := c.readWords(segment)
-		if err != nil {
-			return nil, err
+	for _, segment := range c.goProgram.Data {
+		words := make([]uint64, segment.Length/8)
+		if err := c.readValue(segment.Address, words); err != nil {
+			return nil, fmt.Errorf("read %d bytes at %#x: %w", segment.Length, segment.Address, err)
 		}
 		for i := seedWords; i+generatorWords < len(words); i++ {
 			if words[i+generatorWords] == 1 && [seedWords]uint64(words[i-seedWords:]) == [seedWords]uint64{} && isGenerator(words[i:]) {
-				addresses = append(addresses, segment.Start+8*uint64(i))
+				addresses = append(addresses, segment.Address+8*uint64(i))
 			}
 		}
 	}

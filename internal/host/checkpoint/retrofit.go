@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // This file adapts a checkpoint, as a host opens it, to what its capture did not provide for.
@@ -86,8 +87,8 @@ func readStoredWords(files fs.FS, mapping Mapping) ([]uint64, error) {
 // every vector register on its stack, in a buffer that it sized for the first CPU. CPUMask makes that
 // size large enough, but not in format 1, nor on a machine that cannot trap CPUID.
 func (p *Process) EnlargeXSaveBuffer(files fs.FS) error {
-	const auxLinkerAddress, maxLinkerBytes = 7, 256 << 10 // AT_BASE
-	linker := p.getAuxValue(auxLinkerAddress)
+	const maxLinkerBytes = 256 << 10
+	linker := procfile.GetAuxValue(p.AuxVector, procfile.AuxLinkerAddress)
 	return p.addPatch(files, Range{linker, linker + maxLinkerBytes}, findXSaveBufferSize, avx512BufferBytes)
 }
 

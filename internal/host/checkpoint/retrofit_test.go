@@ -23,8 +23,8 @@ func TestLastCycleTimeIsFoundInThisProcess(t *testing.T) {
 	before := ReadClocks().Monotonic
 	runtime.GC()
 	after := ReadClocks().Monotonic
-	words, err := (&capture{memory: memory}).readWords(Range{variables.Addr, variables.Addr + variables.Size})
-	require.NoError(t, err)
+	words := make([]uint64, variables.Size/8)
+	require.NoError(t, (&capture{memory: memory}).readValue(variables.Addr, words))
 	index := findLastCycleTime(words)
 	require.GreaterOrEqual(t, index, 0)
 	require.True(t, uint64(before) <= words[index] && words[index] <= uint64(after))

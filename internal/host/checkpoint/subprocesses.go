@@ -1,12 +1,12 @@
 package checkpoint
 
 import (
-	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // Zombie is a subprocess that has exited, and for which the process has not waited.
@@ -16,31 +16,29 @@ type Zombie struct {
 }
 
 func (c *capture) captureSubprocesses() error {
-	const stateField, parentField, threadCountField, exitStatusField = 3, 4, 20, 52
-	entries, err := os.ReadDir(c.procPath("root/proc"))
+	pids, err := procfile.ListNumbers(c.procPath("root/proc"))
 	if err != nil {
 		return err
 	}
-	self, err := readFields(c.procPath("status"))
+	self, err := procfile.ReadFields(c.procPath("status"))
 	if err != nil {
 		return err
 	}
-	selfID := self.getLastNumber("NSpid")
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil || pid == 1 || pid == selfID {
+	selfID := self.GetInnermostID("NSpid")
+	for _, pid := range pids {
+		if pid == 1 || pid == selfID {
 			continue
 		}
-		stat, err := readStat(c.procPath("root/proc", entry.Name(), "stat"))
+		stat, err := procfile.ReadStat(c.procPath("root/proc", strconv.Itoa(pid), "stat"))
 		switch {
-		case isProcessGone(err):
+		case procfile.IsGone(err):
 		case err != nil:
 			return err
-		case stat[stateField] != "Z" || stat[threadCountField] != "1":
+		case stat[procfile.StatState] != "Z" || stat[procfile.StatThreadCount] != "1":
 			return newUnsupportedError("subprocess %d %s, which is still running: wait for it during initialization, or start it in the handler",
-				pid, stat[2])
-		case stat[parentField] == strconv.Itoa(selfID):
-			status, _ := strconv.ParseUint(stat[exitStatusField], 10, 32)
+				pid, stat[procfile.StatName])
+		case stat[procfile.StatParent] == strconv.Itoa(selfID):
+			status, _ := strconv.ParseUint(stat[procfile.StatExitStatus], 10, 32)
 			c.process.Zombies = append(c.process.Zombies, Zombie{pid, unix.WaitStatus(status)})
 		}
 	}

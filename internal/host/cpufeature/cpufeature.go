@@ -15,8 +15,7 @@ import (
 // Set has one bit for each feature. Its values are stored and sent between nodes.
 type Set uint64
 
-// SnapshotFormat2 is a feature of the host's software, not of its CPU. A snapshot of that format requires
-// it, so that during an upgrade it is not placed on a host that cannot read it.
+// SnapshotFormat2 is a feature of the host's software, not of its CPU. Stored versions require it, so every host has it.
 const SnapshotFormat2 Set = 1 << 63
 
 // Detect returns the features that this machine's CPU has and its kernel enables, and SnapshotFormat2.

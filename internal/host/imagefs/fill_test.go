@@ -30,10 +30,11 @@ func TestFilledVolumeCausesNoFault(t *testing.T) {
 	require.Equal(t, 2, volume.CountCachedPages(pages))
 
 	f.fillVolume(volume)
-	require.Equal(t, len(pages), volume.CountCachedPages(pages))
+	missingCount := len(pages) - volume.CountCachedPages(pages)
 	const describe = "find . -type f | sort | xargs sha256sum"
 	require.Equal(t, runShell(t, f.directory, describe), runShell(t, volume.Directory(), describe))
-	require.Equal(t, 2, f.getFaultCount())
+	f.requireFaultCount(2)
+	require.LessOrEqual(t, missingCount, readRefaultCount(t)-f.initialRefaultCount)
 }
 
 func TestEvictedPagesAreCountedAndFilledAgain(t *testing.T) {
@@ -45,7 +46,7 @@ func TestEvictedPagesAreCountedAndFilledAgain(t *testing.T) {
 	require.Less(t, volume.CountCachedPages(pages), len(pages)/2)
 	f.fillVolume(volume)
 	f.requireMemoryIntact(volume)
-	require.Zero(t, f.getFaultCount())
+	f.requireFaultCount(0)
 }
 
 func TestReadersRaceWithFill(t *testing.T) {
@@ -62,7 +63,9 @@ func TestReadersRaceWithFill(t *testing.T) {
 func TestFailedFillLeavesVolumeReadable(t *testing.T) {
 	f := newFixture(t, 0)
 	volume := f.openVolume(imagefs.VolumeConfig{
-		Subscribe: func(context.Context, []chunk.Hash, func(int, []byte)) error { return errors.New("owner died") },
+		Subscribe: func(context.Context, []chunk.Hash, chunk.Access, func(int, []byte)) error {
+			return errors.New("owner died")
+		},
 	})
 	require.ErrorContains(t, volume.Fill(t.Context(), f.Rank(nil).Weighted), "owner died")
 	f.requireMemoryIntact(volume)
@@ -80,7 +83,7 @@ func TestFaultDoesNotWaitForBulkTransfers(t *testing.T) {
 			}
 			return f.Store.Get(ctx, hash)
 		}),
-		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 			if hashes[0] == f.TableChunks[0] {
 				select {
 				case <-faulted:
@@ -88,7 +91,7 @@ func TestFaultDoesNotWaitForBulkTransfers(t *testing.T) {
 					t.Error("the fault waited for the chunk table's subscription")
 				}
 			}
-			return subscribeTo(f.Store)(ctx, hashes, deliver)
+			return subscribeTo(f.Store)(ctx, hashes, chunk.AccessPrivate, deliver)
 		},
 	})
 	require.NoError(t, volume.WaitInstalled(t.Context()))
@@ -106,7 +109,7 @@ func TestSampleOfAnotherVolumeReplacesItsFaults(t *testing.T) {
 	second.AddSample(append(first.GetSample(), manifest.Page{Node: 1 << 30}, manifest.Page{}, f.ListPages(t, "memory", 1<<20)[0]))
 	require.False(t, second.HasSample(), "four ranges do not show what most invocations need")
 	f.readPages(second, indexes...)
-	require.Equal(t, len(indexes), f.getFaultCount())
+	f.requireFaultCount(len(indexes))
 	require.Equal(t, first.GetSample(), second.GetSample())
 	require.Equal(t, len(indexes)*f.PagesPerChunk(), second.CountCachedPages(f.ListPages(t, "memory")))
 }
@@ -125,10 +128,10 @@ func TestSequentialReadFetchesInBulk(t *testing.T) {
 	f := newFixture(t, 0)
 	var bulkCount, subscriptionCount atomic.Int64
 	volume := f.openVolume(imagefs.VolumeConfig{
-		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 			bulkCount.Add(int64(len(hashes)))
 			subscriptionCount.Add(1)
-			return subscribeTo(f.Store)(ctx, hashes, deliver)
+			return subscribeTo(f.Store)(ctx, hashes, chunk.AccessPrivate, deliver)
 		},
 	})
 	f.requireMemoryIntact(volume)

@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,6 +51,7 @@ func (d fullDisk) GetInto(buffer []byte, hash chunk.Hash) ([]byte, bool) {
 
 // fixture is a mount and a snapshot. Tests read the mount only from child processes.
 type fixture struct {
+	initialRefaultCount int
 	*testing.T
 	*manifesttest.Snapshot
 	fileSystem *imagefs.FileSystem
@@ -60,6 +63,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, fetchTimeout time.Duration) *fixture {
 	f := &fixture{T: t, registry: prometheus.NewRegistry(), memory: manifesttest.GenerateBytes(1, 2000*manifest.PageSize+123)}
+	f.initialRefaultCount = readRefaultCount(t)
 	clear(f.memory[100*manifest.PageSize : 200*manifest.PageSize])
 	files := map[string][]byte{"memory": f.memory, "root/empty": nil, "root/bin/tool": []byte("#!/bin/sh\necho ran\n")}
 	for index := range 300 {
@@ -82,7 +86,7 @@ func (f *fixture) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
 
 // subscribeTo returns a bulk path that reads source.
 func subscribeTo(source chunk.Source) imagefs.SubscribeFunc {
-	return func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+	return func(ctx context.Context, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 		for index, hash := range hashes {
 			stored, err := source.Get(ctx, hash)
 			if err != nil {
@@ -135,6 +139,19 @@ func (f *fixture) getFaultCount() int { return f.getCount("burst_image_fault_sec
 
 func (f *fixture) requireMemoryIntact(volume *imagefs.Volume) {
 	require.Equal(f, fmt.Sprintf("%x  -\n", sha256.Sum256(f.memory)), runShell(f.T, volume.Directory(), "sha256sum <memory"))
+}
+
+// readRefaultCount returns the number of file pages that the kernel has evicted and read again, for all processes.
+func readRefaultCount(t *testing.T) int {
+	count, err := strconv.Atoi(strings.TrimSpace(runShell(t, "/", "sed -n 's/^workingset_refault_file//p' /proc/vmstat")))
+	require.NoError(t, err)
+	return count
+}
+
+// requireFaultCount excuses only faults that eviction can explain. A kernel that reclaims proactively may evict any page at any time.
+func (f *fixture) requireFaultCount(expected int) {
+	require.GreaterOrEqual(f, f.getFaultCount(), expected)
+	require.LessOrEqual(f, f.getFaultCount(), expected+readRefaultCount(f.T)-f.initialRefaultCount)
 }
 
 func (f *fixture) readPages(volume *imagefs.Volume, indexes ...int) {
@@ -191,12 +208,12 @@ func TestVolumesAreNotListedAndCloseRemovesThem(t *testing.T) {
 
 func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
 	f := newFixture(t, 0)
-	var subscriptionCount atomic.Int64
+	accesses := make(chan chunk.Access, 8)
 	volume := f.openVolume(imagefs.VolumeConfig{
 		WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory")),
-		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, access chunk.Access, deliver func(int, []byte)) error {
 			if !slices.Equal(hashes, f.TableChunks) {
-				subscriptionCount.Add(1)
+				accesses <- access
 			}
 			for index := len(hashes) - 1; index >= 0; index-- {
 				stored, _ := f.Store.Get(ctx, hashes[index])
@@ -207,9 +224,11 @@ func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
 	})
 	require.NoError(t, volume.WaitInstalled(t.Context()))
 	f.requireMemoryIntact(volume)
-	require.Zero(t, f.getFaultCount())
-	require.EqualValues(t, 2, f.fetchCount.Load(), "only the two roots precede the subscription")
-	require.EqualValues(t, 1, subscriptionCount.Load())
+	f.requireFaultCount(0)
+	require.EqualValues(t, 2, f.fetchCount.Load(), "only the two roots precede the subscriptions")
+	require.Len(t, accesses, 2)
+	require.Equal(t, chunk.AccessBlocking, <-accesses, "the packs that a start waits for")
+	require.Equal(t, chunk.AccessShared, <-accesses, "the other packs")
 }
 
 func TestVersionOnDiskNeedsNoFetch(t *testing.T) {
@@ -217,7 +236,7 @@ func TestVersionOnDiskNeedsNoFetch(t *testing.T) {
 	volume := f.openVolume(imagefs.VolumeConfig{WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 3, 500, 2000)), Subscribe: subscribeTo(f), Disk: fullDisk{f.Store}})
 	require.NoError(t, volume.WaitInstalled(t.Context()))
 	f.readPages(volume, 3, 500, 700)
-	require.Equal(t, 1, f.getFaultCount())
+	f.requireFaultCount(1)
 	require.Zero(t, f.fetchCount.Load())
 }
 
@@ -225,7 +244,7 @@ func TestReadersRaceWithWorkingSet(t *testing.T) {
 	f := newFixture(t, 0)
 	volume := f.openVolume(imagefs.VolumeConfig{
 		WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory")),
-		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 			for index, hash := range hashes[:len(hashes)/2] {
 				time.Sleep(time.Millisecond)
 				stored, _ := f.Store.Get(ctx, hash)
@@ -257,7 +276,7 @@ func TestOnlyRepeatedFaultsInstallMorePages(t *testing.T) {
 	f.readPages(volume, 1001)
 	require.Eventually(t, func() bool { return f.getCount("burst_image_installed_pages_total") > 0 }, waitTimeout, time.Millisecond)
 	f.readPages(volume, 1002, 1003)
-	require.Equal(t, 4, f.getFaultCount())
+	f.requireFaultCount(4)
 }
 
 func TestTraceIsExact(t *testing.T) {
@@ -266,7 +285,11 @@ func TestTraceIsExact(t *testing.T) {
 	require.NoError(t, volume.WaitStartable(t.Context()))
 	volume.StartTrace()
 	f.readPages(volume, 700, 9, 3, 150, 4, 700)
-	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), volume.StopTrace())
+	trace := volume.StopTrace()
+	if readRefaultCount(t) > f.initialRefaultCount { // The kernel may have evicted the working set's page.
+		trace = slices.DeleteFunc(trace, func(page manifest.Page) bool { return page.Index == 9 })
+	}
+	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), trace)
 }
 
 func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {

@@ -43,7 +43,7 @@ func (v *Volume) fetchRanges(ctx context.Context, ranges []manifest.Range, deliv
 	if len(hashes) == 0 {
 		return nil
 	}
-	return v.config.Subscribe(ctx, hashes, func(index int, stored []byte) { deliver(dataRanges[index].Start, stored) })
+	return v.config.Subscribe(ctx, hashes, chunk.AccessPrivate, func(index int, stored []byte) { deliver(dataRanges[index].Start, stored) })
 }
 
 // installRanges fetches ranges in bulk and stores them at normal priority, for a reader that is about to

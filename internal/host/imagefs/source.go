@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/retry"
 )
 
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// A subscription of more than maxUnsplitCount chunks asks for its first headCount alone. Those are
-	// what a start waits for, and they would otherwise queue behind the rest on other links.
-	maxUnsplitCount = 256
-	headCount       = 96
 )
 
 // prefetchSource is a chunk.Source that answers from a subscription, once for each time that the
@@ -62,7 +59,7 @@ func (s *prefetchSource) DecodeLocal(dst []byte, hash chunk.Hash) ([]byte, bool)
 	return decoded, err == nil
 }
 
-func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash) {
+func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash, access chunk.Access) {
 	if hashes = slices.DeleteFunc(slices.Clone(hashes), s.isOnDisk); s.subscribe == nil || len(hashes) == 0 {
 		return
 	}
@@ -77,18 +74,12 @@ func (s *prefetchSource) startPrefetch(ctx context.Context, hashes []chunk.Hash)
 		s.deliveries[hash].expectedGetCount++
 	}
 	s.mutex.Unlock()
-	go func() {
-		if len(distinct) > maxUnsplitCount {
-			s.runSubscription(ctx, distinct[:headCount], pending[:headCount])
-			distinct, pending = distinct[headCount:], pending[headCount:]
-		}
-		s.runSubscription(ctx, distinct, pending)
-	}()
+	go s.runSubscription(ctx, distinct, access, pending)
 }
 
-func (s *prefetchSource) runSubscription(ctx context.Context, hashes []chunk.Hash, pending []*delivery) {
+func (s *prefetchSource) runSubscription(ctx context.Context, hashes []chunk.Hash, access chunk.Access, pending []*delivery) {
 	// An error needs no handling: the fault source serves what is missing.
-	_ = s.subscribe(ctx, hashes, func(index int, stored []byte) {
+	_ = s.subscribe(ctx, hashes, access, func(index int, stored []byte) {
 		pending[index].stored = stored
 		close(pending[index].done)
 		pending[index] = nil
@@ -161,15 +152,10 @@ func (s *prefetchSource) Get(ctx context.Context, hash chunk.Hash) ([]byte, erro
 			return subscribed.stored, nil
 		}
 	}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delays := retry.NewBackoff(minRetryDelay, maxRetryDelay); ; {
 		stored, err := s.faultSource.Get(ctx, hash)
-		if err == nil || errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrSourceClosed) {
+		if err == nil || errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrSourceClosed) || !delays.Sleep(ctx) {
 			return stored, err
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return nil, err
 		}
 	}
 }

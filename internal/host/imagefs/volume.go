@@ -12,9 +12,9 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 )
 
-// SubscribeFunc fetches chunks in bulk, and passes each to deliver as it arrives: once, in any
+// SubscribeFunc fetches a list of chunks, and passes each to deliver as it arrives: once, in any
 // order, and one call at a time.
-type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+type SubscribeFunc func(ctx context.Context, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error
 
 // Disk holds the chunks that need no other host. *cache.Cache implements it.
 type Disk interface {
@@ -37,8 +37,6 @@ type VolumeConfig struct {
 	// Subscribe serves everything else: the manifest, working sets, readahead and fills. Without it,
 	// every fault installs one page only, so that a trace is exact.
 	Subscribe SubscribeFunc
-	// SubscribeShared, if set, replaces Subscribe for the manifest and the working sets, which every host reads alike.
-	SubscribeShared SubscribeFunc
 	// OnReadError is called when a page cannot be fetched, before the reader gets the error. It must
 	// not wait for the reader, which cannot exit until then.
 	OnReadError func(error)
@@ -87,14 +85,11 @@ type Volume struct {
 }
 
 // OpenVolume returns once the version's tree is readable. Its working sets continue to arrive.
-// It takes two serial fetches: all roots, then one subscription to everything that they name.
+// It takes two serial fetches: all roots, then all that they name and that a start waits for.
 func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volume, error) {
-	if config.SubscribeShared == nil {
-		config.SubscribeShared = config.Subscribe
-	}
 	v := &Volume{
 		fileSystem: f, config: config, name: rand.Text(),
-		source:  newPrefetchSource(config.Source, config.SubscribeShared, config.Disk, f.fetchTimeout),
+		source:  newPrefetchSource(config.Source, config.Subscribe, config.Disk, f.fetchTimeout),
 		indexed: make(chan struct{}), startable: make(chan struct{}), installed: make(chan struct{}),
 		ranges: map[manifest.Page]rangeState{},
 	}
@@ -108,7 +103,7 @@ func (f *FileSystem) OpenVolume(ctx context.Context, config VolumeConfig) (*Volu
 	var sets []*manifest.WorkingSetRoot
 	if err == nil {
 		sets = <-setsLoaded
-		v.source.startPrefetch(v.ctx, slices.Concat(root.TreeChunks, listSetChunks(sets)))
+		v.source.startPrefetch(v.ctx, slices.Concat(root.TreeChunks, listStartChunks(sets)), chunk.AccessBlocking)
 		v.manifest, err = root.LoadTree(v.ctx, v.source)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package imagefs
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -39,37 +40,29 @@ func (v *Volume) loadWorkingSetRoots(hashes []chunk.Hash) []*manifest.WorkingSet
 	return slices.DeleteFunc(roots, func(root *manifest.WorkingSetRoot) bool { return root == nil })
 }
 
-func listSetChunks(sets []*manifest.WorkingSetRoot) []chunk.Hash {
+// listStartChunks returns the chunks that precede the first start.
+func listStartChunks(sets []*manifest.WorkingSetRoot) []chunk.Hash {
 	var indexes, packs []chunk.Hash
 	for _, set := range sets {
 		indexes, packs = append(indexes, set.IndexChunks...), append(packs, set.PackChunks...)
 	}
-	return append(indexes, packs...)
+	return append(indexes, packs[:min(len(packs), startPackCount)]...)
 }
 
 func (v *Volume) installInitialSets(roots []*manifest.WorkingSetRoot) {
 	packs := v.indexWorkingSets(roots)
 	close(v.indexed)
 	startCount := min(len(packs), startPackCount)
-	workSlots := make(chan struct{}, packConcurrency)
-	var onDisk, remote []blockKey
-	for _, key := range packs[startCount:] {
-		if v.source.isOnDisk(key.set.PackChunks[key.index]) {
-			onDisk = append(onDisk, key)
-		} else {
-			remote = append(remote, key)
-		}
-	}
-	var group sync.WaitGroup
-	group.Go(func() { v.installPacks(remote, false, workSlots) })
-	v.installPacks(packs[:startCount], true, workSlots)
+	v.installPacks(packs[:startCount], true, packConcurrency)
 	close(v.startable)
-	// Packs on disk are all ready at once. This process outranks its sandboxes, so installing several at a time
-	// would keep the first one from running until the last was done.
-	for index := range onDisk {
-		v.installPacks(onDisk[index:index+1], false, workSlots)
+	var laterHashes []chunk.Hash
+	for _, key := range packs[startCount:] {
+		laterHashes = append(laterHashes, key.set.PackChunks[key.index])
 	}
-	group.Wait()
+	v.source.startPrefetch(v.ctx, laterHashes, chunk.AccessShared)
+	// This process outranks its sandboxes, so unless it leaves them half of the processors, the first one
+	// does not run until the last pack is installed.
+	v.installPacks(packs[startCount:], false, min(max(runtime.NumCPU()/2, 1), packConcurrency))
 	close(v.installed)
 	time.AfterFunc(tableDelay, v.prefetchTable)
 }
@@ -88,7 +81,7 @@ func (v *Volume) startTablePrefetch() {
 	if !v.HasEagerTable() || v.ctx.Err() != nil {
 		return
 	}
-	v.source.startPrefetch(v.ctx, v.manifest.TableChunks)
+	v.source.startPrefetch(v.ctx, v.manifest.TableChunks, chunk.AccessShared)
 	go func() {
 		// After an error, the next fault that needs a segment fetches it.
 		_ = v.manifest.LoadTable(v.ctx)
@@ -101,7 +94,7 @@ func (v *Volume) indexWorkingSets(roots []*manifest.WorkingSetRoot) (packs []blo
 		set, err := v.manifest.LoadWorkingSet(v.ctx, root)
 		if err != nil {
 			v.reportSkippedHint(err)
-			for _, hash := range listSetChunks([]*manifest.WorkingSetRoot{root}) {
+			for _, hash := range slices.Concat(root.IndexChunks, root.PackChunks) {
 				v.source.takeDelivery(hash)
 			}
 			continue
@@ -124,7 +117,8 @@ func (v *Volume) indexWorkingSets(roots []*manifest.WorkingSetRoot) (packs []blo
 }
 
 // installPacks stops fetching at the first error, so that a lost working set costs one timeout.
-func (v *Volume) installPacks(packs []blockKey, isStart bool, workSlots chan struct{}) {
+func (v *Volume) installPacks(packs []blockKey, isStart bool, concurrency int) {
+	workSlots := make(chan struct{}, concurrency)
 	group, ctx := errgroup.WithContext(v.ctx)
 	group.SetLimit(packWindow)
 	for _, key := range packs {

@@ -47,13 +47,14 @@ type fixture struct {
 	*Budget
 	ctx                                       context.Context
 	runningCount, estimateBytes, evictedCount atomic.Int64
+	capacityReadCount                         atomic.Int64
 }
 
 func runWithBudget(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{ctx: t.Context()}
 		f.Budget = New(Config{
-			GetCapacity: func(int64) int64 { return capacityMB << 20 }, OnCapacityChange: func() {},
+			GetCapacity: func(int64) int64 { f.capacityReadCount.Add(1); return capacityMB << 20 }, OnCapacityChange: func() {},
 			EvictIdle:  func(count int) { f.evictedCount.Store(int64(count)) },
 			OnEstimate: func(estimate *wire.MemoryEstimate) { f.estimateBytes.Store(int64(estimate.Bytes)) },
 		})
@@ -134,5 +135,20 @@ func TestIdleSandboxesMakeRoomForRuns(t *testing.T) {
 		f.startRuns(4, 800, time.Hour)
 		time.Sleep(2 * learningInterval)
 		require.EqualValues(t, 2, f.evictedCount.Load())
+	})
+}
+
+// Each sandbox is gone by the next sample, as with --no-reuse.
+func TestShortRunsDoNotRaiseTheSampleRate(t *testing.T) {
+	runWithBudget(t, func(t *testing.T, f *fixture) {
+		f.AdoptEstimate(testVersion, 1<<20)
+		for range 1000 {
+			account := f.Open(testVersion, &fakeSandbox{})
+			require.NoError(t, account.BeginRun(f.ctx))
+			account.EndRun()
+			account.Close()
+			time.Sleep(time.Millisecond)
+		}
+		require.LessOrEqual(t, f.capacityReadCount.Load(), int64(2*time.Second/sampleInterval))
 	})
 }

@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
@@ -62,10 +61,14 @@ func (b *Budget) Run(ctx context.Context) {
 func (b *Budget) listDueAccounts() (due []*Account, interval time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.functions, func(_ string, f *function) bool {
-		return f.accountCount == 0 && time.Since(f.usedAt) > estimateLifetime
-	})
 	interval = idleInterval
+	for name, f := range b.functions {
+		if unusedTime := time.Since(f.usedAt); unusedTime < sampleInterval { // its sandboxes may end between two rounds
+			interval = sampleInterval
+		} else if f.accountCount == 0 && unusedTime > estimateLifetime {
+			delete(b.functions, name)
+		}
+	}
 	for element := b.accounts.Front(); element != nil; element = element.Next() {
 		a := element.Value.(*Account)
 		if a.isRunning && !a.function.isMeasured {
@@ -78,7 +81,7 @@ func (b *Budget) listDueAccounts() (due []*Account, interval time.Duration) {
 		a.isStale = a.isRunning
 		b.accounts.MoveToBack(a.element)
 	}
-	b.isIdle = len(due) == 0
+	b.isIdle = interval == idleInterval
 	return due, interval
 }
 

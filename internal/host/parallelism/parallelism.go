@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const (
@@ -38,7 +40,6 @@ type Controller struct {
 
 // New returns a controller that never exceeds the present GOMAXPROCS, or minBoostCount if that is more.
 func New() *Controller {
-	slowMonitorThread()
 	return &Controller{maxProcessors: max(runtime.GOMAXPROCS(0), minBoostCount), measuredAt: time.Now(), cpuTime: getCPUTime()}
 }
 
@@ -87,15 +88,10 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Nano())
 }
 
-// slowMonitorThread raises the timer slack of sysmon, the first thread that the runtime creates. That
+// SlowMonitorThread raises the timer slack of sysmon, the first thread that the runtime creates. That
 // thread polls for as long as any goroutine runs. Failure costs only the gain.
-func slowMonitorThread() {
-	tasks, err := os.Open("/proc/self/task")
-	if err != nil {
-		return
-	}
-	defer tasks.Close()
-	if threadIDs, _ := tasks.Readdirnames(2); len(threadIDs) == 2 {
-		_ = os.WriteFile("/proc/"+threadIDs[1]+"/timerslack_ns", []byte(monitorSlackNs), 0)
+func SlowMonitorThread() {
+	if threadIDs, _ := procfile.ListNumbers("/proc/self/task"); len(threadIDs) > 1 {
+		_ = os.WriteFile(procfile.Path(threadIDs[1], "timerslack_ns"), []byte(monitorSlackNs), 0)
 	}
 }

@@ -13,7 +13,6 @@ import (
 type Sender interface {
 	SendDeferred(proto.Message) bool
 	Flush()
-	Close()
 }
 
 // Peer is one stream from a store.
@@ -21,13 +20,6 @@ type Peer struct {
 	Sender
 	// streamNumber is guarded by Table.mutex.
 	streamNumber uint64
-}
-
-// sendDeferred closes a stream that is full, so that the store repeats what was lost.
-func (p *Peer) sendDeferred(reports *wire.RunReports) {
-	if !p.SendDeferred(reports) {
-		p.Close()
-	}
 }
 
 // claim names the stream to which a shard's outcomes go.
@@ -43,7 +35,7 @@ type releaseCall struct {
 }
 
 func (c releaseCall) sendAnswer(answer tombstone) {
-	c.peer.sendDeferred(&wire.RunReports{Answers: []*wire.ReleaseResponse{{CallId: c.id, Status: answer.status, StartedUnixNs: answer.startedUnixNs}}})
+	c.peer.SendDeferred(&wire.RunReports{Answers: []*wire.ReleaseResponse{{CallId: c.id, Status: answer.status, StartedUnixNs: answer.startedUnixNs}}})
 }
 
 // ServeStream executes a store's commands until the stream ends.
@@ -81,7 +73,7 @@ func (t *Table[S]) ExecuteCommands(peer *Peer, batch *wire.RunCommands) {
 		if r := t.unacknowledged[id]; r != nil {
 			outcome = r.outcome
 		}
-		peer.sendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{outcome}})
+		peer.SendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{outcome}})
 		peer.Flush()
 	}
 }
@@ -100,7 +92,7 @@ func (t *Table[S]) answerProbeLocked(peer *Peer, probe *wire.RunProbe) {
 			break
 		}
 	}
-	peer.sendDeferred(answer)
+	peer.SendDeferred(answer)
 	peer.Flush()
 }
 
@@ -123,7 +115,7 @@ func (t *Table[S]) sendOutcomeLocked(r *run) {
 	if byteCount := len(outcome.Result.GetBody()); byteCount > wire.SmallPayloadBytes {
 		outcome = &wire.CompleteRequest{Run: outcome.Run, Id: outcome.Id, WithheldBodyBytes: uint32(byteCount)}
 	}
-	peer.sendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{outcome}})
+	peer.SendDeferred(&wire.RunReports{Outcomes: []*wire.CompleteRequest{outcome}})
 	peer.Flush()
 }
 

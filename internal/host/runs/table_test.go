@@ -103,7 +103,6 @@ func (f *fixture) openStream(streamNumber uint64, terms map[uint32]uint64) *stor
 }
 
 func (*store) Flush() {}
-func (*store) Close() {}
 
 func (s *store) SendDeferred(message proto.Message) bool {
 	f, reports := s.fixture, message.(*wire.RunReports)

@@ -71,12 +71,18 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 	if err != nil {
 		return Result{}, fmt.Errorf("run invocation %q: %w", invocation.ID, err)
 	}
-	result.DeliveredAt, result.LogTail = deliveredAt, s.log.take()
-	// A bootstrap's clock may count whole milliseconds, and a function may send anything.
-	if result.EnteredAt.Before(deliveredAt.Add(-time.Millisecond)) || result.EnteredAt.After(time.Now()) {
-		result.EnteredAt = readAt
-	}
+	reportedAt := result.EnteredAt
+	result.DeliveredAt, result.EnteredAt, result.LogTail = deliveredAt, readAt, s.log.take()
+	result.SetEntryTime(reportedAt)
 	return result, nil
+}
+
+// SetEntryTime ignores a time outside the invocation, because a function may report anything. A bootstrap's
+// clock may count whole milliseconds.
+func (r *Result) SetEntryTime(reportedAt time.Time) {
+	if !reportedAt.Before(r.DeliveredAt.Add(-time.Millisecond)) && !reportedAt.After(time.Now()) {
+		r.EnteredAt = reportedAt
+	}
 }
 
 // waitUntilRead returns when the peer of a Unix socket has read what was sent, or either end is closed. A

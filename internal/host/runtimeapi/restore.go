@@ -30,7 +30,7 @@ func (s *Session) Resume(poll Poll) {
 	}
 	s.poll = poll
 	if poll.Endpoint == RestoreNext {
-		s.setStateLocked(stateSnapshotPoint)
+		s.state = stateSnapshotPoint
 	} else {
 		s.setStateLocked(stateIdle)
 	}
@@ -61,8 +61,13 @@ func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime
 	if isIdle { // a timer would wake another thread
 		return nil
 	}
-	isInHooks, err := s.waitRestored(ctx, stallTime)
-	if err != nil || !isInHooks {
+	stopRestoreTimeout := startTimeout(restoreTimeout, stallTime, func() { s.end(errRestoreTimeout) })
+	s.answerRestorePoll() // of a fresh process
+	err := s.waitUntil(ctx, func() bool {
+		isIdle = s.isIdleLocked()
+		return isIdle || s.isInHooksLocked()
+	})
+	if stopRestoreTimeout(); err != nil || isIdle {
 		return err
 	}
 	timeout = max(timeout, minHookTimeout)
@@ -71,20 +76,6 @@ func (s *Session) waitIdle(ctx context.Context, timeout time.Duration, stallTime
 		s.end(&startError{errorObject{Type: ErrorTypeTimeout, Message: message}})
 	})()
 	return s.waitUntil(ctx, s.isIdleLocked)
-}
-
-// waitRestored waits until the process is idle or runs the function's hooks.
-func (s *Session) waitRestored(ctx context.Context, stallTime func() time.Duration) (isInHooks bool, err error) {
-	defer startTimeout(restoreTimeout, stallTime, func() { s.end(errRestoreTimeout) })()
-	if err := s.waitUntil(ctx, func() bool { return s.state != stateInitializing }); err != nil {
-		return false, err
-	}
-	s.answerRestorePoll()
-	err = s.waitUntil(ctx, func() bool {
-		isInHooks = s.isInHooksLocked()
-		return isInHooks || s.isIdleLocked()
-	})
-	return isInHooks, err
 }
 
 func (s *Session) isIdleLocked() bool    { return s.state == stateIdle && s.poll.Conn != nil }
@@ -99,7 +90,7 @@ func (s *Session) answerRestorePoll() {
 		return
 	}
 	s.poll = Poll{}
-	s.setStateLocked(stateRestoring)
+	s.state = stateRestoring // only hooks or a poll end a wait
 	s.mu.Unlock()
 	poll.answer(replyRestored, nil)
 }

@@ -78,7 +78,7 @@ type Result struct {
 	FunctionError string
 	// DeliveredAt is when the event was sent to the waiting process.
 	DeliveredAt time.Time
-	// EnteredAt is when the handler was called, as our own bootstraps report it. For any other client
+	// EnteredAt is when the handler was called, if the client reports that. Otherwise
 	// it is when the process read the event.
 	EnteredAt time.Time
 	// LogTail is the end of the output since the previous invocation ended.

@@ -77,7 +77,7 @@ func BenchmarkNewProcessID(b *testing.B) {
 			require.NoError(b, err)
 			require.NoError(b, s.process.WaitPrepared())
 			start := time.Now()
-			variant.image.resume(s, mounts)
+			s.start(variant.image.entry, mounts)
 			invoke[any](b, s, "")
 			variant.latencies = append(variant.latencies, time.Since(start))
 			s.Kill()

@@ -58,6 +58,8 @@ type SnapshotInfo struct {
 	ClosedConnections []string
 	// EntropyCallSites drew values that are the same in every copy.
 	EntropyCallSites []entropy.CallSite
+	// HandlerGates are as in a checkpoint.Process.
+	HandlerGates []uint64
 }
 
 // Boot starts a fresh process on directory/root, which bundle.Extract has
@@ -116,7 +118,7 @@ func (m *Manager) Snapshot(ctx context.Context, directory string, spec Spec) (in
 	}
 	allowlist, err := network.ParseAllowlist(spec.AllowEgress)
 	info.Output, info.ClosedConnections = s.session.TakeInitOutput(), allowlist.DescribePeers(process.ClosedPeers)
-	info.EntropyCallSites = slices.Concat(s.session.EntropyCallSites(), process.EntropyCallSites)
+	info.EntropyCallSites, info.HandlerGates = slices.Concat(s.session.EntropyCallSites(), process.EntropyCallSites), process.HandlerGates
 	return info, err
 }
 
@@ -180,7 +182,6 @@ func (m *Manager) prepareBoot(ctx context.Context, directory string, spec Spec) 
 		mounts.Close()
 		return nil, nil, err
 	}
-	s.process.RuntimeAPI.Close() // a fresh process connects over TCP
 	go func() {
 		<-s.done
 		mounts.Close()

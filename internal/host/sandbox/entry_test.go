@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/json"
 	"strconv"
 	"testing"
 	"time"
@@ -42,9 +43,32 @@ JSON.parse = (text) => {
 	}
 }
 
+func TestEntryTimeOfTheGoClientIsThatOfTheHandlerCall(t *testing.T) {
+	t.Parallel()
+	for _, handler := range []string{"slow-decoder", "interface"} {
+		function := golang
+		function.spec.Env = map[string]string{"HANDLER": handler}
+		s := restore(t, function.openImage(t))
+		for range 2 {
+			var readAt time.Time
+			result, err := s.Invoke(t.Context(), runtimeapi.Invocation{
+				ID: "id", Event: []byte(`""`), Timeout: testTimeout, OnDelivered: func(at time.Time) { readAt = at },
+			})
+			require.NoError(t, err)
+			var bounds []time.Time
+			require.NoError(t, json.Unmarshal(result.Body, &bounds), "%s", result.Body)
+			require.WithinRange(t, result.EnteredAt, bounds[0], bounds[1])
+			require.True(t, result.EnteredAt.After(result.DeliveredAt))
+			require.NotEqual(t, readAt, result.EnteredAt)
+		}
+	}
+}
+
 func TestEntryTimeOfAnotherClientFollowsItsRead(t *testing.T) {
 	t.Parallel()
-	s := restore(t, golang.openImage(t))
+	image := golang.openImage(t)
+	image.process.RecordsEntryTime = false // as in the snapshots of earlier releases
+	s := restore(t, image)
 	invoke[any](t, s, "")
 	require.NoError(t, unix.Kill(s.process.PID, unix.SIGSTOP))
 	require.Eventually(t, s.wasStopped.Load, testTimeout, time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
@@ -58,7 +59,7 @@ func (s *Sandbox) freezeWhenIdle(ctx context.Context) {
 	defer s.freezer.mu.Unlock()
 	if ctx.Err() == nil {
 		s.freezer.hasBacklog = s.freezer.hasBacklog || hasSockets
-		s.supervisor.SetFrozen(true)
+		s.supervisor.SetFrozen(tracee.Idle, true)
 	}
 }
 
@@ -69,7 +70,7 @@ func (s *Sandbox) thaw() {
 	if s.freezer.cancel != nil {
 		s.freezer.cancel()
 		s.freezer.cancel = nil
-		s.supervisor.SetFrozen(false)
+		s.supervisor.SetFrozen(tracee.Idle, false)
 	}
 }
 

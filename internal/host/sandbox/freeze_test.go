@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,11 +10,13 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -77,6 +80,10 @@ func listProcesses(t testing.TB, s *Sandbox) (pids []string) {
 
 func freezeAndWait(t testing.TB, s *Sandbox) {
 	s.Freeze()
+	waitUntilStopped(t, s)
+}
+
+func waitUntilStopped(t testing.TB, s *Sandbox) {
 	// Every signal stops a traced thread for a moment, so one sample proves nothing.
 	stoppedCount := 0
 	require.Eventually(t, func() bool {
@@ -87,6 +94,50 @@ func freezeAndWait(t testing.TB, s *Sandbox) {
 	}, testTimeout, freezeDelay)
 }
 
+// requireNoProgress follows startWorkers.
+func requireNoProgress(t *testing.T, s *Sandbox) {
+	readProgress := func() map[string]string {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/root/tmp/*", s.process.PID))
+		require.NoError(t, err)
+		progress := map[string]string{}
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			progress[path] = string(content)
+		}
+		return progress
+	}
+	expected := readProgress()
+	require.Len(t, expected, 6)
+	time.Sleep(200 * time.Millisecond)
+	require.True(t, maps.Equal(expected, readProgress()), "a worker has written to its file")
+}
+
+func TestSuspendedSandboxMakesNoProgress(t *testing.T) {
+	t.Parallel()
+	manager := newManager(t, Config{})
+	image := openImage(t, manager, python.withInit(pythonPrelude).snapshot(t))
+	s := restore(t, image)
+	invoke[any](t, s, startWorkers)
+	manager.SetSuspended(true)
+	waitUntilStopped(t, s)
+	var invocations errgroup.Group
+	var resultCount atomic.Int64
+	for _, getSandbox := range []func() *Sandbox{func() *Sandbox { return s }, func() *Sandbox { return restore(t, image) }} {
+		invocations.Go(func() error {
+			invoked := getSandbox()
+			invoked.Freeze() // so that the invocation thaws it
+			_, err := tryInvoke(t.Context(), invoked, "")
+			resultCount.Add(1)
+			return err
+		})
+	}
+	requireNoProgress(t, s)
+	require.Zero(t, resultCount.Load())
+	manager.SetSuspended(false)
+	require.NoError(t, invocations.Wait())
+}
+
 func TestFrozenSandboxMakesNoProgress(t *testing.T) {
 	t.Parallel()
 	directory := python.withInit(pythonPrelude).snapshot(t)
@@ -95,23 +146,9 @@ func TestFrozenSandboxMakesNoProgress(t *testing.T) {
 			t.Parallel()
 			s := restore(t, openImage(t, newManager(t, Config{UseCgroups: useCgroups}), directory))
 			invoke[any](t, s, startWorkers)
-			readProgress := func() map[string]string {
-				paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/root/tmp/*", s.process.PID))
-				require.NoError(t, err)
-				progress := map[string]string{}
-				for _, path := range paths {
-					content, err := os.ReadFile(path)
-					require.NoError(t, err)
-					progress[path] = string(content)
-				}
-				return progress
-			}
 			for range 3 {
 				freezeAndWait(t, s)
-				expected := readProgress()
-				require.Len(t, expected, 6)
-				time.Sleep(200 * time.Millisecond)
-				require.Equal(t, expected, readProgress())
+				requireNoProgress(t, s)
 				invoke[any](t, s, `
 for name in os.listdir("/tmp"):
     size = os.path.getsize("/tmp/" + name)
@@ -187,11 +224,15 @@ func TestConnectionsThatClosedWhileACopyDidNotRunAreNotReused(t *testing.T) {
 	image := function.openImage(t)
 	for range 5 {
 		s := restore(t, image)
-		for range 4 {
+		for round, closedCount := 0, 0; closedCount < 4; round++ {
+			require.Less(t, round, 40, "the copy keeps no connection")
 			invoke[any](t, s, "post")
 			freezeAndWait(t, s)
+			if hasOpenConnection(t, s) {
+				closedCount++
+			}
 			server.CloseClientConnections()
-			require.Eventually(t, func() bool { return hasClosedConnection(t, s) }, testTimeout, time.Millisecond)
+			require.Eventually(t, func() bool { return !hasOpenConnection(t, s) }, testTimeout, time.Millisecond)
 		}
 	}
 }
@@ -209,15 +250,15 @@ write(0);`)
 	}
 }
 
-// hasClosedConnection reports whether the peer of one of the sandbox's sockets has closed it.
-func hasClosedConnection(t *testing.T, s *Sandbox) bool {
+// hasOpenConnection reports a TCP connection that neither end has closed. On a busy machine, net/http may keep none.
+func hasOpenConnection(t *testing.T, s *Sandbox) bool {
 	process, err := unix.PidfdOpen(s.process.PID, 0)
 	require.NoError(t, err)
 	defer unix.Close(process)
 	for number := range 32 {
 		if descriptor, err := unix.PidfdGetfd(process, number, 0); err == nil {
 			info, err := unix.GetsockoptTCPInfo(descriptor, unix.SOL_TCP, unix.TCP_INFO)
-			if unix.Close(descriptor); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
+			if unix.Close(descriptor); err == nil && info.State == unix.BPF_TCP_ESTABLISHED {
 				return true
 			}
 		}

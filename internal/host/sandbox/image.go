@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -48,17 +49,32 @@ type Image struct {
 	cause error // why it has no more copies; guarded by manager.mu
 }
 
+// isolatedImageAge makes the timers of an isolated image overdue, as they are in most copies.
+const isolatedImageAge = time.Hour
+
 // OpenImage prepares to restore the snapshot in directory. files must show the
 // same tree: this process reads only through files, and only in this call.
 func (m *Manager) OpenImage(directory string, files fs.FS) (*Image, error) {
-	image, err := m.openImage(directory, files)
-	if err != nil {
-		return nil, fmt.Errorf("open snapshot %s: %w", directory, err)
-	}
-	return image, nil
+	return m.openImage(directory, files, func(*checkpoint.Process, *metadata) {})
 }
 
-func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
+// OpenIsolatedImage is OpenImage for copies that only show which pages a start needs. They have no egress, begin
+// long after the checkpoint, and exit when they call a function of exitAddresses.
+func (m *Manager) OpenIsolatedImage(directory string, files fs.FS, exitAddresses []uint64) (*Image, error) {
+	return m.openImage(directory, files, func(process *checkpoint.Process, settings *metadata) {
+		settings.AllowEgress, process.CapturedAt = nil, process.CapturedAt.Add(-isolatedImageAge)
+		for _, address := range exitAddresses {
+			process.ExitAt(address)
+		}
+	})
+}
+
+func (m *Manager) openImage(directory string, files fs.FS, edit func(*checkpoint.Process, *metadata)) (_ *Image, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("open snapshot %s: %w", directory, err)
+		}
+	}()
 	process, err := checkpoint.Load(files)
 	if err != nil {
 		return nil, err
@@ -67,6 +83,7 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	if err := json.Unmarshal(process.Metadata, &settings); err != nil {
 		return nil, fmt.Errorf("parse metadata: %w", err)
 	}
+	edit(process, &settings)
 	if missing := cpufeature.Detect().Missing(settings.CPUFeatures); missing != 0 {
 		return nil, fmt.Errorf("this CPU lacks %s", missing)
 	}
@@ -102,9 +119,8 @@ func (m *Manager) openImage(directory string, files fs.FS) (*Image, error) {
 	return image, nil
 }
 
-// Restore starts a copy. It returns before the copy runs, so that an event can
-// be written early; a later failure is returned by WaitIdle or Invoke. ctx
-// bounds only this call.
+// Restore starts a copy. It returns before the copy runs; a later failure is returned by
+// WaitIdle or Invoke. ctx bounds only this call.
 func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	mounts, err := i.getMounts(ctx)
 	if err != nil {
@@ -114,16 +130,8 @@ func (i *Image) Restore(ctx context.Context) (*Sandbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore: %w", err)
 	}
-	i.resume(s, mounts)
-	return s, nil
-}
-
-func (i *Image) resume(s *Sandbox, mounts *launcher.Mounts) {
 	s.start(i.entry, mounts)
-	s.session.Resume(runtimeapi.Poll{
-		Endpoint: i.metadata.Endpoint, Conn: s.process.RuntimeAPI,
-		ClosesConnection: i.metadata.ClosesConnection, IsFromGoClient: i.metadata.IsFromGoClient,
-	})
+	return s, nil
 }
 
 // Fail kills every copy, and refuses new ones, because the snapshot cannot be

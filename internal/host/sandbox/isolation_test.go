@@ -130,7 +130,7 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := restore(t, openImage(t, newManager(t, Config{UseCgroups: true}), directory))
 			invoke[any](t, s, test.earlierCode)
-			parent := filepath.Dir(filepath.Dir(s.cgroup.AttachPath()))
+			parent := filepath.Dir(filepath.Dir(s.cgroup.GetAttachment().Path))
 			// Two of these files exist, depending on the cgroup version.
 			for file, value := range map[string]int{"memory.max": hostBytes, "memory.swap.max": 0, "memory.limit_in_bytes": hostBytes, "memory.swappiness": 0} {
 				if _, err := os.Stat(filepath.Join(parent, file)); err == nil {
@@ -145,11 +145,12 @@ func TestHostOutOfMemoryIsAPlatformError(t *testing.T) {
 		pool, err := cgroup.NewPool()
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, pool.Close()) })
-		group, err := pool.Acquire(cgroup.Limits{MemoryBytes: hostBytes})
+		group, err := pool.Acquire()
 		require.NoError(t, err)
+		require.NoError(t, group.SetMemoryLimit(hostBytes))
 		s := restore(t, openImage(t, newManager(t, Config{}), directory))
 		invoke[any](t, s, "")
-		require.NoError(t, os.WriteFile(group.AttachPath(), []byte(strconv.Itoa(s.process.PID)), 0))
+		require.NoError(t, os.WriteFile(group.GetAttachment().Path, []byte(strconv.Itoa(s.process.PID)), 0))
 		_, err = tryInvoke(t.Context(), s, allocate)
 		require.ErrorIs(t, err, errOutsideKill)
 	})

@@ -101,9 +101,10 @@ func TestSuspendResumeAndCloseCoverSubprocesses(t *testing.T) {
 	s := restore(t, image)
 	pids := startDaemon(t, s)
 	for range 2 {
-		manager.Suspend()
-		waitForState(t, "t", pids) // stopped, and traced
-		manager.Resume()
+		manager.SetSuspended(true)
+		waitUntilStopped(t, s)
+		require.Equal(t, "tt", listThreadStates(t, s)) // the main thread and the daemon
+		manager.SetSuspended(false)
 		waitForState(t, "S", pids)
 		require.Equal(t, 1, invoke[int](t, s, "return 1"))
 		require.Equal(t, 1, invoke[int](t, restore(t, image), "return 1"))
@@ -149,9 +150,9 @@ func TestSnapshotsSucceedWhileSuspensionsComeAndGo(t *testing.T) {
 		})
 	}
 	for range 50 {
-		manager.Suspend()
+		manager.SetSuspended(true)
 		time.Sleep(time.Millisecond)
-		manager.Resume()
+		manager.SetSuspended(false)
 		time.Sleep(5 * time.Millisecond)
 	}
 	require.NoError(t, snapshots.Wait())
@@ -187,6 +188,15 @@ for _ in range(500):
 	require.NoError(t, <-finished)
 }
 
+// The Go client is checkpointed in its poll for an event, so no request of its own shows that a copy runs.
+func TestCopyThatCannotStartIsNotReady(t *testing.T) {
+	t.Parallel()
+	directory := golang.snapshot(t)
+	image := openImage(t, sharedManager, directory)
+	require.NoError(t, os.Remove(filepath.Join(directory, checkpoint.DataFileName(1))))
+	require.ErrorContains(t, restore(t, image).WaitReady(t.Context()), "no such file")
+}
+
 func TestDelayedRestoreDoesNotCountAgainstTheTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 2 * time.Second
@@ -197,7 +207,7 @@ func TestDelayedRestoreDoesNotCountAgainstTheTimeout(t *testing.T) {
 	require.NoError(t, err)
 	defer killAndWait(s)
 	require.NoError(t, syscall.Kill(s.process.PID, syscall.SIGSTOP))
-	image.resume(s, mounts)
+	s.start(image.entry, mounts)
 	defer time.AfterFunc(timeout+time.Second, func() { _ = syscall.Kill(s.process.PID, syscall.SIGCONT) }).Stop()
 	result, err := s.Invoke(t.Context(), runtimeapi.Invocation{ID: "id", Event: []byte(`""`), Timeout: timeout})
 	require.NoError(t, err)

@@ -13,7 +13,6 @@ package sandbox
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
@@ -49,16 +49,16 @@ type Manager struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	shared   *launcher.Shared
-	memory   memoryLimiter
+	cgroups  *cgroup.Pool // nil if cgroups are off
 	networks *network.Pool
 	spares   *sparePool
 	running  sync.WaitGroup
 
+	// suspensionCount counts the starts and ends of suspensions. It changes only with mu held.
 	suspensionCount atomic.Int64
 
 	mu        sync.RWMutex
 	sandboxes map[uint32]*Sandbox // by host user ID; nil once closed
-	resumed   chan struct{}       // nil unless suspended
 }
 
 // NewManager returns a manager, which starts to prepare sandboxes at once.
@@ -68,12 +68,11 @@ func NewManager(config Config) (_ *Manager, err error) {
 		return nil, fmt.Errorf("create sandbox manager: %w", err)
 	}
 	if config.UseCgroups {
-		if m.memory.pool, err = cgroup.NewPool(); err != nil {
+		if m.cgroups, err = cgroup.NewPool(); err != nil {
 			m.shared.Close()
 			return nil, fmt.Errorf("create sandbox manager: %w", err)
 		}
 	}
-	m.memory.createInitialCgroups()
 	m.networks = network.NewPool(m.logger, config.GetLease)
 	m.spares = newSparePool(m)
 	return m, nil
@@ -95,58 +94,34 @@ func (m *Manager) Close() {
 	m.shared.Close()
 	m.running.Wait()
 	m.networks.Close()
-	if err := m.memory.close(); err != nil {
+	if err := m.cgroups.Close(); err != nil {
 		m.logger.Warn("cannot remove the sandboxes' cgroups", "error", err)
 	}
 }
 
-// Suspend stops every process of every sandbox, and delays new sandboxes, until Resume.
-func (m *Manager) Suspend() {
+// SetSuspended freezes every copy, new ones included, whether or not it has an invocation.
+func (m *Manager) SetSuspended(isSuspended bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.resumed == nil {
-		m.suspensionCount.Add(1)
-		m.resumed = make(chan struct{})
-		m.shared.SetSuspended(true)
+	if m.isSuspended() == isSuspended {
+		return
+	}
+	m.suspensionCount.Add(1)
+	for _, sandbox := range m.sandboxes {
+		sandbox.supervisor.SetFrozen(tracee.Suspended, isSuspended)
 	}
 }
 
-// Resume undoes Suspend.
-func (m *Manager) Resume() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.resumed != nil {
-		close(m.resumed)
-		m.resumed = nil
-		m.shared.SetSuspended(false)
-	}
-}
+func (m *Manager) isSuspended() bool { return m.suspensionCount.Load()%2 == 1 }
 
-// reclassifyTimeout turns a function's timeout into a platform error if m.suspensionCount has grown
-// beyond initialCount. It returns any other err unchanged.
+// reclassifyTimeout turns a function's timeout into a platform error if the host has been suspended at any time
+// since m.suspensionCount was initialCount. It returns any other err unchanged.
 func (m *Manager) reclassifyTimeout(err error, initialCount int64) error {
 	initError, isInitError := errors.AsType[*InitError](err)
-	if isInitError && initError.Type == runtimeapi.ErrorTypeTimeout && m.suspensionCount.Load() != initialCount {
+	if isInitError && initError.Type == runtimeapi.ErrorTypeTimeout && (m.suspensionCount.Load() != initialCount || m.isSuspended()) {
 		return fmt.Errorf("%s, during which the host was suspended", initError.Message)
 	}
 	return err
-}
-
-func (m *Manager) waitUntilResumed(ctx context.Context) error {
-	m.mu.RLock()
-	resumed := m.resumed
-	m.mu.RUnlock()
-	if resumed == nil {
-		return nil
-	}
-	select {
-	case <-resumed:
-		return nil
-	case <-m.spares.closed:
-		return ErrClosed
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // register adds sandbox, unless the manager is closed or its image has failed.
@@ -160,6 +135,7 @@ func (m *Manager) register(sandbox *Sandbox) error {
 		return sandbox.image.cause
 	}
 	m.sandboxes[sandbox.process.HostUserID] = sandbox
+	sandbox.supervisor.SetFrozen(tracee.Suspended, m.isSuspended())
 	m.running.Add(1)
 	m.metrics.alive.Inc()
 	return nil

@@ -1,14 +1,14 @@
 package sandbox
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
@@ -42,30 +42,35 @@ func (s *Sandbox) completeSysinfo(call *seccomp.Notification) {
 	var host unix.Sysinfo_t
 	_ = unix.Sysinfo(&host) // fails only for a bad address
 	limit := uint64(s.memoryMB) << 20
-	encoded, _ := binary.Append(nil, binary.LittleEndian, sysinfo{ // has a fixed size
-		Uptime: host.Uptime, Loads: host.Loads, TotalBytes: limit, FreeBytes: limit, ProcessCount: uint64(host.Procs), Unit: 1,
-	})
+	shown := unix.Sysinfo_t{Uptime: host.Uptime, Loads: host.Loads, Totalram: limit, Freeram: limit, Procs: host.Procs, Unit: 1}
+	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&shown)), unsafe.Sizeof(shown))
 	address := call.Args[0]
-	memory, err := tracee.OpenResidentMemory(call.ThreadID, address, len(encoded))
-	if errors.Is(err, tracee.ErrNotResident) && s.image == nil { // a booted function's files are on a local disk
-		memory, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.ThreadID), os.O_WRONLY, 0)
-	}
-	switch {
-	case errors.Is(err, tracee.ErrNotResident):
+	var err error
+	// A booted function's files are on a local disk, so the host may wait for them.
+	if s.image != nil && tracee.CheckResident(call.ThreadID, address, len(encoded)) != nil {
 		err = s.completeInThread(call, func(thread *tracee.Thread, instruction uint64) (uint64, error) {
 			return 0, faultInAndWrite(thread, instruction, address, encoded)
 		})
-	case err == nil:
-		defer memory.Close()
-		if !call.IsPending() {
-			return // the thread ID may belong to another process
-		} else if _, err := memory.WriteAt(encoded, int64(address)); err != nil {
-			call.Fail(unix.EFAULT)
-		} else {
-			call.Succeed()
-		}
+	} else {
+		err = writeAndSucceed(call, address, encoded)
 	}
 	s.reportCallFailure(call, "complete sysinfo", err)
+}
+
+func writeAndSucceed(call *seccomp.Notification, address uint64, data []byte) error {
+	memory, err := os.OpenFile(procfile.Path(call.ThreadID, "mem"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	if !call.IsPending() {
+		return nil // the thread ID may belong to another process
+	} else if _, err := memory.WriteAt(data, int64(address)); err != nil {
+		call.Fail(unix.EFAULT)
+	} else {
+		call.Succeed()
+	}
+	return nil
 }
 
 // faultInAndWrite first makes thread write to the memory, so that it, and not the host, waits for the pages.
@@ -80,15 +85,4 @@ func faultInAndWrite(thread *tracee.Thread, instruction, address uint64, data []
 		return fmt.Errorf("write to address %#x: %w", address, err)
 	}
 	return nil
-}
-
-// sysinfo is struct sysinfo with its padding, which binary.Append would leave out of unix.Sysinfo_t.
-type sysinfo struct {
-	Uptime                int64
-	Loads                 [3]uint64
-	TotalBytes, FreeBytes uint64
-	_                     [4]uint64 // shared, buffer and swap sizes
-	ProcessCount          uint64
-	_                     [2]uint64 // high memory
-	Unit                  uint64
 }

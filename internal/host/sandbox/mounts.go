@@ -18,7 +18,6 @@ func (m *Manager) createMounts(ctx context.Context, image *Image, entry *launche
 	defer context.AfterFunc(ctx, s.Kill)()
 	mounts, err := s.process.OpenMounts(entry)
 	s.Kill()
-	s.process.RuntimeAPI.Close()
 	s.process.Log.Close()
 	go s.waitAndRelease(entry)
 	if err != nil {

@@ -57,7 +57,7 @@ func TestProcessIDAvoidsTheThreadIDsOfTheSnapshot(t *testing.T) {
 	manager := newManager(t, Config{})
 	first, err := manager.spares.takePooled(t.Context())
 	require.NoError(t, err)
-	manager.spares.discard(first)
+	first.discard()
 	// The next spare serves the image's mounts, and the one after it would serve the copy.
 	threadID := first.process.InnerPID + 2
 	editSnapshot(t, directory, func(process *checkpoint.Process) { process.Threads[1].ID = threadID })

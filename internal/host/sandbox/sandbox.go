@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -21,9 +22,6 @@ import (
 // InitError reports that a function failed to initialize, or reached a state
 // that cannot be snapshotted. It is the user's fault.
 type InitError = runtimeapi.InitError
-
-// maxAttachDelay ends the wait for a copy that has been stopped from outside before its supervisor could see that.
-const maxAttachDelay = time.Minute
 
 var errKilled = errors.New("the host killed it")
 
@@ -40,7 +38,6 @@ type Sandbox struct {
 	isKilled  atomic.Bool
 
 	supervisor  *tracee.Supervisor // runs only for a restored copy
-	attachDelay atomic.Int64       // from createdAt, or 0 until the supervisor has attached
 	freezer     freezer
 	killTargets killTargets
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
@@ -75,11 +72,11 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 	if image != nil {
 		mappedBytes, s.freezer.hasBacklog = image.writableBytes, image.hasBacklog
 	}
-	if err = errors.Join(s.process.Open(), m.memory.apply(s.spare, memoryMB, mappedBytes), m.waitUntilResumed(ctx)); err == nil {
+	if err = errors.Join(s.process.Open(), s.limitMemory(memoryMB, mappedBytes)); err == nil {
 		err = m.register(s)
 	}
 	if err != nil {
-		m.spares.discard(s.spare)
+		s.discard()
 		return nil, err
 	}
 	return s, nil
@@ -98,6 +95,11 @@ func (s *Sandbox) supervise(entry *launcher.Entry) {
 	if err := s.process.WaitStarted(entry); err != nil {
 		s.reportStart(err)
 	} else if s.image != nil {
+		// An event that was sent earlier would lose the wait for a CPU and the mount lock from its timeout.
+		settings := &s.image.metadata
+		s.session.Resume(runtimeapi.Poll{
+			Endpoint: settings.Endpoint, Conn: s.process.RuntimeAPI, ClosesConnection: settings.ClosesConnection, IsFromGoClient: settings.IsFromGoClient,
+		})
 		s.supervisor.Run()
 	}
 	s.waitAndRelease(entry)
@@ -121,9 +123,7 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 		s.session.ReportHooksStarted()
 	}
 	s.process.Resume()
-	delay := time.Since(s.createdAt)
-	s.attachDelay.Store(int64(delay))
-	s.manager.metrics.restoreSeconds.Observe(delay.Seconds())
+	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
 }
 
 // reapProcess must follow the process's exit.
@@ -146,6 +146,7 @@ func (s *Sandbox) waitAndRelease(entry *launcher.Entry) {
 	} else {
 		s.session.ReportExit(s.describeExit(s.exitStatus, cause))
 	}
+	s.process.RuntimeAPI.Close() // unless the session has had it
 	s.manager.unregister(s)
 	s.process.WaitGone()
 	s.network.Close()
@@ -183,9 +184,6 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	s.forgetOwnOOMKill()
 	s.thaw()
 	s.processBacklog(ctx)
-	if s.image != nil && s.attachDelay.Load() == 0 {
-		invocation.StallTime = s.addAttachDelay(invocation.StallTime)
-	}
 	result, err := s.session.Invoke(ctx, invocation)
 	switch {
 	case err != nil:
@@ -193,6 +191,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 		result, err = runtimeapi.Result{}, errOutsideKill
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout && s.wasStopped.Load():
 		result, err = runtimeapi.Result{}, errStoppedTimeout
+	case s.image != nil && s.image.process.RecordsEntryTime:
+		result.SetEntryTime(checkpoint.ReadEntryTime(s.process.PID))
 	}
 	if err != nil || !result.Reusable {
 		s.Kill()
@@ -200,17 +200,8 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 	return result, err
 }
 
-// addAttachDelay extends stallTime, which may be nil, by the time until the copy has its threads. A copy that was
-// checkpointed in its poll gets its event before that, and on a busy host it waits for a CPU and the mount lock.
-func (s *Sandbox) addAttachDelay(stallTime func() time.Duration) func() time.Duration {
-	return func() time.Duration {
-		total := cmp.Or(time.Duration(s.attachDelay.Load()), min(time.Since(s.createdAt), maxAttachDelay))
-		if stallTime != nil {
-			total += stallTime()
-		}
-		return total
-	}
-}
+// IsGoClientPolling reports whether aws-lambda-go would receive an idle sandbox's next event.
+func (s *Sandbox) IsGoClientPolling() bool { return s.session.IsGoClientPolling() }
 
 // HostUserID returns the user that runs the sandbox's processes, and no others.
 func (s *Sandbox) HostUserID() uint32 { return s.process.HostUserID }

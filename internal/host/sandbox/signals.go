@@ -3,16 +3,15 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/sandbox/seccomp"
 )
 
@@ -52,27 +51,18 @@ func (k *killTargets) containsAny(ids ...int) bool {
 
 // findKillTarget returns the target of a notified call that sends SIGKILL, now or at its parent's death.
 func findKillTarget(call *seccomp.Notification) int {
-	caller, target := "/proc/"+strconv.Itoa(call.ThreadID), int(int32(call.Args[0]))
+	target := int(int32(call.Args[0]))
+	caller, _ := procfile.ReadFields(procfile.Path(call.ThreadID, "status"))
 	switch {
 	case call.Number == unix.SYS_PIDFD_SEND_SIGNAL:
-		return max(0, readInnermostID(caller+"/fdinfo/"+strconv.Itoa(target), "NSpid:")) // -1 once it is reaped
-	case call.Number == unix.SYS_PRCTL || call.Number == unix.SYS_TKILL && target == readInnermostID(caller+"/status", "NSpid:"):
-		return readInnermostID(caller+"/status", "NStgid:")
+		pidfd, _ := procfile.ReadFields(procfile.Path(call.ThreadID, "fdinfo", strconv.Itoa(target)))
+		return max(0, pidfd.GetInnermostID("NSpid")) // -1 once it is reaped
+	case call.Number == unix.SYS_PRCTL || call.Number == unix.SYS_TKILL && target == caller.GetInnermostID("NSpid"):
+		return caller.GetInnermostID("NStgid")
 	case target == 0:
-		return -readInnermostID(caller+"/status", "NSpgid:")
+		return -caller.GetInnermostID("NSpgid")
 	}
 	return target
-}
-
-// readInnermostID returns the last number on a line of a file in /proc, or 0.
-func readInnermostID(path, linePrefix string) (id int) {
-	text, _ := os.ReadFile(path)
-	for line := range strings.Lines(string(text)) {
-		if strings.HasPrefix(line, linePrefix) {
-			id, _ = strconv.Atoi(strings.TrimSpace(line[strings.LastIndexByte(line, '\t')+1:]))
-		}
-	}
-	return id
 }
 
 // isOwnKill reports whether the function caused the SIGKILL that ended thread tid, which is not reaped.
@@ -81,10 +71,10 @@ func (s *Sandbox) isOwnKill(tid int) bool {
 	if cause == cgroup.OuterLimit {
 		return false
 	}
-	status := "/proc/" + strconv.Itoa(tid) + "/status"
+	status, _ := procfile.ReadFields(procfile.Path(tid, "status"))
 	var cpuLimit unix.Rlimit
 	return cause == cgroup.OwnLimit ||
-		s.killTargets.containsAny(allProcesses, readInnermostID(status, "NStgid:"), -readInnermostID(status, "NSpgid:")) ||
+		s.killTargets.containsAny(allProcesses, status.GetInnermostID("NStgid"), -status.GetInnermostID("NSpgid")) ||
 		unix.Prlimit(tid, unix.RLIMIT_CPU, nil, &cpuLimit) == nil && cpuLimit.Max != unix.RLIM_INFINITY
 }
 

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -13,9 +12,8 @@ import (
 )
 
 const (
-	// The pool starts with minSpares, and each start that finds it empty adds one.
-	minSpares = 4
-	maxSpares = 16
+	// spareCount covers the starts that queue while a cold host fetches its first versions.
+	spareCount = 16
 	// A launcher is added for each queued start, up to one for every coresPerLauncher.
 	coresPerLauncher   = 4
 	minLauncherLimit   = 2
@@ -26,7 +24,12 @@ const (
 // spare is a sandbox that has been prepared for any function.
 type spare struct {
 	process *launcher.Process
-	cgroup  *cgroup.Group // may be nil
+	cgroup  *cgroup.Group // nil if cgroups are off
+}
+
+func (s spare) discard() {
+	s.process.Discard()
+	s.cgroup.Release()
 }
 
 // unpooledRequest asks for a spare with a given process ID.
@@ -40,8 +43,7 @@ type preparation struct {
 	err error
 }
 
-// sparePool keeps the creation of namespaces and cgroups off the start path. It
-// grows with demand, so that an idle host holds little.
+// sparePool keeps the creation of namespaces and cgroups off the start path.
 type sparePool struct {
 	manager  *Manager
 	ready    chan spare
@@ -52,7 +54,6 @@ type sparePool struct {
 	workers  sync.WaitGroup
 
 	mu            sync.Mutex
-	spareCount    int
 	launcherCount int
 	launcherLimit int
 	waiterCount   int
@@ -60,11 +61,11 @@ type sparePool struct {
 
 func newSparePool(manager *Manager) *sparePool {
 	p := &sparePool{
-		manager: manager, ready: make(chan spare, maxSpares), requests: make(chan struct{}, maxSpares),
-		unpooled: make(chan unpooledRequest), failures: make(chan error), closed: make(chan struct{}), spareCount: minSpares, launcherCount: 1,
+		manager: manager, ready: make(chan spare, spareCount), requests: make(chan struct{}, spareCount),
+		unpooled: make(chan unpooledRequest), failures: make(chan error), closed: make(chan struct{}), launcherCount: 1,
 		launcherLimit: min(max(runtime.GOMAXPROCS(0)/coresPerLauncher, minLauncherLimit), maxLauncherLimit),
 	}
-	for range minSpares {
+	for range spareCount {
 		p.requests <- struct{}{}
 	}
 	p.workers.Go(p.runLauncher)
@@ -84,7 +85,7 @@ func (p *sparePool) take(ctx context.Context, image *Image) (spare, error) {
 		if err != nil || !image.process.UsesID(prepared.process.InnerPID) {
 			return prepared, err
 		}
-		p.discard(prepared)
+		prepared.discard()
 	}
 }
 
@@ -130,10 +131,6 @@ func (p *sparePool) addWaiters(count int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.waiterCount += count
-	if count > 0 && p.spareCount < maxSpares {
-		p.spareCount++
-		p.requests <- struct{}{}
-	}
 	if p.waiterCount > p.launcherCount && p.launcherCount < p.launcherLimit {
 		p.launcherCount++
 		p.workers.Go(p.runLauncher)
@@ -149,7 +146,7 @@ func (p *sparePool) close() {
 	for {
 		select {
 		case prepared := <-p.ready:
-			p.discard(prepared)
+			prepared.discard()
 		default:
 			return
 		}
@@ -202,22 +199,11 @@ func (p *sparePool) fillUntilFailure() error {
 }
 
 func (p *sparePool) prepare(l *launcher.Launcher, innerPID int) (prepared spare, err error) {
-	if prepared.cgroup, err = p.manager.memory.acquire(); err != nil {
+	if prepared.cgroup, err = p.manager.cgroups.Acquire(); err != nil {
 		return spare{}, err
 	}
-	var attachment launcher.Cgroup
-	if prepared.cgroup != nil && prepared.cgroup.IsUnified() {
-		attachment.Directory = filepath.Dir(prepared.cgroup.AttachPath())
-	} else if prepared.cgroup != nil {
-		attachment.TasksPath = prepared.cgroup.AttachPath()
-	}
-	if prepared.process, err = l.Spawn(innerPID, attachment); err != nil {
-		p.manager.memory.release(prepared.cgroup)
+	if prepared.process, err = l.Spawn(innerPID, prepared.cgroup.GetAttachment()); err != nil {
+		prepared.cgroup.Release()
 	}
 	return prepared, err
-}
-
-func (p *sparePool) discard(prepared spare) {
-	prepared.process.Discard()
-	p.manager.memory.release(prepared.cgroup)
 }

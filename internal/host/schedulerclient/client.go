@@ -146,7 +146,7 @@ func (c *Client) Run(ctx context.Context) error {
 					c.update(func() { c.activeEpoch = scheduler.Epoch })
 				}
 				expected[streamKey{self.Epoch, scheduler.Epoch}] = func(ctx context.Context) {
-					c.config.Endpoint.KeepStream(ctx, scheduler.Address, wire.HostReportsService, transport.StreamOptions{},
+					c.config.Endpoint.KeepStream(ctx, scheduler.Address, wire.HostReportsService, transport.StreamOptions{IsLossless: true},
 						func(stream *transport.Stream) { c.serveStream(stream, self, scheduler.Epoch) })
 				}
 			}

@@ -99,9 +99,7 @@ func (s *schedulerStream) sendReport() {
 	for manifest := range changed {
 		report.Versions = append(report.Versions, c.config.Host.GetVersionReport(manifest))
 	}
-	if !s.stream.Send(report) {
-		s.stream.Close()
-	}
+	s.stream.Send(report)
 }
 
 func (s *schedulerStream) executeCommands(commands *wire.HostCommands) {

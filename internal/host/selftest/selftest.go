@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -47,20 +48,19 @@ type Config struct {
 
 // Tester is safe for concurrent use.
 type Tester struct {
-	config      Config
-	requests    chan request
-	lastStarted atomic.Pointer[wire.Version]
-	fault       atomic.Pointer[error]
-}
-
-type request struct {
-	failed *wire.Version
-	done   chan struct{}
+	config                  Config
+	lastStarted, lastFailed atomic.Pointer[wire.Version]
+	fault                   atomic.Pointer[error]
+	// testing is held by the caller of Test that performs a test.
+	testing *semaphore.Weighted
+	// callCount numbers the calls of Test. passedCount, which testing guards, is its value when the last passed test began.
+	callCount   atomic.Int64
+	passedCount int64
 }
 
 // New returns the tester of a healthy host.
 func New(config Config) *Tester {
-	t := &Tester{config: config, requests: make(chan request)}
+	t := &Tester{config: config, testing: semaphore.NewWeighted(1)}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_host_faulty", Help: "1 while this host cannot start any sandbox, and therefore takes no work.",
 	}, func() float64 {
@@ -86,59 +86,35 @@ func (t *Tester) GetFault() error {
 // Test follows a failed run of a version. It returns the fault, or else the result of a test that begins
 // after the call.
 func (t *Tester) Test(ctx context.Context, failed *wire.Version) error {
-	if fault := t.GetFault(); fault != nil {
-		return fault
-	}
-	done := make(chan struct{})
-	select {
-	case t.requests <- request{failed, done}:
-		select {
-		case <-done:
-		case <-ctx.Done():
+	number := t.callCount.Add(1)
+	if t.testing.Acquire(ctx, 1) == nil {
+		defer t.testing.Release(1)
+		if callCount := t.callCount.Load(); number > t.passedCount && t.GetFault() == nil {
+			t.lastFailed.Store(failed)
+			if t.runTest(ctx) {
+				t.passedCount = callCount
+			}
 		}
-	case <-ctx.Done():
 	}
 	return t.GetFault()
 }
 
-// Run performs the tests, one at a time, until ctx ends.
+// Run repeats the test while the host is faulty, until ctx ends.
 func (t *Tester) Run(ctx context.Context) {
-	for {
-		var batch []request
-		select {
-		case first := <-t.requests:
-			batch = append(t.takeRequests(), first)
-		case <-ctx.Done():
-			return
-		}
-		failed := batch[0].failed
-		for {
-			fault := t.restoreAny(ctx, failed)
-			if ctx.Err() != nil {
-				return
-			}
-			if t.setFault(fault); fault != nil {
-				batch = append(batch, t.takeRequests()...)
-			}
-			for _, answered := range batch {
-				close(answered.done)
-			}
-			if batch = nil; fault == nil || !clock.Sleep(ctx, retestInterval) {
-				break
-			}
+	for clock.Sleep(ctx, retestInterval) {
+		if t.GetFault() != nil {
+			t.runTest(ctx)
 		}
 	}
 }
 
-func (t *Tester) takeRequests() (batch []request) {
-	for {
-		select {
-		case next := <-t.requests:
-			batch = append(batch, next)
-		default:
-			return batch
-		}
+// runTest changes nothing if ctx ends.
+func (t *Tester) runTest(ctx context.Context) (hasPassed bool) {
+	fault := t.restoreAny(ctx, t.lastFailed.Load())
+	if ctx.Err() == nil {
+		t.setFault(fault)
 	}
+	return fault == nil
 }
 
 // restoreAny returns nil if the host can restore the failed version, or can restore another one and reach a

@@ -2,11 +2,12 @@
 package threadstate
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // Sample describes a group of threads.
@@ -22,13 +23,13 @@ type Sample struct {
 // Read samples one thread after another, and skips any that has exited.
 func Read(threadIDs []int) (sample Sample) {
 	for _, id := range threadIDs {
-		stat := readThreadFile(id, "stat")
-		state := stat[bytes.LastIndexByte(stat, ')')+1:] // follows the thread's name
-		sample.IsRunnable = sample.IsRunnable || bytes.HasPrefix(state, []byte(" R"))
-		sample.IsBlocked = sample.IsBlocked || bytes.HasPrefix(state, []byte(" D")) && !isVforkParent(id)
+		state := procfile.ReadState(id)
+		sample.IsRunnable = sample.IsRunnable || state == "R"
+		sample.IsBlocked = sample.IsBlocked || state == "D" && !isVforkParent(id)
 
 		var runTime, queueTime time.Duration
-		_, _ = fmt.Sscan(string(readThreadFile(id, "schedstat")), &runTime, &queueTime)
+		times, _ := procfile.Read(procfile.Path(id, "schedstat"))
+		_, _ = fmt.Sscan(times, &runTime, &queueTime)
 		sample.RunTime += runTime
 		sample.QueueTime += queueTime
 	}
@@ -38,18 +39,7 @@ func Read(threadIDs []int) (sample Sample) {
 // isVforkParent reports a thread that waits uninterruptibly for as long as its child chooses.
 func isVforkParent(threadID int) bool {
 	number := -1
-	_, _ = fmt.Sscan(string(readThreadFile(threadID, "syscall")), &number)
+	call, _ := procfile.Read(procfile.Path(threadID, "syscall"))
+	_, _ = fmt.Sscan(call, &number)
 	return number == unix.SYS_VFORK || number == unix.SYS_CLONE
-}
-
-// readThreadFile makes three system calls, and os.ReadFile nine.
-func readThreadFile(threadID int, name string) []byte {
-	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/%s", threadID, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	defer unix.Close(descriptor)
-	content := make([]byte, 64) // holds the fields that Read uses
-	length, _ := unix.Read(descriptor, content)
-	return content[:max(0, length)]
 }

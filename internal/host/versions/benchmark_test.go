@@ -50,7 +50,7 @@ func (d diskDelivery) Get(_ context.Context, hash chunk.Hash) ([]byte, error) {
 	return nil, chunk.ErrNotFound
 }
 
-func (d diskDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
+func (d diskDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 	for _, hash := range hashes {
 		d.cache.StartRead(hash)
 	}

@@ -46,8 +46,7 @@ var errClosed = errors.New("version was closed")
 type Delivery interface {
 	Source(version chunk.Hash) chunk.Source
 	HasChunk(hash chunk.Hash) bool
-	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
-	SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(index int, stored []byte)) error
+	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error
 	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
 	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
 }

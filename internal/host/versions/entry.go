@@ -87,11 +87,8 @@ func (e *entry) open() (err error) {
 		Manifest:    e.manifest,
 		WorkingSets: listWorkingSets(e.version),
 		Source:      config.Delivery.Source(e.manifest),
-		Subscribe: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
-			return config.Delivery.Subscribe(ctx, e.manifest, hashes, deliver)
-		},
-		SubscribeShared: func(ctx context.Context, hashes []chunk.Hash, deliver func(int, []byte)) error {
-			return config.Delivery.SubscribeShared(ctx, e.manifest, hashes, deliver)
+		Subscribe: func(ctx context.Context, hashes []chunk.Hash, access chunk.Access, deliver func(int, []byte)) error {
+			return config.Delivery.Subscribe(ctx, e.manifest, hashes, access, deliver)
 		},
 		Disk:        config.Disk,
 		FirstFile:   checkpoint.DescriptionFile,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/swarm"
 )
@@ -69,8 +70,7 @@ func (e *entry) maintainResidency() {
 	if e.storeSmallState() {
 		_ = e.startMeasuring(e.rankRanges())
 	} else if len(e.version.WorkingSets) == 1 && !e.volume.HasSample() && e.volume.HasEagerTable() && !e.cache.config.DisableFill {
-		state, _ := e.volume.ListNeighbours()
-		_ = e.prefetchRanges(state)
+		e.storeNeighbours()
 	}
 	var retry backoff
 	ticker := time.NewTicker(measureInterval)
@@ -170,20 +170,23 @@ func (e *entry) fillCaches(ctx context.Context, ranking manifest.Ranking, priori
 func (e *entry) storeSmallState() (isStored bool) {
 	config := &e.cache.config
 	ranges := e.volume.Manifest().ListSmallState(int(min(maxSmallStateBytes, config.Disk.GetPinCapacityBytes())))
-	return len(ranges) > 0 && !config.DisableFill && e.prefetchRanges(ranges) == nil
-}
-
-// prefetchRanges brings the chunks of ranges to the disk cache, ahead of fills.
-func (e *entry) prefetchRanges(ranges []manifest.Range) error {
-	delivery := e.cache.config.Delivery
-	if len(ranges) == 0 {
-		return nil
+	if len(ranges) == 0 || config.DisableFill {
+		return false
 	}
 	hashes, _, err := e.volume.ListChunkHashes(e.ctx, ranges)
-	if err != nil {
-		return err
+	return err == nil && config.Delivery.Subscribe(e.ctx, e.manifest, slices.DeleteFunc(hashes, config.Delivery.HasChunk), chunk.AccessPrivate, func(int, []byte) {}) == nil
+}
+
+// storeNeighbours brings the state beside the working set to the disk cache, which saves a first invocation
+// about a fifth of its faults. In a surge, the bytes would delay the other faults by as much, so it takes spare time only.
+func (e *entry) storeNeighbours() {
+	state, _ := e.volume.ListNeighbours()
+	if len(state) == 0 {
+		return
 	}
-	return delivery.Subscribe(e.ctx, e.manifest, slices.DeleteFunc(hashes, delivery.HasChunk), func(int, []byte) {})
+	if hashes, _, err := e.volume.ListChunkHashes(e.ctx, state); err == nil {
+		_ = e.cache.config.Delivery.Fill(e.ctx, e.manifest, hashes, swarm.FillSpare) // Faults fetch what is missing.
+	}
 }
 
 func (e *entry) getResidency() Residency {

@@ -70,7 +70,7 @@ func (d *fakeDelivery) Has(hash chunk.Hash) bool { return d.HasChunk(hash) }
 // GetInto leaves every read to Get.
 func (*fakeDelivery) GetInto([]byte, chunk.Hash) ([]byte, bool) { return nil, false }
 
-func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
+func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chunk.Hash, _ chunk.Access, deliver func(int, []byte)) error {
 	for index, hash := range hashes {
 		stored, err := d.Get(ctx, hash)
 		if err != nil {
@@ -81,17 +81,13 @@ func (d *fakeDelivery) Subscribe(ctx context.Context, _ chunk.Hash, hashes []chu
 	return nil
 }
 
-func (d *fakeDelivery) SubscribeShared(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, deliver func(int, []byte)) error {
-	return d.Subscribe(ctx, version, hashes, deliver)
-}
-
 func (d *fakeDelivery) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, _ swarm.Priority) error {
 	if d.fillGate != nil {
 		d.fillGate <- ctx
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	return d.Subscribe(ctx, version, hashes, func(int, []byte) {})
+	return d.Subscribe(ctx, version, hashes, chunk.AccessPrivate, func(int, []byte) {})
 }
 
 // StoreAhead fetches nothing, so that the tests of this fixture see only the work of fills.

@@ -30,13 +30,10 @@ func HasCPUFeatures(available uint64, v *wire.Version) bool {
 	return v.RequiredCpuFeatures&^available == 0
 }
 
-// Commander sends commands to one host, in order. Its methods must not call back into the Planner.
+// Commander sends commands to one host, in order.
 type Commander interface {
-	Prefetch(*wire.Prefetch)
-	// UpdatePlan adds entry to the host's plan, or empties the plan if it is nil.
-	UpdatePlan(entry *wire.PlanEntry)
-	// PauseStoring stops the host's storing ahead for duration.
-	PauseStoring(duration time.Duration)
+	// Send makes the host report soon, even if commands is empty. It must not call back.
+	Send(commands *wire.HostCommands)
 }
 
 // Cell is what the hosts of one cell hold, as they have reported it.
@@ -65,16 +62,17 @@ type Cell struct {
 	areHomesStale   bool
 }
 
-// Host is one host's session with a Cell.
+// Host is one host's session with a Cell. Only its methods change the exported fields.
 type Host struct {
-	cell                  *Cell
-	member                *wire.Member
-	hash                  uint64
-	commander             Commander
-	isDraining, isRemoved bool
+	Member     *wire.Member
+	Commander  Commander
+	IsDraining bool
+	// Load is nil until the first report.
+	Load *wire.HostLoad
 
-	// load is nil until the first report.
-	load      *wire.HostLoad
+	cell      *Cell
+	hash      uint64
+	isRemoved bool
 	evictedAt time.Time
 	holdings  map[*Version]*holding
 	// pendingCount counts the placements that have not started. newRestoreCount counts the restores that were placed
@@ -84,12 +82,14 @@ type Host struct {
 	// load, and loadLag what its moving average has yet to follow.
 	placedWork, loadLag decay.Sum
 	unexplainedLoad     float64
-	// localStall sums the seconds for which the host has lately served faults from its disk.
+	// localStall sums the seconds for which the host has lately served faults from its disk. Nothing else shows a slow disk.
 	localStall decay.Sum
 
 	sets []*replicaSet
 	storagePlan
-	prefetches
+	// prefetches holds the commands that someone may wait for.
+	prefetches     []*prefetch
+	lastPrefetchID uint64
 }
 
 // Version sums the holdings of one version over a cell.
@@ -100,10 +100,9 @@ type Version struct {
 	function   *function
 	descriptor *wire.Version
 
-	holdings                          map[*Host]*holding
-	busyCount, pendingCount           int
-	idleCount, openCount, storedCount int
-	summarizedWarmth                  wire.Warmth
+	holdings         map[*Host]*holding
+	busyCount        int
+	summarizedWarmth wire.Warmth
 }
 
 // holding is what one host has of one version: as reported, and as commanded since. The zero value is nothing.
@@ -151,13 +150,13 @@ func (c *Cell) setActive(isActive bool) {
 		h.sets, h.planned, h.isReset = nil, nil, false
 		h.markStale()
 	}
-	c.planner.markChanged()
+	c.planner.OnChange()
 }
 
 // AddHost starts a session. The caller passes the host's first report to ApplyReport next.
 func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
 	h := &Host{
-		cell: c, member: member, hash: xxhash.Sum64String(member.Name), commander: commander, isDraining: member.Draining,
+		cell: c, Member: member, hash: xxhash.Sum64String(member.Name), Commander: commander, IsDraining: member.Draining,
 		holdings: make(map[*Version]*holding),
 	}
 	c.hosts = append(c.hosts, h)
@@ -172,44 +171,43 @@ func (h *Host) Remove() {
 	h.isRemoved, h.planned = true, nil
 	h.cell.hosts = slices.DeleteFunc(h.cell.hosts, func(other *Host) bool { return other == h })
 	h.handleEligibilityChange()
-	h.endPrefetches()
+	h.finishPrefetches(nil)
 }
 
 // SetDraining takes a host out of the plans, or returns it to them.
 func (h *Host) SetDraining(isDraining bool) {
-	if h.isDraining != isDraining {
-		h.isDraining = isDraining
-		h.handleEligibilityChange()
-	}
+	h.IsDraining = isDraining
+	h.handleEligibilityChange()
 }
 
-func (h *Host) isEligible() bool {
-	return h.load != nil && h.load.Fault == "" && !h.isDraining && !h.isRemoved
+// IsEligible reports whether the host may be given work.
+func (h *Host) IsEligible() bool {
+	return h.Load != nil && h.Load.Fault == "" && !h.IsDraining && !h.isRemoved
 }
 
 func (h *Host) canHold(descriptor *wire.Version) bool {
-	return h.isEligible() && HasCPUFeatures(h.member.CpuFeatures, descriptor)
+	return h.IsEligible() && HasCPUFeatures(h.Member.CpuFeatures, descriptor)
 }
 
 func (h *Host) handleEligibilityChange() {
-	for len(h.sets) > 0 && !h.isEligible() {
+	for len(h.sets) > 0 && !h.IsEligible() {
 		h.sets[0].removeHost(h)
 	}
 	h.cell.areHomesStale = true
 	h.markStale()
-	h.cell.planner.markChanged()
+	h.cell.planner.OnChange()
 }
 
 // ApplyReport takes in the load, the versions and the prefetch results of a report.
 func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
-	previous, wasEligible := h.load, h.isEligible()
-	if h.load = report.Load; h.load == nil {
-		h.load = &wire.HostLoad{}
+	previous, wasEligible := h.Load, h.IsEligible()
+	if h.Load = report.Load; h.Load == nil {
+		h.Load = &wire.HostLoad{}
 	}
-	if previous != nil && h.load.EvictedOwnedBytes > previous.EvictedOwnedBytes {
+	if previous != nil && h.Load.EvictedOwnedBytes > previous.EvictedOwnedBytes {
 		h.evictedAt = now
 	}
-	if h.isEligible() != wasEligible || h.load.PlanBytes != previous.GetPlanBytes() {
+	if h.IsEligible() != wasEligible || h.Load.PlanBytes != previous.GetPlanBytes() {
 		h.handleEligibilityChange()
 	}
 	h.newRestoreCount = 0
@@ -236,7 +234,7 @@ func (h *Host) HasOpened(v *Version) bool { return v.getHolding(h).isOpen() }
 func (h *Host) HasIdleSandbox(v *Version) bool { return v.getHolding(h).getFreeIdleCount() > 0 }
 
 // CountRestores returns those in progress, as reported and as placed since.
-func (h *Host) CountRestores() int { return int(h.load.GetRestoringCount()) + h.newRestoreCount }
+func (h *Host) CountRestores() int { return int(h.Load.GetRestoringCount()) + h.newRestoreCount }
 
 // GetPendingReuseCount returns the number of the host's idle sandboxes of v that placements count on.
 func (h *Host) GetPendingReuseCount(v *Version) int { return v.getHolding(h).pendingReuseCount }
@@ -264,10 +262,7 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 	busyChange, pendingChange := held.busyCount-before.busyCount, held.pendingCount-before.pendingCount
 	h.pendingCount += pendingChange
 	h.newRestoreCount += max(0, pendingChange-(held.pendingReuseCount-before.pendingReuseCount))
-	v.busyCount, v.pendingCount = v.busyCount+busyChange, v.pendingCount+pendingChange
-	v.idleCount += held.getFreeIdleCount() - before.getFreeIdleCount()
-	v.openCount += countIf(held.isOpen()) - countIf(before.isOpen())
-	v.storedCount += countIf(held.state == wire.VersionState_VERSION_STATE_STORED) - countIf(before.state == wire.VersionState_VERSION_STATE_STORED)
+	v.busyCount += busyChange
 	v.addToFunction(busyChange, pendingChange)
 	if held.state == wire.VersionState_VERSION_STATE_ABSENT && held.busyCount+held.idleCount+held.pendingCount+held.prefetchingCount == 0 {
 		delete(v.holdings, h)
@@ -305,7 +300,7 @@ func (c *Cell) GetVersion(descriptor *wire.Version) *Version {
 	v := c.getVersionByKey(KeyOf(descriptor.Manifest))
 	if v.function == nil {
 		v.function, v.descriptor = c.planner.getFunction(descriptor.Function), descriptor
-		v.addToFunction(v.busyCount, v.pendingCount)
+		v.addToFunction(v.busyCount, 0)
 	}
 	return v
 }
@@ -327,17 +322,19 @@ func (c *Cell) findVersion(descriptor *wire.Version) *Version {
 	return c.versions[KeyOf(descriptor.GetManifest())]
 }
 
-func (v *Version) getWarmth() wire.Warmth {
-	switch {
-	case v.idleCount > 0:
-		return wire.Warmth_WARMTH_IDLE
-	case v.openCount > 0:
-		return wire.Warmth_WARMTH_USED
-	case v.storedCount > 0:
-		return wire.Warmth_WARMTH_CACHED
-	default:
-		return wire.Warmth_WARMTH_COLD
+// getWarmth returns that of the warmest host.
+func (v *Version) getWarmth() (warmth wire.Warmth) {
+	for _, held := range v.holdings {
+		switch {
+		case held.getFreeIdleCount() > 0:
+			return wire.Warmth_WARMTH_IDLE
+		case held.isOpen():
+			warmth = wire.Warmth_WARMTH_USED
+		case held.state == wire.VersionState_VERSION_STATE_STORED:
+			warmth = max(warmth, wire.Warmth_WARMTH_CACHED)
+		}
 	}
+	return warmth
 }
 
 // TakeWarmthChanges returns what differs from its previous call, and forgets the versions that no host holds.
@@ -382,8 +379,8 @@ func (p *Planner) DescribeHosts(manifest []byte, now time.Time) (statuses []*wir
 
 func (h *Host) describe(held *holding, now time.Time) *wire.HostStatus {
 	status := &wire.HostStatus{
-		Name: h.member.Name, Cell: h.cell.name, Slots: h.member.Slots, Draining: h.isDraining,
-		BusyCount: h.load.GetBusyCount(), PeerBytes: h.load.GetPeerBytes(), CacheBytes: h.load.GetCacheBytes(), Fault: h.load.GetFault(),
+		Name: h.Member.Name, Cell: h.cell.name, Slots: h.Member.Slots, Draining: h.IsDraining,
+		BusyCount: h.Load.GetBusyCount(), PeerBytes: h.Load.GetPeerBytes(), CacheBytes: h.Load.GetCacheBytes(), Fault: h.Load.GetFault(),
 		IsEvictingOwnedChunks: now.Sub(h.evictedAt) < evictionNoticePeriod,
 
 		HasVersion: held.isOpen() || held.state == wire.VersionState_VERSION_STATE_STORED, IsVersionArriving: held.isOpening(),

@@ -52,11 +52,11 @@ type demandTracker struct {
 	// tracked lists the functions that have had demand lately. No step visits the others.
 	tracked []*function
 	// hot lists those with a hostShare.
-	hot                    []*function
+	hot []*function
+	// isSurging is set while functions with over twice their long-term demand justify a significant share of the hosts.
+	isSurging              bool
 	byPeer                 map[string]map[*function]float64
-	isChanged              bool
 	updatedAt, refreshedAt time.Time
-	plannedAt              time.Time
 }
 
 func (t *demandTracker) track(f *function) {
@@ -75,8 +75,8 @@ func (p *Planner) addDemand(f *function, busyChange int, restoreCount float64, n
 	p.OnChange()
 }
 
-// updateDemand sets every hostShare, and reports whether the cells need planning.
-func (p *Planner) updateDemand(now time.Time) (isChanged bool) {
+// updateDemand sets every hostShare.
+func (p *Planner) updateDemand(now time.Time) {
 	t := &p.demand
 	getWeight := func(window time.Duration) float64 {
 		return 1 - math.Exp(-now.Sub(t.updatedAt).Seconds()/window.Seconds())
@@ -96,19 +96,15 @@ func (p *Planner) updateDemand(now time.Time) (isChanged bool) {
 		}
 		return p.untrackIfIdle(f, now)
 	})
-	hadHot := len(t.hot) > 0
 	t.hot = t.hot[:0]
+	surgingShare := 0.0
 	for _, f := range t.tracked {
-		if f.hostShare = min(p.countWorthwhileHosts(f)/float64(max(1, p.fleetHostCount)), f.total/fleetTotal); f.hostShare > 0 {
-			t.hot = append(t.hot, f)
-		} else {
-			f.hostShare = 0
+		if f.hostShare = p.countWorthwhileHosts(f) / float64(max(1, p.fleetHostCount)); f.hostShare > 0 {
+			f.hostShare, t.hot = min(f.hostShare, f.total/fleetTotal), append(t.hot, f)
 		}
+		surgingShare += f.hostShare * float64(countIf(f.total > max(minSurgeDemand, 2*f.longTermAverage)))
 	}
-	if isChanged = t.isChanged || hadHot || len(t.hot) > 0 || now.Sub(t.plannedAt) >= DemandRefreshInterval; isChanged {
-		t.isChanged, t.plannedAt = false, now
-	}
-	return isChanged
+	t.isSurging = surgingShare > significantChange
 }
 
 func (p *Planner) untrackIfIdle(f *function, now time.Time) bool {

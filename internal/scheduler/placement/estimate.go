@@ -105,7 +105,7 @@ func (h *Host) recordUsage(v *Version, held *holding, usage *wire.VersionUsage, 
 // recordLoad compares the reported CPU load with the work that was placed. The difference is other processes,
 // long handlers and the error of the costs.
 func (h *Host) recordLoad(now time.Time) {
-	unexplained := float64(h.load.CpuLoad) - h.placedWork.GetRate(cpuWindow, now)
+	unexplained := float64(h.Load.CpuLoad) - h.placedWork.GetRate(cpuWindow, now)
 	h.loadLag.Add(unexplained-h.unexplainedLoad, reportWindow, now)
 	h.unexplainedLoad = unexplained
 }
@@ -116,17 +116,17 @@ func (h *Host) getSlowdown(now time.Time) float64 {
 	load := max(0, h.unexplainedLoad-h.loadLag.GetSum(reportWindow, now)) + h.placedWork.GetRate(cpuWindow, now)
 	// Threads that wait for the disk use no CPU, but further ones queue behind them.
 	load += float64(h.CountRestores()) + h.localStall.GetRate(cpuWindow, now)
-	coreCount := float64(max(1, h.load.GetCoreCount()))
+	coreCount := float64(max(1, h.Load.GetCoreCount()))
 	// The second term is processor sharing. The first is the chance of a wait while cores are free on average.
 	return max(1+load*load/(coreCount*(coreCount+load)), (load+1)/coreCount)
 }
 
 func (h *Host) getFreeSlots() int {
-	return max(0, int(h.member.Slots)-int(h.load.GetBusyCount())-h.pendingCount)
+	return max(0, int(h.Member.Slots)-int(h.Load.GetBusyCount())-h.pendingCount)
 }
 
 func (h *Host) getUtilization() float64 {
-	return 1 - float64(h.getFreeSlots())/float64(max(1, h.member.Slots))
+	return 1 - float64(h.getFreeSlots())/float64(max(1, h.Member.Slots))
 }
 
 // estimateCost returns the seconds of delay that one more invocation of v on h adds, to itself and to others,

@@ -28,18 +28,20 @@ type testHost struct {
 	pausedUntil time.Time
 }
 
-func (h *testHost) Prefetch(prefetch *wire.Prefetch) { h.received = append(h.received, prefetch) }
-
-func (h *testHost) UpdatePlan(entry *wire.PlanEntry) {
-	h.entryCount++
-	if entry == nil {
-		clear(h.plan)
-	} else if h.plan[KeyOf(entry.Version.Manifest)] = entry; entry.Level == wire.PlanLevel_PLAN_LEVEL_NONE {
-		delete(h.plan, KeyOf(entry.Version.Manifest))
+func (h *testHost) Send(commands *wire.HostCommands) {
+	h.received = append(h.received, commands.Prefetches...)
+	for _, entry := range commands.Plan {
+		h.entryCount++
+		if entry.Version == nil {
+			clear(h.plan)
+		} else if h.plan[KeyOf(entry.Version.Manifest)] = entry; entry.Level == wire.PlanLevel_PLAN_LEVEL_NONE {
+			delete(h.plan, KeyOf(entry.Version.Manifest))
+		}
+	}
+	if commands.PauseStoringMs > 0 {
+		h.pausedUntil = h.fixture.now.Add(time.Duration(commands.PauseStoringMs) * time.Millisecond)
 	}
 }
-
-func (h *testHost) PauseStoring(duration time.Duration) { h.pausedUntil = h.fixture.now.Add(duration) }
 
 func (h *testHost) report(version *wire.Version, state *wire.VersionReport) {
 	state.Key = KeyOf(version.Manifest)
@@ -133,10 +135,12 @@ func (f *fixture) setDemands(versions []*wire.Version, demands ...float32) {
 	}
 	f.ApplyDemandReport(report)
 	f.advance(StepInterval)
-	for _, h := range f.hosts {
-		h.finishPrefetches()
+	for range openingTurnCount {
+		for _, h := range f.hosts {
+			h.finishPrefetches()
+		}
+		f.advance(0)
 	}
-	f.advance(0)
 }
 
 func (f *fixture) listHosts(version *wire.Version, level wire.PlanLevel) (hosts []*testHost) {

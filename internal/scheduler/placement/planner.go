@@ -58,8 +58,8 @@ type Planner struct {
 	// fleet lists the cells of all schedulers, which have fleetHostCount hosts.
 	fleet          []CellSize
 	fleetHostCount int
-	// nextCell is the index at which planning continues, and staleCellCount the cells that it has yet to reach.
-	nextCell, staleCellCount int
+	// nextCell is the index at which planning continues.
+	nextCell int
 	// staleHosts await a new storage plan.
 	staleHosts []*Host
 	// hasFunctions is set once the catalog has listed them. An earlier plan would release every version.
@@ -185,25 +185,19 @@ func (p *Planner) getFunction(name string) *function {
 // Step brings the hosts' plans closer to the demand, in a time that does not grow with cells or hosts.
 // The caller repeats it after OnChange, while it returns true, and every DemandRefreshInterval.
 func (p *Planner) Step(now time.Time) (isUnfinished bool) {
-	if p.updateDemand(now) {
-		p.staleCellCount = len(p.cells)
-	}
-	for work := 0; p.staleCellCount > 0 && work < stepWork; p.staleCellCount-- {
+	p.updateDemand(now)
+	remainingCellCount := len(p.cells)
+	for work := 0; remainingCellCount > 0 && work < stepWork; remainingCellCount-- {
 		p.nextCell = (p.nextCell + 1) % len(p.cells)
 		if c := p.cells[p.nextCell]; c.isActive {
+			c.pauseStoringInSurge(now)
 			work += c.planHomes() + c.planResidency(now)
 		}
 	}
 	for work := 0; p.hasFunctions && len(p.staleHosts) > 0 && work < stepWork; p.staleHosts = p.staleHosts[1:] {
 		work += p.staleHosts[0].planStorage()
 	}
-	return p.staleCellCount > 0 || p.hasFunctions && len(p.staleHosts) > 0
-}
-
-// markChanged has every cell planned again.
-func (p *Planner) markChanged() {
-	p.demand.isChanged = true
-	p.OnChange()
+	return remainingCellCount > 0 || p.hasFunctions && len(p.staleHosts) > 0
 }
 
 // getTransferTime returns seconds.

@@ -16,62 +16,46 @@ const (
 	maxPeerCount   = 2
 )
 
-// prefetches are the commands to one host that someone may wait for.
-type prefetches struct {
-	lastPrefetchID uint64
-	prefetchTasks  map[uint64]prefetchTask
-	// fillWaiters are deploys that wait for the host to store their version.
-	fillWaiters []prefetchTask
-}
-
-type prefetchTask struct {
+// prefetch is a command to open a version, and perhaps to restore sandboxes.
+type prefetch struct {
+	id      uint64
 	version *Version
-	// done receives nil if the host's session has ended.
-	done func(*wire.PrefetchResult)
+	// awaitsFill delays done while the host fills the version.
+	awaitsFill bool
+	// result is nil until the host has answered. done receives nil if its session ends first.
+	result *wire.PrefetchResult
+	done   func(*wire.PrefetchResult)
 }
 
-func (h *Host) startPrefetch(prefetch *wire.Prefetch, done func(*wire.PrefetchResult)) {
-	v := h.cell.GetVersion(prefetch.Version)
-	if h.prefetchTasks == nil {
-		h.prefetchTasks = make(map[uint64]prefetchTask)
-	}
+func (h *Host) startPrefetch(command *wire.Prefetch, awaitsFill bool, done func(*wire.PrefetchResult)) {
+	v := h.cell.GetVersion(command.Version)
 	h.lastPrefetchID++
-	prefetch.Id, prefetch.Peers = h.lastPrefetchID, h.ListPeers(v)
-	h.prefetchTasks[prefetch.Id] = prefetchTask{v, done}
+	command.Id, command.Peers = h.lastPrefetchID, h.ListPeers(v)
+	h.prefetches = append(h.prefetches, &prefetch{id: command.Id, version: v, awaitsFill: awaitsFill, done: done})
 	h.updateHolding(v, func(held *holding) { held.prefetchingCount++ })
-	h.commander.Prefetch(prefetch)
+	h.Commander.Send(&wire.HostCommands{Prefetches: []*wire.Prefetch{command}})
 }
 
-// finishPrefetches follows the versions of a report.
+// finishPrefetches follows the versions of a report, or the end of the session.
 func (h *Host) finishPrefetches(results []*wire.PrefetchResult) {
-	for _, result := range results {
-		if task, found := h.prefetchTasks[result.Id]; found {
-			delete(h.prefetchTasks, result.Id)
-			h.updateHolding(task.version, func(held *holding) { held.prefetchingCount-- })
-			task.done(result)
+	h.prefetches = slices.DeleteFunc(h.prefetches, func(p *prefetch) bool {
+		if index := slices.IndexFunc(results, func(result *wire.PrefetchResult) bool { return result.Id == p.id }); index >= 0 {
+			p.result = results[index]
+			h.updateHolding(p.version, func(held *holding) { held.prefetchingCount-- })
 		}
-	}
-	h.fillWaiters = slices.DeleteFunc(h.fillWaiters, func(waiter prefetchTask) bool {
-		isFilling := h.load.GetResidencyBytes() > 0 && h.planned[waiter.version.key].GetLevel() == wire.PlanLevel_PLAN_LEVEL_RESIDENT
-		if isFilling && waiter.version.getHolding(h).storedPermille < filledPermille {
+		isFilling := p.result.GetSucceeded() && h.Load.ResidencyBytes > 0 && h.planned[p.version.key].GetLevel() == wire.PlanLevel_PLAN_LEVEL_RESIDENT &&
+			p.version.getHolding(h).storedPermille < filledPermille
+		if p.result == nil && !h.isRemoved || p.awaitsFill && isFilling {
 			return false
 		}
-		waiter.done(nil)
+		p.done(p.result)
 		return true
 	})
 }
 
-func (h *Host) endPrefetches() {
-	for _, task := range h.prefetchTasks {
-		task.done(nil)
-	}
-	clear(h.prefetchTasks)
-	h.finishPrefetches(nil)
-}
-
 // ListPeers returns the addresses of hosts that have run v, if h has neither run nor stored it.
 func (h *Host) ListPeers(v *Version) (addresses []string) {
-	if held := v.getHolding(h); v.openCount == 0 || held.runCount > 0 || held.storedPermille >= filledPermille {
+	if held := v.getHolding(h); held.runCount > 0 || held.storedPermille >= filledPermille {
 		return nil
 	}
 	c := h.cell
@@ -79,7 +63,7 @@ func (h *Host) ListPeers(v *Version) (addresses []string) {
 	for offset := 0; offset < len(c.hosts) && len(addresses) < maxPeerCount; offset++ {
 		peer := c.hosts[(c.scanStart+offset)%len(c.hosts)]
 		if held := v.getHolding(peer); held.isOpen() && held.runCount > 0 {
-			addresses = append(addresses, peer.member.Address)
+			addresses = append(addresses, peer.Member.Address)
 		}
 	}
 	return addresses
@@ -117,13 +101,7 @@ func (p *Planner) Preseed(descriptor *wire.Version, done func(), now time.Time) 
 			targets = append(targets, home)
 		}
 		for _, h := range targets {
-			h.startPrefetch(&wire.Prefetch{Version: descriptor}, func(result *wire.PrefetchResult) {
-				if result.GetSucceeded() && isAwaited(h) {
-					h.fillWaiters = append(h.fillWaiters, prefetchTask{c.GetVersion(descriptor), func(*wire.PrefetchResult) { done() }})
-				} else {
-					done()
-				}
-			})
+			h.startPrefetch(&wire.Prefetch{Version: descriptor}, isAwaited(h), func(*wire.PrefetchResult) { done() })
 		}
 		hostCount += len(targets)
 	}
@@ -147,7 +125,7 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 		for other, held := range h.holdings {
 			count -= held.idleCount * countIf(other != v)
 		}
-		return max(0, count) * countIf(h.canHold(request.Version) && !h.load.IsSuspended)
+		return max(0, count) * countIf(h.canHold(request.Version) && !h.Load.IsSuspended)
 	}
 	set, remaining := c.sets[f], int(request.SandboxCount)
 	var targets []*Host
@@ -165,15 +143,15 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 	}
 	set.prewarmedQuota = float64(len(targets)) * min(1, float64(2*remaining)/float64(max(1, room)))
 	set.quota, set.prewarmedUntil = max(set.quota, set.prewarmedQuota), now.Add(time.Duration(request.HoldMs)*time.Millisecond)
-	c.planner.markChanged()
+	c.planner.OnChange()
 
 	// Hosts with little room go first, so that the others take up what they cannot.
 	slices.SortStableFunc(targets, func(a, b *Host) int { return cmp.Compare(countRoom(a), countRoom(b)) })
 	for index, h := range targets {
 		if sandboxCount := min(countRoom(h), remaining/(len(targets)-index)); sandboxCount > 0 {
 			remaining, hostCount = remaining-sandboxCount, hostCount+1
-			prefetch := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
-			h.startPrefetch(prefetch, func(result *wire.PrefetchResult) { done(int(result.GetSandboxCount())) })
+			command := &wire.Prefetch{Version: request.Version, SandboxCount: uint32(sandboxCount), HoldMs: request.HoldMs}
+			h.startPrefetch(command, false, func(result *wire.PrefetchResult) { done(int(result.GetSandboxCount())) })
 		}
 	}
 	return hostCount

@@ -22,6 +22,8 @@ const (
 	// pauseHysteresis is the factor by which the price must exceed the saving to stop a fill that has begun.
 	pauseHysteresis = 1.5
 
+	// openingTurnCount is the number of turns in which a set fetches a version's working set ahead of its starts.
+	openingTurnCount = 5
 	// holdTime is how long a set keeps the hosts that its demand no longer needs, unless others do.
 	holdTime = 5 * time.Minute
 )
@@ -149,7 +151,7 @@ func (s *replicaSet) findBestHost(isAllowed func(*Host) bool) (best *Host) {
 // getJoinCost puts first the hosts that other sets need least, that have v already, and that other load has not reached.
 func getJoinCost(h *Host, v *Version) float64 {
 	held := v.getHolding(h)
-	otherUtilization := h.getUtilization() - float64(held.busyCount+held.pendingCount)/float64(max(1, h.member.Slots))
+	otherUtilization := h.getUtilization() - float64(held.busyCount+held.pendingCount)/float64(max(1, h.Member.Slots))
 	missingShare := (held.getMissingShare() + float64(countIf(!held.isOpen() && !held.isOpening()))) / 2
 	// Hosts that are otherwise equal differ in the versions that they could be asked for later.
 	return h.getReservedShare() + missingShare + otherUtilization + float64(len(h.sets))/maxStoredCount
@@ -165,7 +167,7 @@ func (s *replicaSet) listDisplaced(h *Host) []*replicaSet {
 	for index, other := range sets {
 		memoryBytes, diskBytes = memoryBytes+other.function.version.GetSnapshotBytes(), diskBytes+other.function.version.GetStoredBytes()
 		// A host that offers no memory loads only working sets. Half of the disk is left to home copies.
-		if h.load.ResidencyBytes > 0 && (memoryBytes > h.load.ResidencyBytes || diskBytes > h.load.PlanBytes/2) {
+		if h.Load.ResidencyBytes > 0 && (memoryBytes > h.Load.ResidencyBytes || diskBytes > h.Load.PlanBytes/2) {
 			return sets[index:]
 		}
 	}
@@ -225,6 +227,28 @@ func (s *replicaSet) shrink(now time.Time) {
 	}
 }
 
+// commandOpenings has the replicas open v, and returns the share of them that have not finished. Those that lack
+// it take turns, after the hosts on which a start waits: each chunk that one reads also costs its owner CPU time.
+func (s *replicaSet) commandOpenings(v *Version) (unopenedShare float64) {
+	openingCount, deferredCount := 0, 0
+	for _, r := range s.replicas {
+		openingCount += countIf(v.getHolding(r.host).isOpening())
+	}
+	for _, r := range s.replicas {
+		held := v.getHolding(r.host)
+		isClosed := !held.isOpen() && !held.isOpening()
+		switch {
+		case r.openedKey == v.key:
+		case isClosed && held.getMissingShare() > 0 && openingCount > len(s.replicas)/openingTurnCount:
+			deferredCount++
+		default:
+			r.openedKey, openingCount = v.key, openingCount+countIf(isClosed)
+			r.host.startPrefetch(&wire.Prefetch{Version: s.function.version}, false, func(*wire.PrefetchResult) { s.cell.planner.OnChange() })
+		}
+	}
+	return float64(openingCount+deferredCount) / float64(len(s.replicas))
+}
+
 // commandFills has every replica open the version, and fill it unless its faults are cheaper.
 func (s *replicaSet) commandFills(now time.Time) {
 	if len(s.replicas) == 0 {
@@ -232,17 +256,7 @@ func (s *replicaSet) commandFills(now time.Time) {
 	}
 	c, descriptor := s.cell, s.function.version
 	v, costs := c.GetVersion(descriptor), c.planner.getCosts(s.function, descriptor)
-	waitingShare := c.recentStall.GetRate(cpuWindow, now) / float64(len(c.hosts))
-	for _, r := range s.replicas {
-		if r.openedKey != v.key {
-			r.openedKey = v.key
-			r.host.startPrefetch(&wire.Prefetch{Version: descriptor}, func(*wire.PrefetchResult) {})
-		}
-		waitingShare += float64(countIf(v.getHolding(r.host).isOpening())) / float64(len(s.replicas))
-	}
-	if s.function.total >= minSurgeDemand && waitingShare > significantChange {
-		c.pauseStoring(now)
-	}
+	waitingShare := c.recentStall.GetRate(cpuWindow, now)/float64(len(c.hosts)) + s.commandOpenings(v)
 	price := contentionPrice * min(1, waitingShare) * costs.transfer
 	// Fills raise the measured stall, which must not justify more of them.
 	stall := min(costs.stall, priorStallShare*costs.transfer)

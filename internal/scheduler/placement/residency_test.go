@@ -140,6 +140,21 @@ func TestPagesAreInstalledOnlyOnceTheSetHasOpenedTheVersion(t *testing.T) {
 	require.Len(t, f.listHosts(version, resident), 10)
 }
 
+func TestHostsThatLackTheVersionOpenItInTurns(t *testing.T) {
+	f := newFixture(1, 20, 0)
+	version := f.deploy(1)[0]
+	f.ApplyDemandReport(&wire.DemandReport{Demands: map[string]float32{version.Function: 1000}})
+	for range 4 {
+		f.advance(StepInterval)
+		commandCount := 0
+		for _, h := range f.hosts {
+			commandCount += len(h.received)
+			h.finishPrefetches()
+		}
+		require.Equal(t, 5, commandCount)
+	}
+}
+
 func TestRedeployWaitsForTheSetToFillTheSuccessor(t *testing.T) {
 	f := newFixture(1, 4, 10)
 	versions := f.deploy(1)

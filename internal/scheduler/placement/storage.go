@@ -152,13 +152,13 @@ func (h *Host) updateStoredFunction(f *function, previous *wire.Version) {
 	}
 }
 
-// pauseStoring holds storing ahead while it is repeated. A host's own pacer cannot see what its transfers cost
-// the faults of others. The pause expires, so it does not outlast a scheduler that fails.
-func (c *Cell) pauseStoring(now time.Time) {
-	if now.Sub(c.storingPausedAt) >= DemandRefreshInterval {
+// pauseStoringInSurge holds storing ahead in every cell, because its chunks pass through other cells and the stores, and a
+// host's own pacer cannot see what that costs the faults of others. The pause expires, so it does not outlast a scheduler that fails.
+func (c *Cell) pauseStoringInSurge(now time.Time) {
+	if c.planner.demand.isSurging && now.Sub(c.storingPausedAt) >= DemandRefreshInterval {
 		c.storingPausedAt = now
 		for _, h := range c.hosts {
-			h.commander.PauseStoring(2 * DemandRefreshInterval)
+			h.Commander.Send(&wire.HostCommands{PauseStoringMs: uint32(2 * DemandRefreshInterval.Milliseconds())})
 		}
 	}
 }
@@ -172,7 +172,7 @@ func (h *Host) markStale() {
 
 // planStorage returns its work. Home copies may exceed the disk by their nominal sizes, because versions share chunks.
 func (h *Host) planStorage() (work int) {
-	if h.isStale = false; !h.cell.isActive || h.isRemoved || h.load == nil {
+	if h.isStale = false; !h.cell.isActive || h.isRemoved || h.Load == nil {
 		return 1
 	}
 	work = h.cell.planHomes()
@@ -186,21 +186,21 @@ func (h *Host) planStorage() (work int) {
 			candidates = append(candidates, candidate{f, priority})
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
 	previous, usedBytes := h.stored, uint64(0)
 	h.stored, h.minPriority = make(map[*function]float32, len(previous)), 0
 	for _, next := range candidates {
 		size := next.function.version.StoredBytes
-		if next.priority >= 1 || usedBytes+size <= h.load.PlanBytes && len(h.stored) < maxStoredCount {
+		if next.priority >= 1 || usedBytes+size <= h.Load.PlanBytes && len(h.stored) < maxStoredCount {
 			h.stored[next.function], usedBytes = next.priority, usedBytes+size
-		} else if size <= h.load.PlanBytes {
+		} else if size <= h.Load.PlanBytes {
 			h.minPriority = next.priority
 			break
 		}
 	}
 	if !h.isReset {
 		h.isReset, h.planned = true, nil
-		h.commander.UpdatePlan(nil)
+		h.Commander.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{{}}}) // An entry without a version empties the plan.
 		for _, set := range h.sets {
 			h.sendPlanEntries(set.function)
 		}
@@ -244,6 +244,6 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)
 		}
-		h.commander.UpdatePlan(entry)
+		h.Commander.Send(&wire.HostCommands{Plan: []*wire.PlanEntry{entry}})
 	}
 }

@@ -90,16 +90,24 @@ func TestOnlyAnActivePlannerThatKnowsTheFunctionsCommandsHosts(t *testing.T) {
 	require.Len(t, h.plan, 1)
 }
 
-func TestOnlyASurgeThatWaitsPausesStoring(t *testing.T) {
-	f := newFixture(1, 4, 10)
+func TestStoringPausesInEveryCellUntilASurgeHasBecomeSteady(t *testing.T) {
+	f := newFixture(100, 4, 10)
 	versions := f.deploy(2)
+	countPaused := func() (count int) {
+		for _, h := range f.hosts {
+			count += countIf(h.pausedUntil.After(f.now))
+		}
+		return count
+	}
 	f.setDemands(versions, 6)
-	require.Zero(t, f.hosts[0].pausedUntil)
-	f.setDemands(versions, 6, 1000)
-	require.True(t, f.hosts[0].pausedUntil.After(f.now))
+	require.Zero(t, countPaused())
+	f.setDemands(versions, 6, 20)
+	require.Equal(t, len(f.hosts), countPaused())
 	f.finishFills()
-	f.advance(time.Minute)
-	require.True(t, f.hosts[0].pausedUntil.Before(f.now))
+	f.advance(settlingTime / 2)
+	require.Equal(t, len(f.hosts), countPaused())
+	f.advance(settlingTime)
+	require.Zero(t, countPaused())
 }
 
 func TestSurgeDoesNotWaitForANewPlannersStoragePlans(t *testing.T) {

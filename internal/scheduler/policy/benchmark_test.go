@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-type discardingCommander struct{ testCommander }
+type discardingCommander struct{}
 
 func (discardingCommander) Send(*wire.HostCommands) {}
 

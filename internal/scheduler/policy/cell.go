@@ -19,13 +19,6 @@ const (
 	maxSilence = 500 * time.Millisecond
 )
 
-// Commander sends commands to one host, in order. Its methods must not call back into the Cell.
-type Commander interface {
-	placement.Commander
-	// Send makes the host report within ReportDelay, even if commands is empty. It does not keep commands.
-	Send(commands *wire.HostCommands)
-}
-
 // Counters are a Cell's totals of credits since it was created.
 type Counters struct {
 	Granted, Refused, Returned, Expired uint64
@@ -69,12 +62,6 @@ func (c *capacity) add(other capacity, sign int) {
 // Host is one host's session with a Cell.
 type Host struct {
 	*placement.Host
-	member     *wire.Member
-	commander  Commander
-	isDraining bool
-
-	// load is nil before the first report, and after the session.
-	load       *wire.HostLoad
 	reportedAt time.Time
 	// isReportDue is set from a command until the next report.
 	isReportDue bool
@@ -86,17 +73,17 @@ type Host struct {
 }
 
 func (h *Host) getCapacity() capacity {
-	if h.load == nil || h.isDraining || h.load.Fault != "" {
+	if !h.IsEligible() {
 		return capacity{}
 	}
-	slots := int(h.member.Slots)
-	if h.load.IsSuspended {
+	slots := int(h.Member.Slots)
+	if h.Load.IsSuspended {
 		return capacity{slots: slots}
 	}
 	return capacity{
 		slots:     slots,
-		freeSlots: max(0, slots-int(h.load.BusyCount)-h.creditCount),
-		freeBytes: max(0, int64(h.load.FreeMemoryBytes)-h.creditBytes),
+		freeSlots: max(0, slots-int(h.Load.BusyCount)-h.creditCount),
+		freeBytes: max(0, int64(h.Load.FreeMemoryBytes)-h.creditBytes),
 	}
 }
 
@@ -109,43 +96,34 @@ func NewCell(name string, hosts *placement.Cell, firstCreditID uint64) *Cell {
 }
 
 // AddHost starts a session. The caller passes the host's first report to ApplyReport next.
-func (c *Cell) AddHost(member *wire.Member, commander Commander) *Host {
-	h := &Host{
-		Host: c.placement.AddHost(member, commander), member: member, commander: commander, isDraining: member.Draining,
-		health: peerhealth.Detector{MinTimeout: 3 * ReportDelay, MaxTimeout: maxSilence},
-	}
+func (c *Cell) AddHost(member *wire.Member, commander placement.Commander) *Host {
+	h := &Host{Host: c.placement.AddHost(member, commander), health: peerhealth.Detector{MinTimeout: 3 * ReportDelay, MaxTimeout: maxSilence}}
 	c.hosts = append(c.hosts, h)
 	return h
 }
 
 // RemoveHost ends a session.
 func (c *Cell) RemoveHost(h *Host) {
-	c.updateHost(h, func() { h.load = nil })
+	c.updateHost(h, h.Remove)
 	c.hosts = slices.DeleteFunc(c.hosts, func(other *Host) bool { return other == h })
-	h.Remove()
 }
 
 // SetDraining stops or resumes credits for a host.
 func (c *Cell) SetDraining(h *Host, isDraining bool) {
-	if h.isDraining != isDraining {
-		c.updateHost(h, func() { h.isDraining = isDraining })
-		h.SetDraining(isDraining)
+	if h.IsDraining != isDraining {
+		c.updateHost(h, func() { h.SetDraining(isDraining) })
 	}
 }
 
 // ApplyReport takes in a host's report, and gives the slots that it frees to queued requests.
 func (c *Cell) ApplyReport(h *Host, report *wire.HostReport, now time.Time) {
-	if report.Load == nil {
-		report.Load = &wire.HostLoad{}
-	}
 	h.reportedAt, h.isReportDue = now, false
 	h.health.ObserveMessage(now)
 	freeSlots := c.total.freeSlots
 	for _, id := range report.SettledCreditIds {
 		c.settleCredit(id)
 	}
-	c.updateHost(h, func() { h.load = report.Load })
-	h.ApplyReport(report, now)
+	c.updateHost(h, func() { h.ApplyReport(report, now) })
 	for _, estimate := range report.MemoryEstimates {
 		c.shares.setMemoryEstimate(estimate.Function, int64(estimate.Bytes), now)
 	}
@@ -168,9 +146,9 @@ func (c *Cell) updateHost(h *Host, change func()) {
 func (h *Host) expectReport(reservation *wire.Reservation, now time.Time) {
 	switch {
 	case reservation != nil:
-		h.commander.Send(&wire.HostCommands{Reservations: []*wire.Reservation{reservation}})
+		h.Commander.Send(&wire.HostCommands{Reservations: []*wire.Reservation{reservation}})
 	case !h.isReportDue && now.Sub(h.reportedAt) > probeInterval:
-		h.commander.Send(&wire.HostCommands{IsProbe: true})
+		h.Commander.Send(&wire.HostCommands{IsProbe: true})
 	default:
 		return
 	}

@@ -71,6 +71,15 @@ func TestOverloadKeepsGoodputAndLeavesRoomForASecondFunction(t *testing.T) {
 	}
 }
 
+func TestSecondFunctionInATinyCellGetsMoreThanOneSlot(t *testing.T) {
+	w := newWorld(t, 1, 2, 6)
+	w.startLoad(newTestVersion("heavy"), 30, 4*time.Second, time.Hour)
+	w.advanceTime(time.Second)
+	light := w.startLoad(newTestVersion("light"), 10, 60*time.Millisecond, time.Minute)
+	w.advanceTime(time.Minute)
+	require.Greater(t, light.getAcceptedShare(), 0.8)
+}
+
 func TestOverloadedFunctionsConvergeToEqualShares(t *testing.T) {
 	w, heavy, light := newWorld(t, 1, 2, 100), newTestVersion("heavy"), newTestVersion("light")
 	w.startLoad(heavy, 5000, time.Second, time.Hour)
@@ -121,9 +130,13 @@ func TestMemoryLimitsCredits(t *testing.T) {
 			w.hosts[0].usedBytes["a"] = usedMB << 20
 		}
 		w.reportAll()
+		w.advanceTime(10 * time.Second) // The first report counts as freed slots.
 		o := w.submitAll(&wire.PlaceRequest{Version: newTestVersion("a")}, 16)
 		require.Equal(t, expectedCount, o.acceptedCount, usedMB)
 		require.Equal(t, expectedCount < 16, o.lastReason == ReasonNoMemory)
+		if expectedCount < 16 {
+			require.Equal(t, usedMB == 0, o.lastRetryAfter < maxRetryAfter/2, "only an unmeasured function should return soon")
+		}
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	}
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
 	isPreferred := func(h *Host) bool {
-		return !h.health.IsSuspected(now) && !slices.Contains(request.AvoidEpochs, h.member.Epoch) && !g.isExcluded(h)
+		return !h.health.IsSuspected(now) && !slices.Contains(request.AvoidEpochs, h.Member.Epoch) && !g.isExcluded(h)
 	}
 	g.addCredits(v, neededCount, isPreferred, nil)
 	// Neither a silent host nor one failure causes a refusal. An exclusion does, unless it leaves no host to wait for.
@@ -105,6 +105,13 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	}
 	if len(g.answer.Credits) < neededCount {
 		g.answer.RefusalReason, g.answer.RetryAfterMs = g.explainRefusal(), uint32(c.estimateRetryAfter(now).Milliseconds())
+		if c.total.freeSlots == 0 && 4*f.busyCount < c.total.slots {
+			c.shares.starvedUntil = now.Add(contentionWindow)
+		}
+		// A CPU queue is short, and an unmeasured function's charge falls with its first run, before any slot is freed.
+		if reason := g.answer.RefusalReason; reason == ReasonNoCPU || reason != ReasonNoSlot && f.memoryBytes == 0 {
+			g.answer.RetryAfterMs = min(g.answer.RetryAfterMs, uint32(4*minRetryAfter.Milliseconds()))
+		}
 	} else {
 		// Part of each host's free memory is too small for a credit.
 		surplus := min(int64(c.getSurplusSlots()), c.total.freeBytes/g.bytes-int64(len(c.hosts))-minSurplusSlots)
@@ -120,18 +127,18 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 }
 
 func (g *grant) isExcluded(h *Host) bool {
-	return slices.Contains(g.request.ExcludedAddresses, h.member.Address)
+	return slices.Contains(g.request.ExcludedAddresses, h.Member.Address)
 }
 
 func (g *grant) isSuitable(h *Host) bool {
-	return h.getCapacity().slots > 0 && placement.HasCPUFeatures(h.member.CpuFeatures, g.request.Version)
+	return h.getCapacity().slots > 0 && placement.HasCPUFeatures(h.Member.CpuFeatures, g.request.Version)
 }
 
 // findShortage returns why h cannot take another credit, or "" if it can.
 func (g *grant) findShortage(h *Host) string {
-	free, queueLength, queueLimit := h.getCapacity(), int(h.load.GetCpuQueueLength()), int(h.load.GetCpuQueueLimit())
+	free, queueLength, queueLimit := h.getCapacity(), int(h.Load.GetCpuQueueLength()), int(h.Load.GetCpuQueueLimit())
 	switch {
-	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.member.CpuFeatures, g.request.Version):
+	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.Member.CpuFeatures, g.request.Version):
 		return ReasonNoSlot
 	// An estimate never keeps a function from an empty host.
 	case free.freeBytes < g.bytes && (free.freeSlots < free.slots || free.freeBytes == 0):
@@ -164,7 +171,7 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 			}
 		}
 		h.expectReport(reservation, g.now)
-		g.answer.Credits = append(g.answer.Credits, &wire.Placement{Address: h.member.Address, HostEpoch: h.member.Epoch, ReservationId: id, Restores: isRestore})
+		g.answer.Credits = append(g.answer.Credits, &wire.Placement{Address: h.Member.Address, HostEpoch: h.Member.Epoch, ReservationId: id, Restores: isRestore})
 		if len(g.answer.Credits) == count || !g.isWithinShare() {
 			return
 		}
@@ -212,7 +219,7 @@ func (c *Cell) ReturnCredit(id uint64, now time.Time) {
 	}
 	c.Counters.Returned++
 	if returned.isRestore {
-		returned.host.commander.Send(&wire.HostCommands{CancelledReservationIds: []uint64{id}})
+		returned.host.Commander.Send(&wire.HostCommands{CancelledReservationIds: []uint64{id}})
 	}
 	c.serveQueued(now)
 }

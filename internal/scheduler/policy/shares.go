@@ -52,7 +52,9 @@ type shares struct {
 	// lastRequester and contendedUntil detect requests that interleave.
 	lastRequester  *function
 	contendedUntil time.Time
-	granted        decay.Sum
+	// starvedUntil is a contentionWindow after a function with few slots found none free.
+	starvedUntil time.Time
+	granted      decay.Sum
 }
 
 // function is one function's use of a cell, over all of its versions.
@@ -136,6 +138,9 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 		// In a small cell the fraction rounds to nothing.
 		if 2*usedCount >= free.slots {
 			keptCount = max(keptCount, min(minKeptSlots, 1+free.slots/contendedDivisor))
+			if now.Before(s.starvedUntil) {
+				keptCount = max(keptCount, 2)
+			}
 		}
 	default:
 		keptCount, keptShare = usedCount/loneDivisor, 1.0/loneDivisor

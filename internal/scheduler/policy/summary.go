@@ -45,8 +45,8 @@ func (c *Cell) summarize(warmth map[placement.VersionKey]wire.Warmth) *wire.Cell
 	}
 	for _, h := range c.hosts {
 		summary.StartCount += uint32(h.CountRestores())
-		if h.getCapacity().slots > 0 && !slices.Contains(summary.CpuFeatures, h.member.CpuFeatures) {
-			summary.CpuFeatures = append(summary.CpuFeatures, h.member.CpuFeatures)
+		if h.getCapacity().slots > 0 && !slices.Contains(summary.CpuFeatures, h.Member.CpuFeatures) {
+			summary.CpuFeatures = append(summary.CpuFeatures, h.Member.CpuFeatures)
 		}
 	}
 	return summary

@@ -69,12 +69,10 @@ type testHost struct {
 
 type testCommander struct{ *testHost }
 
-func (testCommander) Prefetch(*wire.Prefetch)    {}
-func (testCommander) UpdatePlan(*wire.PlanEntry) {}
-
-func (testCommander) PauseStoring(time.Duration) {}
-
 func (c testCommander) Send(commands *wire.HostCommands) {
+	if len(commands.Plan)+len(commands.Prefetches) > 0 || commands.PauseStoringMs > 0 {
+		return
+	}
 	c.commandCount++
 	c.schedule(oneWayDelay, func() {
 		for _, reservation := range commands.Reservations {
@@ -283,11 +281,12 @@ func (h *testHost) release(credit *wire.Placement, version *wire.Version, runTim
 type outcomes struct {
 	acceptedCount, refusedCount, completedCount int
 	// waitedCount counts the decisions that took any time.
-	waitedCount int
-	longestWait time.Duration
-	lastReason  string
-	hostCounts  map[uint64]int
-	onComplete  func()
+	waitedCount    int
+	longestWait    time.Duration
+	lastReason     string
+	lastRetryAfter time.Duration
+	hostCounts     map[uint64]int
+	onComplete     func()
 }
 
 func newOutcomes() *outcomes { return &outcomes{hostCounts: map[uint64]int{}, onComplete: func() {}} }
@@ -306,6 +305,7 @@ func (w *world) submit(request *wire.PlaceRequest, runTime time.Duration, o *out
 		credit := response.GetPlacement()
 		if credit == nil {
 			o.refusedCount, o.lastReason = o.refusedCount+1, response.GetRefusalReason()
+			o.lastRetryAfter = time.Duration(response.GetRetryAfterMs()) * time.Millisecond
 			require.True(w.t, response == nil || response.RetryAfterMs > 0)
 			return
 		}

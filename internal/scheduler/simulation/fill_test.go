@@ -73,28 +73,24 @@ func (h *host) runFaults(call *invocation, cpuTime time.Duration, done func()) {
 	runRound(roundCount)
 }
 
-func (h *host) UpdatePlan(entry *wire.PlanEntry) {
-	h.schedule(networkDelay, func() {
-		h.plan = slices.DeleteFunc(h.plan, func(old *wire.PlanEntry) bool { return entry == nil || old.Version == entry.Version })
-		if entry.GetLevel() == wire.PlanLevel_PLAN_LEVEL_NONE {
-			return
+func (h *host) updatePlan(entry *wire.PlanEntry) {
+	h.plan = slices.DeleteFunc(h.plan, func(old *wire.PlanEntry) bool { return entry.Version == nil || old.Version == entry.Version })
+	if entry.GetLevel() == wire.PlanLevel_PLAN_LEVEL_NONE {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(h.plan, entry, func(a, b *wire.PlanEntry) int { return cmp.Compare(b.Priority, a.Priority) })
+	h.plan = slices.Insert(h.plan, index, entry)
+	if held := h.getHolding(entry.Version); entry.Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT {
+		held.isFilled = true
+		h.load(entry.Version, func() {})
+		if !h.isInstalling {
+			h.installNext()
 		}
-		index, _ := slices.BinarySearchFunc(h.plan, entry, func(a, b *wire.PlanEntry) int { return cmp.Compare(b.Priority, a.Priority) })
-		h.plan = slices.Insert(h.plan, index, entry)
-		if held := h.getHolding(entry.Version); entry.Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT {
-			held.isFilled = true
-			h.load(entry.Version, func() {})
-			if !h.isInstalling {
-				h.installNext()
-			}
-		}
-		if !h.isFetching {
-			h.fetchNext(1)
-		}
-	})
+	}
+	if !h.isFetching {
+		h.fetchNext(1)
+	}
 }
-
-func (h *host) PauseStoring(duration time.Duration) { h.pausedUntil = h.elapsed + duration }
 
 func (h *host) getLevel(version *wire.Version) wire.PlanLevel {
 	if index := slices.IndexFunc(h.plan, func(entry *wire.PlanEntry) bool { return entry.Version == version }); index >= 0 {
@@ -124,6 +120,7 @@ func (h *host) fetchNext(step int) {
 	}
 	version, isUrgent := h.plan[index].Version, h.plan[index].Level == wire.PlanLevel_PLAN_LEVEL_RESIDENT
 	held := h.holdings[version]
+	timePerByte := max(h.sharedLinkTimePerByte, time.Duration(countIf(!isUrgent))*storeAheadTimePerByte)
 	h.fillingCount += countIf(isUrgent)
 	h.useCPU(fetchStepBytes*fetchCPUPerByte, func() {
 		h.fillingCount -= countIf(isUrgent)
@@ -132,7 +129,7 @@ func (h *host) fetchNext(step int) {
 		if step%fillReportSteps == 0 || held.storedFraction == 1 {
 			h.sendReport(version, &wire.HostReport{})
 		}
-		h.schedule(time.Duration(countIf(!isUrgent))*fetchStepBytes*(storeAheadTimePerByte-fetchCPUPerByte), func() { h.fetchNext(step + 1) })
+		h.schedule(fetchStepBytes*max(0, timePerByte-fetchCPUPerByte), func() { h.fetchNext(step + 1) })
 	})
 }
 

@@ -21,7 +21,7 @@ const (
 	cpuSampleInterval    = 100 * time.Millisecond
 )
 
-// host models one host. It implements policy.Commander, with the network delay.
+// host models one host. It implements placement.Commander, with the network delay.
 type host struct {
 	*world
 	restoringCount int
@@ -96,17 +96,18 @@ func (h *host) Send(commands *wire.HostCommands) {
 				h.sendReport(reservation.Version, &wire.HostReport{})
 			}
 		}
+		for _, entry := range commands.Plan {
+			h.updatePlan(entry)
+		}
+		for _, prefetch := range commands.Prefetches {
+			h.load(prefetch.Version, func() {
+				h.sendReport(prefetch.Version, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}}})
+			})
+		}
+		h.pausedUntil = max(h.pausedUntil, h.elapsed+time.Duration(commands.PauseStoringMs)*time.Millisecond)
 		if commands.IsProbe {
 			h.deliverReport(&wire.HostReport{Load: h.getLoad()})
 		}
-	})
-}
-
-func (h *host) Prefetch(prefetch *wire.Prefetch) {
-	h.schedule(networkDelay, func() {
-		h.load(prefetch.Version, func() {
-			h.sendReport(prefetch.Version, &wire.HostReport{PrefetchResults: []*wire.PrefetchResult{{Id: prefetch.Id, Succeeded: true}}})
-		})
 	})
 }
 
@@ -200,7 +201,7 @@ func (h *host) removeIdle(index int) *wire.Version {
 func (h *host) runHandler(call *invocation, cpuTime time.Duration) {
 	call.latency = h.elapsed - call.arrivedAt
 	h.runFaults(call, cpuTime+call.cpuTime, func() {
-		call.overhead = h.elapsed - call.arrivedAt
+		call.overhead = h.elapsed - call.arrivedAt + h.drawPathTime(h.resultTime)
 		h.schedule(call.duration, func() {
 			index := slices.Index(h.running, call)
 			h.running = slices.Delete(h.running, index, index+1)

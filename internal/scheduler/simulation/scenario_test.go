@@ -13,15 +13,14 @@ import (
 
 type world struct {
 	engine
+	fleet
 	// arrivals has its own generator, so that every strategy sees the same ones.
 	random, arrivals *rand.Rand
 	place            func(*invocation)
 	deploy           func([]*wire.FunctionState)
 	// storedUntil ends the time before the scenario, in which the hosts have stored their plans.
 	storedUntil  time.Duration
-	planBytes    uint64
 	fillingCount int
-	slotsPerHost int
 	hosts        []*host
 	holders      map[*wire.Version][]*host
 	invocations  []*invocation // indexed by ID
@@ -45,6 +44,19 @@ type invocation struct {
 type fleet struct {
 	hostCount, slotsPerHost, coreCount int
 	planBytes                          uint64
+	// releaseTime is the median from a credit to the delivery of its event, and resultTime that from a handler's return to the
+	// client. They cover the commits and the network, and are zero where strategies are compared.
+	releaseTime, resultTime time.Duration
+	// sharedLinkTimePerByte is that of a host's part of a link, on which all fill at once.
+	sharedLinkTimePerByte time.Duration
+}
+
+// drawPathTime returns a log-normal time whose 99th percentile is 3.6 times median.
+func (w *world) drawPathTime(median time.Duration) time.Duration {
+	if median == 0 {
+		return 0
+	}
+	return time.Duration(float64(median) * math.Exp(0.55*w.random.NormFloat64()))
 }
 
 var (
@@ -61,7 +73,7 @@ type scenario struct {
 
 // population describes the invocations of one kind that arrived during the burst.
 type population struct {
-	p99, overheadP50, overheadP99                time.Duration
+	p50, p99, overheadP50, overheadP99           time.Duration
 	coldPercent, faultingPercent, refusedPercent float64
 }
 
@@ -75,6 +87,8 @@ type outcome struct {
 	largeOpenCount int
 	// mostLargeOpenCount is the most that one host opened.
 	mostLargeOpenCount int
+	// usedHostCount hosts run an invocation at the end, and one of them mostRunningCount.
+	usedHostCount, mostRunningCount int
 }
 
 const (
@@ -101,6 +115,14 @@ func appendVersions(versions []*wire.Version, totalCount int, workingSetBytes, s
 			StoredBytes:     storedBytes,
 			SnapshotBytes:   storedBytes * 7 / 2,
 		})
+	}
+	return versions
+}
+
+// newHeapVersions returns the benchmark's three default functions.
+func newHeapVersions() (versions []*wire.Version) {
+	for _, storedBytes := range []uint64{75 << 20, 134 << 20, 125 << 20} {
+		versions = appendVersions(versions, len(versions)+1, largeWorkingSetBytes, storedBytes)
 	}
 	return versions
 }
@@ -157,10 +179,7 @@ func (w *world) crashBusiestHost() (reruns []*invocation) {
 // storedShare of the versions, which are not preseeded if that is zero.
 func newBurstScenario(hosts fleet, leadIn time.Duration, storedShare float64) scenario {
 	return scenario{fleet: hosts, run: func(w *world) (sale, tail []*invocation) {
-		var versions []*wire.Version
-		for _, storedBytes := range []uint64{75 << 20, 134 << 20, 125 << 20} {
-			versions = appendVersions(versions, len(versions)+1, largeWorkingSetBytes, storedBytes)
-		}
+		versions := newHeapVersions()
 		draw := w.drawUniform(versions)
 		if storedShare > 0 {
 			versions = appendVersions(versions, int(float64(hosts.planBytes/largeStoredBytes)/storedShare), largeWorkingSetBytes, largeStoredBytes)
@@ -226,6 +245,29 @@ func newOnSaleScenario(hostCount, versionCount int, isPreseeded bool, surgedCoun
 	}}
 }
 
+// newMeasuredSaleScenario is the benchmark's onsale profile for each 2,000 hosts, on the machines of journal/onsale.md.
+func newMeasuredSaleScenario(hostCount int) scenario {
+	const start, leadIn, saleDuration, tailCount = 30 * time.Second, 10 * time.Second, 15 * time.Second, 5997
+	const tailStoredBytes = 35e6 // mostly the interpreter
+	hosts := fleet{
+		hostCount: hostCount, slotsPerHost: 256, coreCount: 8, planBytes: 1275e6,
+		releaseTime: 16 * time.Millisecond, resultTime: 14 * time.Millisecond, sharedLinkTimePerByte: 120 * time.Nanosecond,
+	}
+	return scenario{fleet: hosts, run: func(w *world) (sale, tail []*invocation) {
+		versions := appendVersions(newHeapVersions(), 3+tailCount, smallWorkingSetBytes, tailStoredBytes)
+		w.storedUntil = start - leadIn
+		w.deployVersions(versions, true, 0)
+		drawSale, drawTail := w.drawUniform(versions[:3]), w.drawZipf(versions[3:])
+		count := func(duration time.Duration) int { return int(duration.Seconds()) * hostCount / 10 }
+		w.addArrivals(count(leadIn), start-leadIn, leadIn, time.Second, drawSale)
+		tail = w.addArrivals(count(leadIn+saleDuration), start-leadIn, leadIn+saleDuration, 20*time.Millisecond, drawTail)
+		sale = w.addArrivals(20*hostCount, start, saleDuration, time.Hour, drawSale)
+		w.scheduleArrivals()
+		w.runUntil(start + saleDuration + 2*time.Second)
+		return sale, tail
+	}}
+}
+
 // newOrdinaryScenario runs a minute of traffic on four one-core hosts, of which the second half is measured.
 func newOrdinaryScenario(functionCount int, addTraffic func(*world, []*wire.Version, time.Duration) []*invocation) scenario {
 	const period = time.Minute
@@ -271,13 +313,12 @@ var (
 
 func newWorld(install strategy, hosts fleet, seed uint64) *world {
 	w := &world{
-		random:       rand.New(rand.NewPCG(seed, 0)),
-		arrivals:     rand.New(rand.NewPCG(seed, 1)),
-		slotsPerHost: hosts.slotsPerHost,
-		planBytes:    hosts.planBytes,
-		storedUntil:  time.Second,
-		deploy:       func([]*wire.FunctionState) {},
-		holders:      make(map[*wire.Version][]*host),
+		random:      rand.New(rand.NewPCG(seed, 0)),
+		arrivals:    rand.New(rand.NewPCG(seed, 1)),
+		fleet:       hosts,
+		storedUntil: time.Second,
+		deploy:      func([]*wire.FunctionState) {},
+		holders:     make(map[*wire.Version][]*host),
 	}
 	for range hosts.hostCount {
 		w.hosts = append(w.hosts, &host{world: w, coreFreeAt: make([]time.Duration, hosts.coreCount), holdings: make(map[*wire.Version]*holding)})
@@ -295,6 +336,7 @@ func simulate(install strategy, s scenario, seed uint64) outcome {
 	}
 	for _, h := range w.hosts {
 		previousCount := result.largeOpenCount
+		result.usedHostCount, result.mostRunningCount = result.usedHostCount+countIf(len(h.running) > 0), max(result.mostRunningCount, len(h.running))
 		for version, held := range h.holdings {
 			if version.StoredBytes > smallStoredBytes && (held.cached || held.runCount > 0) {
 				result.largeOpenCount++
@@ -323,6 +365,7 @@ func describe(invocations []*invocation) population {
 	slices.Sort(overheads)
 	toPercent := func(count int) float64 { return 100 * float64(count) / float64(len(invocations)) }
 	return population{
+		p50:             latencies[len(latencies)/2],
 		p99:             latencies[len(latencies)*99/100],
 		overheadP50:     overheads[len(overheads)/2],
 		overheadP99:     overheads[len(overheads)*99/100],

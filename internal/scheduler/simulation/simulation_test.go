@@ -57,7 +57,8 @@ func TestColdAndMixedBursts(t *testing.T) {
 		scenario
 		maxStart, maxOverhead time.Duration
 	}{
-		{newBurstScenario(denseFleet, 0, 0), 300 * time.Millisecond, time.Second},
+		// The goal for a cold start is 150 ms, which neither the model nor a cluster meets.
+		{newBurstScenario(denseFleet, 0, 0), 225 * time.Millisecond, 800 * time.Millisecond},
 		{mixedScenario, 50 * time.Millisecond, 100 * time.Millisecond},
 	} {
 		actual := simulate(defaultStrategy, s.scenario, 1)
@@ -114,12 +115,9 @@ func TestHostsFillOneVersionEachWithin600Milliseconds(t *testing.T) {
 	w.addArrivals(runningCount, time.Second, time.Second, time.Hour, w.drawUniform(versions))
 	w.scheduleArrivals()
 	w.runUntil(time.Second + 600*time.Millisecond)
-	fillingCount := 0
 	for _, h := range w.hosts {
-		require.LessOrEqual(t, len(h.plan), 1)
-		fillingCount += len(h.plan)
+		require.Len(t, h.plan, 1)
 	}
-	require.GreaterOrEqual(t, fillingCount, 90, "only the hosts within the error of the shares wait")
 }
 
 func TestSameSeedGivesSameOutcome(t *testing.T) {
@@ -146,7 +144,7 @@ func BenchmarkScenarios(b *testing.B) {
 		{"mixed", mixedScenario}, {"compute", computeScenario}, {"steady", steadyScenario}, {"periodic", periodicScenario},
 		{"onsale_2000", newOnSaleScenario(2000, 6000, true, 0)},
 		{"onsale_2000_with_history", newOnSaleScenario(2000, 6000, true, 2)},
-		{"onsale_20000", newOnSaleScenario(20000, 6000, true, 0)},
+		{"measured_sale_2000", newMeasuredSaleScenario(2000)}, {"measured_sale_20000", newMeasuredSaleScenario(20000)},
 	}
 	for _, hosts := range []fleet{denseFleet, sparseFleet} {
 		suffix := fmt.Sprintf("_%d_hosts", hosts.hostCount)
@@ -168,12 +166,15 @@ func BenchmarkScenarios(b *testing.B) {
 					if kind == (population{}) {
 						continue
 					}
+					b.ReportMetric(kind.p50.Seconds()*1000, name+"-start-p50-ms")
 					b.ReportMetric(kind.p99.Seconds()*1000, name+"-start-p99-ms")
 					b.ReportMetric(kind.overheadP50.Seconds()*1000, name+"-overhead-p50-ms")
 					b.ReportMetric(kind.overheadP99.Seconds()*1000, name+"-overhead-p99-ms")
 					b.ReportMetric(kind.faultingPercent, name+"-faulting-%")
 					b.ReportMetric(kind.refusedPercent, name+"-refused-%")
 				}
+				b.ReportMetric(float64(actual.usedHostCount), "used-hosts")
+				b.ReportMetric(float64(actual.mostRunningCount), "most-running")
 				b.ReportMetric(float64(actual.rejectedCount), "host-rejections")
 				b.ReportMetric(float64(actual.largeFillCount), "large-fills")
 				b.ReportMetric(float64(actual.largeOpenCount), "large-openings")

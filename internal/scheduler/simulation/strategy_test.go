@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	cellSize         = 64
-	placerCount      = 8
-	schedulerCount   = 2
-	tickInterval     = 2 * time.Millisecond
-	cleanupInterval  = 2 * time.Second
-	maxProbes        = 3
-	staleViewRefresh = 100 * time.Millisecond
+	cellSize          = 64
+	placerCount       = 8
+	hostsPerScheduler = 500
+	tickInterval      = 2 * time.Millisecond
+	cleanupInterval   = 2 * time.Second
+	maxProbes         = 3
+	staleViewRefresh  = 100 * time.Millisecond
 )
 
 // strategy installs itself in a world, and returns the function that places one invocation.
@@ -27,9 +27,10 @@ type strategy func(*world) (place func(*invocation))
 // production is the two-level policy, driven as packages placer and scheduler drive it.
 type production struct {
 	*world
-	cells    map[string]*policy.Cell
-	placers  []*placer
-	planners []*placement.Planner
+	cells          map[string]*policy.Cell
+	placers        []*placer
+	planners       []*placement.Planner
+	schedulerCount int
 }
 
 // placer is a store. One link stands for its streams to all schedulers.
@@ -40,8 +41,8 @@ type placer struct {
 
 func newProductionStrategy(options placement.Options) strategy {
 	return func(w *world) func(*invocation) {
-		p := &production{world: w, cells: make(map[string]*policy.Cell)}
-		for index := range schedulerCount {
+		p := &production{world: w, cells: make(map[string]*policy.Cell), schedulerCount: max(2, len(w.hosts)/hostsPerScheduler)}
+		for index := range p.schedulerCount {
 			p.addPlanner(index, options)
 		}
 		var members []*wire.Member
@@ -103,7 +104,7 @@ func (p *production) addPlanner(index int, options placement.Options) {
 	p.planners = append(p.planners, planner)
 	var fleet []placement.CellSize
 	for hosts := range slices.Chunk(p.hosts, cellSize) {
-		fleet = append(fleet, placement.CellSize{Name: fmt.Sprint("cell-", len(fleet)), HostCount: len(hosts), IsActive: len(fleet)%schedulerCount == index})
+		fleet = append(fleet, placement.CellSize{Name: fmt.Sprint("cell-", len(fleet)), HostCount: len(hosts), IsActive: len(fleet)%p.schedulerCount == index})
 	}
 	planner.SetFleet(fleet)
 	var step func()
@@ -125,7 +126,7 @@ func (p *production) addPlanner(index int, options placement.Options) {
 
 func (p *production) addCell(members []*wire.Member) {
 	index, name := len(p.cells), members[0].Cell
-	cell := policy.NewCell(name, p.planners[index%schedulerCount].GetCell(name), 1)
+	cell := policy.NewCell(name, p.planners[index%p.schedulerCount].GetCell(name), 1)
 	p.cells[name] = cell
 	for _, member := range members {
 		h := p.hosts[member.Epoch-1]
@@ -162,7 +163,7 @@ func (p *production) place(call *invocation) {
 func (p *production) placeRequest(call *invocation, request *wire.PlaceRequest) {
 	p.placers[p.random.IntN(placerCount)].fleet.Place(request, func(response *wire.PlaceResponse) {
 		if credit := response.GetPlacement(); credit != nil {
-			p.schedule(networkDelay, func() {
+			p.schedule(networkDelay+p.drawPathTime(p.releaseTime), func() {
 				if !p.hosts[credit.HostEpoch-1].start(call, credit.ReservationId) {
 					p.placeRequest(call, &wire.PlaceRequest{Version: call.version, Accepted: true})
 				}

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -12,13 +12,7 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// catalogServer implements wire.CatalogServer, whose definition documents the methods.
-type catalogServer struct {
-	wire.UnimplementedCatalogServer
-	*Service
-}
-
-func (s catalogServer) BeginDeploy(ctx context.Context, request *wire.BeginDeployRequest) (*wire.DeployIntent, error) {
+func (s server) BeginDeploy(ctx context.Context, request *wire.BeginDeployRequest) (*wire.DeployIntent, error) {
 	if request.Function == "" {
 		return nil, status.Error(codes.InvalidArgument, "begin deploy: function name is empty")
 	}
@@ -27,7 +21,7 @@ func (s catalogServer) BeginDeploy(ctx context.Context, request *wire.BeginDeplo
 	return &wire.DeployIntent{Id: result.intentID, DeployedVersion: result.version}, err
 }
 
-func (s catalogServer) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequest) (*wire.Version, error) {
+func (s server) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequest) (*wire.Version, error) {
 	if _, err := chunk.HashFromBytes(request.Version.GetManifest()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: manifest: %v", err)
 	}
@@ -36,50 +30,48 @@ func (s catalogServer) CommitDeploy(ctx context.Context, request *wire.CommitDep
 	return result.version, err
 }
 
-func (s catalogServer) AbortDeploy(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
+func (s server) AbortDeploy(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
 	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_DeleteIntent{DeleteIntent: intent}})
 	return &wire.Empty{}, err
 }
 
-func (s catalogServer) RenewIntent(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
+func (s server) RenewIntent(ctx context.Context, intent *wire.DeployIntent) (*wire.Empty, error) {
 	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RenewIntent{RenewIntent: intent}})
 	return &wire.Empty{}, err
 }
 
-func (s catalogServer) Rollback(ctx context.Context, key *wire.VersionKey) (*wire.Version, error) {
+func (s server) Rollback(ctx context.Context, key *wire.VersionKey) (*wire.Version, error) {
 	result, err := s.commitFunctionChange(ctx, key.Function, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Rollback{Rollback: key}})
 	return result.version, err
 }
 
-func (s catalogServer) DeleteFunction(ctx context.Context, key *wire.VersionKey) (*wire.Empty, error) {
+func (s server) DeleteFunction(ctx context.Context, key *wire.VersionKey) (*wire.Empty, error) {
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DeleteFunction{DeleteFunction: key}}
 	_, err := s.commitFunctionChange(ctx, key.Function, command)
 	return &wire.Empty{}, err
 }
 
-func (s catalogServer) GetVersion(ctx context.Context, key *wire.VersionKey) (version *wire.Version, err error) {
-	if _, err := s.getConfirmedLeader(ctx); err != nil {
-		return nil, err
-	}
-	return s.state.getVersion(key)
+func (s server) GetVersion(ctx context.Context, key *wire.VersionKey) (version *wire.Version, err error) {
+	err = s.readLatestState(ctx, func(state *state) (err error) {
+		version, err = state.getVersionLocked(key)
+		return err
+	})
+	return version, err
 }
 
-func (s catalogServer) ListVersions(ctx context.Context, key *wire.VersionKey) (*wire.VersionList, error) {
-	if _, err := s.getConfirmedLeader(ctx); err != nil {
-		return nil, err
-	}
-	s.state.mu.RLock()
-	defer s.state.mu.RUnlock()
-	if key.Function != "" {
-		function, _, err := s.state.findVersionLocked(&wire.VersionKey{Function: key.Function})
-		return &wire.VersionList{Versions: function.GetVersions(), PreviousConfig: function.GetPreviousConfig()}, err
-	}
+func (s server) ListVersions(ctx context.Context, key *wire.VersionKey) (*wire.VersionList, error) {
 	list := &wire.VersionList{}
-	for _, function := range s.state.functions.rows {
-		if len(function.Versions) > 0 {
-			list.Versions = append(list.Versions, function.Versions[0])
+	return list, s.readLatestState(ctx, func(state *state) error {
+		if key.Function != "" {
+			function, _, err := state.findVersionLocked(&wire.VersionKey{Function: key.Function})
+			list.Versions, list.PreviousConfig = function.GetVersions(), function.GetPreviousConfig()
+			return err
 		}
-	}
-	slices.SortFunc(list.Versions, func(a, b *wire.Version) int { return cmp.Compare(a.Function, b.Function) })
-	return list, nil
+		for _, name := range slices.Sorted(maps.Keys(state.functions.rows)) {
+			if versions := state.functions.rows[name].Versions; len(versions) > 0 {
+				list.Versions = append(list.Versions, versions[0])
+			}
+		}
+		return nil
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -24,14 +25,18 @@ import (
 //   - It is applied only while its token exists and no change of its subject with a higher ID is applied.
 //   - A caller learns of a refusal only after that is final, whichever node found the reason.
 //
-// The catalog keeps the answers of the latest retainedChangeCount IDs and refuses older IDs, so every change
-// that could supersede an accepted ID is still known.
+// An ID expires, and is refused from then on, when its own token has begun too many later changes, so no token
+// affects the changes of another. The last applied change of each subject is kept for ever, as its fence.
 //
 // To add a kind of change, describe it with a changeRequest, run it through applyChange in applyLocked,
 // propose it with commitChange, and wrap its route in the gateway's withChangeID.
 //
 // Descriptions and subjects are replicated state, so their text may change only with the cluster version.
-const retainedChangeCount = 1 << 16
+const (
+	// retainedChangeCount applies to the administrator's tokens together, and retainedScopedChangeCount to each other one.
+	retainedChangeCount       = 1 << 16
+	retainedScopedChangeCount = 1 << 10
+)
 
 // changeRequest is one try of a change.
 type changeRequest struct {
@@ -71,23 +76,64 @@ func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
 	return changeRequest{id: id, description: fmt.Sprintf("set draining of %s to %t", request.Name, request.Draining), subjects: []string{"node/" + request.Name}}
 }
 
-func (s *state) beginChange(store kv.ReadWriter, tokenID uint64) outcome {
+func (s *state) issueChange(store kv.ReadWriter, tokenID uint64) outcome {
+	if len(s.changeOwners.rows) == 0 { // The IDs of earlier releases expire now.
+		for id := range s.changes.rows {
+			s.changes.delete(store, id)
+		}
+		clear(s.fences)
+	}
 	s.counters.LastChangeId++
-	expiredID := s.getLastExpiredChangeID()
-	if s.changes.rows[expiredID] != nil {
-		s.changes.delete(store, expiredID)
+	s.changeOwners.set(store, s.counters.LastChangeId, &wire.Change{TokenId: tokenID})
+	owner, maxCount := s.getOwner(s.counters.LastChangeId), retainedScopedChangeCount
+	if owner == 0 {
+		maxCount = retainedChangeCount
 	}
-	if s.changeOwners.rows[expiredID] != nil {
-		s.changeOwners.delete(store, expiredID)
+	ids := append(s.changeIDs[owner], s.counters.LastChangeId)
+	for ; len(ids) > maxCount; ids = ids[1:] {
+		s.changeOwners.delete(store, ids[0])
+		s.deleteChangeIfUnused(store, ids[0])
 	}
-	if tokenID != 0 {
-		s.changeOwners.set(store, s.counters.LastChangeId, &wire.Change{TokenId: tokenID})
-	}
+	s.changeIDs[owner] = ids
 	return outcome{changeID: s.counters.LastChangeId}
 }
 
-func (s *state) getLastExpiredChangeID() uint64 {
-	return s.counters.LastChangeId - min(s.counters.LastChangeId, retainedChangeCount)
+// beginChange applies a command of cluster version 2, whose IDs have no owner and share one limit.
+func (s *state) beginChange(store kv.ReadWriter) outcome {
+	s.counters.LastChangeId++
+	s.changes.delete(store, s.counters.LastChangeId-min(s.counters.LastChangeId, retainedChangeCount))
+	return outcome{changeID: s.counters.LastChangeId}
+}
+
+// getOwner returns the key of an ID in changeIDs. The IDs of a revoked token pass to the administrator.
+func (s *state) getOwner(id uint64) (tokenID uint64) {
+	return s.tokens.rows[s.changeOwners.rows[id].TokenId].GetId()
+}
+
+// indexChanges rebuilds changeIDs and fences from the tables.
+func (s *state) indexChanges() {
+	s.changeIDs, s.fences = map[uint64][]uint64{}, map[string]uint64{}
+	for _, id := range slices.Sorted(maps.Keys(s.changeOwners.rows)) {
+		s.changeIDs[s.getOwner(id)] = append(s.changeIDs[s.getOwner(id)], id)
+	}
+	for id, saved := range s.changes.rows {
+		for _, subject := range saved.FencedSubjects {
+			s.fences[subject] = max(s.fences[subject], id)
+		}
+	}
+}
+
+func (s *state) isExpired(id uint64) bool {
+	if len(s.changeOwners.rows) == 0 { // Only commands of earlier releases have been applied.
+		return id != 0 && id+retainedChangeCount <= s.counters.LastChangeId
+	}
+	return s.changeOwners.rows[id] == nil
+}
+
+func (s *state) deleteChangeIfUnused(store kv.ReadWriter, id uint64) {
+	if s.isExpired(id) && !slices.ContainsFunc(s.changes.rows[id].GetFencedSubjects(), func(subject string) bool { return s.fences[subject] == id }) {
+		s.changes.delete(store, id)
+	}
 }
 
 // checkChangeIDLocked fails for an ID that was not issued, or whose answer is no longer kept.
@@ -95,8 +141,8 @@ func (s *state) checkChangeIDLocked(id uint64) error {
 	switch {
 	case id > s.counters.LastChangeId:
 		return newForeignIDError(id)
-	case id != 0 && id <= s.getLastExpiredChangeID():
-		return status.Errorf(codes.Aborted, "change %d has expired, because %d changes have begun since; it may have taken effect before", id, retainedChangeCount)
+	case s.isExpired(id):
+		return status.Errorf(codes.Aborted, "change %d has expired, because its token has begun too many changes since; it may have taken effect before", id)
 	}
 	return nil
 }
@@ -116,10 +162,8 @@ func (s *state) checkToken(id uint64) error {
 
 // checkSuperseded fails if a later change has fenced the subject of request.
 func (s *state) checkSuperseded(request changeRequest) error {
-	for id := s.counters.LastChangeId; id > max(request.id, s.getLastExpiredChangeID()); id-- {
-		if later := s.changes.rows[id]; slices.Contains(later.GetFencedSubjects(), request.subjects[0]) {
-			return status.Errorf(codes.Aborted, "change %d (%s) is superseded by change %d (%s), which began later", request.id, request.description, id, later.Description)
-		}
+	if id := s.fences[request.subjects[0]]; id > request.id {
+		return status.Errorf(codes.Aborted, "change %d (%s) is superseded by change %d (%s), which began later", request.id, request.description, id, s.changes.rows[id].GetDescription())
 	}
 	return nil
 }
@@ -164,6 +208,12 @@ func (s *state) applyChange(store kv.ReadWriter, request changeRequest, refusal 
 		saved.FencedSubjects = request.subjects
 	}
 	s.changes.set(store, request.id, saved)
+	for _, subject := range saved.FencedSubjects {
+		if previousID := s.fences[subject]; previousID < request.id {
+			s.fences[subject] = request.id
+			s.deleteChangeIfUnused(store, previousID)
+		}
+	}
 	return result
 }
 
@@ -184,33 +234,30 @@ func newRefusal(code codes.Code, format string, arguments ...any) *wire.Refusal 
 	return &wire.Refusal{Code: uint32(code), Message: fmt.Sprintf(format, arguments...)}
 }
 
-func (s catalogServer) BeginChange(ctx context.Context, request *wire.Change) (*wire.Change, error) {
+func (s server) BeginChange(ctx context.Context, request *wire.Change) (*wire.Change, error) {
 	if request.Id == 0 {
 		id, err := s.issueChangeID(ctx, request.TokenId)
 		return &wire.Change{Id: id}, err
 	}
-	if _, err := s.getConfirmedLeader(ctx); err != nil {
-		return nil, err
-	}
-	s.state.mu.RLock()
-	defer s.state.mu.RUnlock()
-	if err := s.state.checkChangeIDLocked(request.Id); err != nil {
-		return nil, err
-	}
-	if s.state.changeOwners.rows[request.Id].GetTokenId() != request.TokenId {
-		return nil, newForeignIDError(request.Id)
-	}
-	return &wire.Change{Id: request.Id, IsApplied: s.state.isAppliedLocked(request.Id)}, nil
+	response := &wire.Change{Id: request.Id}
+	return response, s.readLatestState(ctx, func(state *state) error {
+		err := state.checkChangeIDLocked(request.Id)
+		if err == nil && state.changeOwners.rows[request.Id].GetTokenId() != request.TokenId {
+			return newForeignIDError(request.Id)
+		}
+		response.IsApplied = state.isAppliedLocked(request.Id)
+		return err
+	})
 }
 
-func (s catalogServer) RefuseChange(ctx context.Context, refusal *wire.Refusal) (*wire.Change, error) {
+func (s server) RefuseChange(ctx context.Context, refusal *wire.Refusal) (*wire.Change, error) {
 	command := &wire.CatalogCommand{Refusal: refusal, Operation: &wire.CatalogCommand_RefuseChange{RefuseChange: &wire.Empty{}}}
 	result, err := s.commitChange(ctx, command)
 	return &wire.Change{Id: command.ChangeId, IsApplied: result.isApplied}, err
 }
 
 func (s *Service) issueChangeID(ctx context.Context, tokenID uint64) (uint64, error) {
-	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{TokenId: tokenID}}})
+	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_IssueChange{IssueChange: &wire.Change{TokenId: tokenID}}})
 	return result.changeID, err
 }
 

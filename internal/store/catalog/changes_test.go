@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +20,7 @@ import (
 // machine is a catalog's state without Raft.
 type machine struct {
 	*state
-	store kv.ReadWriter
+	store ledgertest.State
 }
 
 func newMachine() machine { return machine{newState(), ledgertest.State{}} }
@@ -27,8 +29,10 @@ func (m machine) apply(command *wire.CatalogCommand) outcome {
 	return m.Apply(m.store, encodeRow(command)).(outcome)
 }
 
-func (m machine) issueID() uint64 {
-	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{}}}).changeID
+func (m machine) issueID() uint64 { return m.issueIDTo(0) }
+
+func (m machine) issueIDTo(tokenID uint64) uint64 {
+	return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_IssueChange{IssueChange: &wire.Change{TokenId: tokenID}}}).changeID
 }
 
 func (m machine) openIntent(id uint64) outcome {
@@ -110,11 +114,43 @@ func TestChangeIsRefusedOnceItsAnswerIsDropped(t *testing.T) {
 	m := newMachine()
 	deletion := newDeletion(m.issueID())
 	m.apply(deletion)
-	m.counters.LastChangeId += retainedChangeCount - 1
+	for range retainedChangeCount - 1 {
+		m.issueID()
+	}
 	require.Equal(t, codes.NotFound, status.Code(m.apply(deletion).err))
-	m.issueID()
-	require.Empty(t, m.changes.rows)
+	laterID := m.issueID()
 	require.ErrorContains(t, m.apply(deletion).err, "has expired")
+	m.apply(newDeletion(laterID))
+	require.Equal(t, []uint64{laterID}, slices.Collect(maps.Keys(m.changes.rows)), "only the later fence is needed")
+}
+
+// A replica that applies the end of its log after an upgrade must reach the state of those that applied it before.
+func TestChangesOfAnEarlierReleaseKeepTheirOrderUntilTheFirstNewID(t *testing.T) {
+	m := newMachine()
+	begin := &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{}}}
+	earlier, later := newDeletion(m.apply(begin).changeID), newDeletion(m.apply(begin).changeID)
+	require.Equal(t, codes.NotFound, status.Code(m.apply(later).err))
+	require.NoError(t, m.Load(m.store))
+	require.ErrorContains(t, m.apply(earlier).err, "is superseded")
+	require.Len(t, m.store, 2, "expected the counters and one answer")
+	m.issueID()
+	require.ErrorContains(t, m.apply(later).err, "has expired")
+	require.Empty(t, m.changes.rows)
+}
+
+func TestIDsOfARevokedTokenExpireWithTheAdministrators(t *testing.T) {
+	m := newMachine()
+	tokenID := m.issueID()
+	require.Equal(t, codes.OK, m.tryTokenCreation(tokenID, 1))
+	for range 2 * retainedScopedChangeCount {
+		m.issueIDTo(tokenID)
+	}
+	require.Len(t, m.changeOwners.rows, 1+retainedScopedChangeCount)
+	require.Equal(t, codes.OK, m.tryRevocation(tokenID))
+	for range retainedChangeCount {
+		m.issueID()
+	}
+	require.Len(t, m.changeOwners.rows, retainedChangeCount)
 }
 
 func TestUnknownCommandStopsTheStore(t *testing.T) {
@@ -131,7 +167,7 @@ func TestDeployDoesNotCommitAfterItsTokenIsRevoked(t *testing.T) {
 	m := newMachine()
 	tokenID := m.issueID()
 	require.Equal(t, codes.OK, m.tryTokenCreation(tokenID, 1))
-	id := m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{TokenId: tokenID}}}).changeID
+	id := m.issueIDTo(tokenID)
 	intent := m.openIntent(id)
 	require.Equal(t, codes.OK, m.tryRevocation(tokenID))
 	require.NoError(t, m.Load(m.store))
@@ -166,4 +202,23 @@ func TestStoreDrainCountsRemovalsThatTheDirectoryLacks(t *testing.T) {
 	require.Equal(t, codes.FailedPrecondition, drain("a", false))
 	require.Equal(t, codes.OK, drain("b", false))
 	require.Len(t, m.storeRemovals.rows, 1)
+}
+
+func TestTokenExpiresOnlyItsOwnChanges(t *testing.T) {
+	m := newMachine()
+	busyToken, otherToken := m.issueID(), m.issueID()
+	require.Equal(t, codes.OK, m.tryTokenCreation(busyToken, 1))
+	require.Equal(t, codes.OK, m.tryTokenCreation(otherToken, 2))
+	superseded := m.openIntent(m.issueID())
+	deletion := newDeletion(m.issueIDTo(busyToken))
+	m.apply(deletion)
+	ofAdministrator, ofOtherToken := m.openIntent(m.issueID()), m.openIntent(m.issueIDTo(otherToken))
+	for range retainedChangeCount {
+		m.issueIDTo(busyToken)
+	}
+	require.NoError(t, m.Load(m.store))
+	require.ErrorContains(t, m.commitIntent(superseded.intentID, 1).err, "is superseded", "the fence must outlast the answer")
+	require.ErrorContains(t, m.apply(deletion).err, "has expired")
+	require.NoError(t, m.commitIntent(ofAdministrator.intentID, 2).err)
+	require.NoError(t, m.commitIntent(ofOtherToken.intentID, 3).err)
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/change"
 	"github.com/burst-runtime/burst/internal/store/kv"
@@ -20,28 +18,17 @@ import (
 // The stores' membership lives in the directory group, but the drain of a store is decided here, like every
 // other change. The commit leaves a row in storeRemovals, which the leader of this or a later term carries out.
 
-const storeRemovalRetryInterval = time.Second
-
-func (s catalogServer) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
+func (s server) SetDraining(ctx context.Context, request *wire.SetDrainingRequest) (*wire.Empty, error) {
 	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	isStore, err := s.isStore(ctx, request.Name)
-	if err != nil {
-		return nil, err
-	}
-	if !isStore {
+	if !l.group.IsStore(request.Name) {
 		_, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
 	} else if err = l.commitStoreDrain(ctx, request); err == nil {
 		l.removeStores(ctx)
 	}
 	return &wire.Empty{}, err
-}
-
-func (s *Service) isStore(ctx context.Context, name string) (bool, error) {
-	err := s.config.Router.WaitReady(ctx)
-	return slices.ContainsFunc(s.config.Router.Stores(), func(store *wire.Store) bool { return store.Name == name }), err
 }
 
 // commitStoreDrain proposes request with the directory's state. No removal is marked finished meanwhile, so
@@ -91,13 +78,6 @@ func (s *state) finishStoreRemoval(store kv.ReadWriter, changeID uint64, name st
 		s.storeRemovals.delete(store, name)
 	}
 	return outcome{}
-}
-
-// retryStoreRemovals runs until the term ends.
-func (l *leader) retryStoreRemovals() {
-	for clock.Sleep(l.termCtx, storeRemovalRetryInterval) {
-		l.removeStores(l.termCtx)
-	}
 }
 
 // removeStores tries once to write each committed removal into the store directory.

@@ -85,12 +85,15 @@ type fixture struct {
 	members  *membership.Watcher
 }
 
-func startFixture(t *testing.T, leaseDuration time.Duration) *fixture {
+func startFixture(t *testing.T, leaseDuration time.Duration, options ...func(*replicationtest.Store)) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, ledger: new(fakeLedger)}
 	f.Cluster = replicationtest.StartCluster(t, replicationtest.Config{
 		ShardCount: shardCount,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
+			for _, option := range options {
+				option(store)
+			}
 			service, err := New(Config{Endpoint: store.Endpoint, Router: store.Router, CellSize: 2, LeaseDuration: leaseDuration})
 			require.NoError(t, err)
 			wire.RegisterLedgerServer(store.Endpoint, f.ledger)

@@ -71,7 +71,7 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {
 			return outcome{err: status.Errorf(codes.Aborted, "function %q was changed during the update, which had no effect; run it again", version.Function)}
 		}
-		return s.makeCurrent(store, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
+		return s.makeCurrent(store, intent.ChangeId, version, request.BaseGeneration != 0 && bytes.Equal(current.Manifest, version.Manifest))
 	})
 	if result.err == nil {
 		intent = proto.CloneOf(intent)
@@ -81,7 +81,7 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 	return result
 }
 
-func (s *state) rollBack(store kv.ReadWriter, key *wire.VersionKey) outcome {
+func (s *state) rollBack(store kv.ReadWriter, changeID uint64, key *wire.VersionKey) outcome {
 	function, index, err := s.findVersionLocked(key)
 	switch {
 	case err != nil:
@@ -91,17 +91,17 @@ func (s *state) rollBack(store kv.ReadWriter, key *wire.VersionKey) outcome {
 	case index == 0 && function.PreviousConfig != nil:
 		version := proto.CloneOf(function.Versions[0])
 		version.Config = function.PreviousConfig
-		return s.makeCurrent(store, version, true)
+		return s.makeCurrent(store, changeID, version, true)
 	case len(function.Versions) == 1:
 		return outcome{err: status.Errorf(codes.FailedPrecondition, "function %q has no previous version", key.Function)}
 	}
-	return s.makeCurrent(store, proto.CloneOf(function.Versions[max(index, 1)]), false)
+	return s.makeCurrent(store, changeID, proto.CloneOf(function.Versions[max(index, 1)]), false)
 }
 
 // makeCurrent gives version the next generation and puts it first. With keepsSnapshot, the sandboxes of the
 // current version stay valid.
-func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version, keepsSnapshot bool) outcome {
-	if err := cmp.Or(s.checkCPUFeatures(version), s.checkReservation(version)); err != nil {
+func (s *state) makeCurrent(store kv.ReadWriter, changeID uint64, version *wire.Version, keepsSnapshot bool) outcome {
+	if err := cmp.Or(s.checkCallees(changeID, version), s.checkCPUFeatures(version), s.checkReservation(version)); err != nil {
 		return outcome{err: err}
 	}
 	function := s.functions.copyRow(version.Function)
@@ -117,6 +117,19 @@ func (s *state) makeCurrent(store kv.ReadWriter, version *wire.Version, keepsSna
 	retire(function, retainedVersionCount)
 	s.saveFunction(store, version.Function, function)
 	return outcome{version: version, sequence: function.Sequence}
+}
+
+// checkCallees keeps a scoped token from reaching other functions through one that it changes. It may keep the
+// callees of the current version.
+func (s *state) checkCallees(changeID uint64, version *wire.Version) error {
+	token := s.tokens.rows[s.changeOwners.rows[changeID].GetTokenId()]
+	current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil has no callees
+	for _, callee := range version.GetConfig().GetAllowInvoke() {
+		if token != nil && !slices.Contains(token.Functions, callee) && !slices.Contains(current.GetConfig().GetAllowInvoke(), callee) {
+			return status.Errorf(codes.PermissionDenied, "this token is not valid for function %q, so it cannot allow calls to it", callee)
+		}
+	}
+	return nil
 }
 
 // checkCPUFeatures fails if there are hosts and none of them can run version.
@@ -236,7 +249,7 @@ func (s *state) saveFunction(store kv.ReadWriter, name string, function *wire.Ca
 	if isPropagated(function) {
 		delete(s.unpropagated, name)
 	} else {
-		s.unpropagated[name] = struct{}{}
+		s.unpropagated[name] = function
 	}
 	if isPropagated(function) && len(function.Versions) == 0 && len(function.RetiredVersions) == 0 {
 		s.functions.delete(store, name)
@@ -260,12 +273,6 @@ func (s *state) findVersionLocked(key *wire.VersionKey) (function *wire.CatalogF
 		return nil, 0, status.Errorf(codes.NotFound, "function %q has no retained version %x", key.Function, key.Manifest)
 	}
 	return function, index, nil
-}
-
-func (s *state) getVersion(key *wire.VersionKey) (*wire.Version, error) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.getVersionLocked(key)
 }
 
 func (s *state) getVersionLocked(key *wire.VersionKey) (*wire.Version, error) {

@@ -17,13 +17,7 @@ import (
 // functionPausePerRow keeps the comparison of all functions for one watcher to about a hundredth of a core.
 const functionPausePerRow = 10 * time.Microsecond
 
-// functionsServer implements wire.FunctionsServer, whose definition documents the methods.
-type functionsServer struct {
-	wire.UnimplementedFunctionsServer
-	*Service
-}
-
-func (s functionsServer) WatchFunctions(_ *wire.Empty, stream wire.Functions_WatchFunctionsServer) error {
+func (s server) WatchFunctions(_ *wire.Empty, stream wire.Functions_WatchFunctionsServer) error {
 	ctx := stream.Context()
 	l, err := s.getConfirmedLeader(ctx)
 	sent := make(map[string]*wire.CatalogFunction)
@@ -65,7 +59,7 @@ func (s *state) listChangedFunctions(known map[string]*wire.CatalogFunction) (ch
 	return changed
 }
 
-func (s functionsServer) RecordDemand(ctx context.Context, records *wire.DemandRecords) (*wire.Empty, error) {
+func (s server) RecordDemand(ctx context.Context, records *wire.DemandRecords) (*wire.Empty, error) {
 	_, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RecordDemand{RecordDemand: records}})
 	return &wire.Empty{}, err
 }

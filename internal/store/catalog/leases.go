@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -194,12 +194,12 @@ func (l *leader) endEpochsIfRefusing(address string) {
 	})
 	ctx, cancel := context.WithTimeout(l.termCtx, probeTimeout)
 	defer cancel()
-	for delay := firstProbeDelay; len(members) > 0; delay *= 2 {
+	for delays := retry.NewBackoff(firstProbeDelay, probeTimeout); len(members) > 0; {
 		if l.config.Endpoint.IsConnectionRefused(ctx, address) {
 			_ = l.endEpochs(members, "connection_refused") // Lease expiry repeats it.
 			return
 		}
-		if !membership.SleepWithJitter(ctx, delay) {
+		if !delays.Sleep(ctx) {
 			return
 		}
 	}

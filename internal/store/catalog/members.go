@@ -119,7 +119,10 @@ func (s *state) getViewUpdate(since uint64) (update *wire.ViewUpdate, memberCoun
 	defer s.mu.RUnlock()
 	update = &wire.ViewUpdate{Revision: s.counters.Revision, LastEpoch: s.counters.LastEpoch}
 	if since == 0 || since > update.Revision || update.Revision-since > uint64(len(s.changedEpochs)) {
-		update.Complete, update.Members = true, s.listMembersLocked()
+		update.Complete = true
+		for _, row := range s.members.rows {
+			update.Members = append(update.Members, row.Member)
+		}
 		return update, len(s.members.rows)
 	}
 	epochs := slices.Clone(s.changedEpochs[len(s.changedEpochs)-int(update.Revision-since):])
@@ -135,17 +138,7 @@ func (s *state) getViewUpdate(since uint64) (update *wire.ViewUpdate, memberCoun
 }
 
 func (s *state) listMembers() []*wire.Member {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.listMembersLocked()
-}
-
-func (s *state) listMembersLocked() []*wire.Member {
-	members := make([]*wire.Member, 0, len(s.members.rows))
-	for _, row := range s.members.rows {
-		members = append(members, row.Member)
-	}
-	return members
+	return s.findMembers(func(*wire.RegisterRequest) bool { return true })
 }
 
 func (s *state) findMembers(isMatch func(*wire.RegisterRequest) bool) (members []*wire.Member) {

@@ -25,13 +25,8 @@ const (
 	minPacedUpdateBytes = 4 << 10
 )
 
-type membershipServer struct {
-	wire.UnimplementedMembershipServer
-	*Service
-}
-
 // Register implements wire.MembershipServer.
-func (s membershipServer) Register(ctx context.Context, request *wire.RegisterRequest) (*wire.RegisterResponse, error) {
+func (s server) Register(ctx context.Context, request *wire.RegisterRequest) (*wire.RegisterResponse, error) {
 	member := request.Member
 	if member.GetName() == "" || member.Address == "" || member.Role == wire.Role_ROLE_UNSPECIFIED {
 		return nil, status.Errorf(codes.InvalidArgument, "register member {%v}: name, address and role are required", member)
@@ -54,7 +49,7 @@ func (s membershipServer) Register(ctx context.Context, request *wire.RegisterRe
 }
 
 // Renew implements wire.MembershipServer. It writes nothing to the log.
-func (s membershipServer) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewResponse, error) {
+func (s server) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewResponse, error) {
 	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
@@ -67,7 +62,7 @@ func (s membershipServer) Renew(ctx context.Context, request *wire.RenewRequest)
 }
 
 // ReportExit implements wire.MembershipServer.
-func (s membershipServer) ReportExit(ctx context.Context, report *wire.ExitReport) (*wire.Empty, error) {
+func (s server) ReportExit(ctx context.Context, report *wire.ExitReport) (*wire.Empty, error) {
 	if report.InstanceId == "" {
 		return nil, status.Error(codes.InvalidArgument, "report exit: instance ID is empty")
 	}
@@ -84,7 +79,7 @@ func (s membershipServer) ReportExit(ctx context.Context, report *wire.ExitRepor
 
 // Watch implements wire.MembershipServer. The stream doubles as the crash detector of gateways and
 // schedulers: the kernel resets it when the watcher's process dies.
-func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membership_WatchServer) error {
+func (s server) Watch(request *wire.WatchRequest, stream wire.Membership_WatchServer) error {
 	ctx := stream.Context()
 	l, err := s.getLeader()
 	if err != nil {
@@ -128,7 +123,7 @@ func (s membershipServer) Watch(request *wire.WatchRequest, stream wire.Membersh
 }
 
 // sendUpdate paces large updates, so that a fleet that starts at once does not delay Raft's messages.
-func (s membershipServer) sendUpdate(stream wire.Membership_WatchServer, update *wire.ViewUpdate) error {
+func (s server) sendUpdate(stream wire.Membership_WatchServer, update *wire.ViewUpdate) error {
 	if size := proto.Size(update); size >= minPacedUpdateBytes {
 		if err := s.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, size); err != nil {
 			return err

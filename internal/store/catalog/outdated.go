@@ -7,14 +7,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// versionAgeServer implements wire.VersionAgeServer.
-type versionAgeServer struct {
-	wire.UnimplementedVersionAgeServer
-	*Service
-}
-
 // ListOutdated does not confirm the leadership, because an older state only gives a shorter list.
-func (s versionAgeServer) ListOutdated(_ context.Context, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
+func (s server) ListOutdated(_ context.Context, request *wire.OutdatedRequest) (*wire.OutdatedResponse, error) {
 	if _, err := s.getLeader(); err != nil {
 		return nil, err
 	}

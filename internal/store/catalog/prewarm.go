@@ -17,13 +17,12 @@ import (
 
 const (
 	// prewarmLeadTime is how long before the requested time a scheduled request runs.
-	prewarmLeadTime      = time.Minute
-	prewarmCheckInterval = time.Second
-	prewarmCellTimeout   = 25 * time.Second
-	maxPrewarmHold       = 24 * time.Hour
+	prewarmLeadTime    = time.Minute
+	prewarmCellTimeout = 25 * time.Second
+	maxPrewarmHold     = 24 * time.Hour
 )
 
-func (s catalogServer) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
+func (s server) Prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
 	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
@@ -76,40 +75,35 @@ func (s *state) finishPrewarm(store kv.ReadWriter, request *wire.PrewarmRequest)
 	return outcome{}
 }
 
-func (s *state) listDuePrewarms() (due []*wire.PrewarmRequest) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, request := range s.prewarms.rows {
-		if isPrewarmDue(request) {
-			due = append(due, request)
+// runDuePrewarms runs the stored requests that are due. Prewarming is idempotent, so a request that a failover
+// interrupts is run again.
+func (l *leader) runDuePrewarms(ctx context.Context) {
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	l.state.mu.RLock()
+	defer l.state.mu.RUnlock()
+	for _, request := range l.state.prewarms.rows {
+		if !isPrewarmDue(request) {
+			continue
 		}
-	}
-	return due
-}
-
-// runScheduledPrewarms runs the stored requests as they fall due, until the term ends. Prewarming is
-// idempotent, so a request that a failover interrupts is run again.
-func (l *leader) runScheduledPrewarms() {
-	for membership.SleepWithJitter(l.termCtx, prewarmCheckInterval) {
-		var runs sync.WaitGroup
-		for _, request := range l.state.listDuePrewarms() {
-			runs.Go(func() {
-				response, err := l.prewarm(l.termCtx, request)
-				if err == nil {
-					_, err = l.propose(l.termCtx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_FinishPrewarm{FinishPrewarm: request}})
-				}
-				l.config.Logger.Info("ran scheduled prewarm", "function", request.Function,
-					"requested_count", request.Concurrency, "ready_count", response.GetSandboxCount(), "error", err)
-			})
-		}
-		runs.Wait()
+		runs.Go(func() {
+			response, err := l.prewarm(ctx, request)
+			if err == nil {
+				_, err = l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_FinishPrewarm{FinishPrewarm: request}})
+			}
+			l.config.Logger.Info("ran scheduled prewarm", "function", request.Function,
+				"requested_count", request.Concurrency, "ready_count", response.GetSandboxCount(), "error", err)
+		})
 	}
 }
 
 // prewarm divides the sandboxes among the cells in proportion to the slots that can run them.
 func (l *leader) prewarm(ctx context.Context, request *wire.PrewarmRequest) (*wire.PrewarmResponse, error) {
-	version, err := l.state.getVersion(&wire.VersionKey{Function: request.Function})
-	if err != nil {
+	var version *wire.Version
+	if err := l.readState(func(state *state) (err error) {
+		version, err = state.getVersionLocked(&wire.VersionKey{Function: request.Function})
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	countSlots := func(hosts []*wire.Member) (slotCount uint64) {

@@ -2,18 +2,19 @@ package catalog
 
 import (
 	"context"
-	"sync"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
 	maxConcurrentPropagations = 64
+	propagationRetryDelay     = 100 * time.Millisecond
 	// shardTimeout bounds one round of calls to the shards.
 	shardTimeout = 5 * time.Second
 )
@@ -22,33 +23,19 @@ const (
 // changes are replicated state, so a deploy is driven to its end whichever of its caller and its first
 // leader survive.
 func (l *leader) propagateFunctions() {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	running := make(map[string]bool)
-	finished := make(chan string, maxConcurrentPropagations)
 	for {
 		changed := l.state.functionsChanged.getChannel()
 		l.state.mu.RLock()
-		for name := range l.state.unpropagated {
-			if len(running) == maxConcurrentPropagations {
-				break
-			}
-			if function := l.state.functions.rows[name]; !running[name] {
-				running[name] = true
-				workers.Go(func() {
-					if err := l.propagateFunction(name, function); err != nil && membership.SleepWithJitter(l.termCtx, retryDelay) {
-						l.config.Logger.Warn("not every shard has the function yet; retrying", "function", name, "error", err)
-					}
-					finished <- name
-				})
-			}
-		}
+		functions := maps.Clone(l.state.unpropagated)
 		l.state.mu.RUnlock()
-		select {
-		case <-changed:
-		case name := <-finished:
-			delete(running, name)
-		case <-l.termCtx.Done():
+		var round errgroup.Group
+		round.SetLimit(maxConcurrentPropagations)
+		for name, function := range functions {
+			round.Go(func() error { return l.propagateFunction(name, function) })
+		}
+		if err := round.Wait(); err != nil && clock.Sleep(l.termCtx, propagationRetryDelay) {
+			l.config.Logger.Warn("not every shard has every function yet; retrying", "error", err)
+		} else if l.waitForChange(l.termCtx, changed) != nil {
 			return
 		}
 	}

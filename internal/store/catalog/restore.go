@@ -19,9 +19,9 @@ type AccessFilter interface {
 // into the shards again. It ends the intents, whose chunks the backup lacks, and the removals of the old stores.
 // It removes the tokens and URLs that filter does not keep.
 // A URL is removed from every version, so that no rollback reopens it.
-func AmendRestored(store kv.ReadWriter, filter AccessFilter) error {
+func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter) error {
 	s := newState()
-	if err := s.Load(store); err != nil {
+	if err := s.Load(restored); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.functions.rows)) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -18,17 +17,19 @@ const BackupIntentName = "(backup)"
 func isBackupIntent(intent *wire.CatalogIntent) bool { return intent.Function == BackupIntentName }
 
 // ListRoots also removes the expired intents and the retired versions that it leaves out.
-func (s catalogServer) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, error) {
+func (s server) ListRoots(ctx context.Context, _ *wire.Empty) (*wire.Roots, error) {
 	l, err := s.getConfirmedLeader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// One snapshot covers both tables, so a deploy that commits meanwhile is in one or the other.
-	s.state.mu.RLock()
-	functions, intents := maps.Clone(s.state.functions.rows), maps.Clone(s.state.intents.rows)
-	s.state.mu.RUnlock()
-	if l.termCtx.Err() != nil {
-		return nil, router.NotLeaderError(router.CatalogGroup)
+	var functions map[string]*wire.CatalogFunction
+	var intents map[uint64]*wire.CatalogIntent
+	if err := l.readState(func(state *state) error {
+		functions, intents = maps.Clone(state.functions.rows), maps.Clone(state.intents.rows)
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 
 	// The shards are asked after the snapshot. A function that was propagated by then accepts no new

@@ -48,13 +48,7 @@ func (s *state) listLiveNamesLocked() map[string]bool {
 	return names
 }
 
-// rosterServer implements wire.RosterServer, whose definition documents the methods.
-type rosterServer struct {
-	wire.UnimplementedRosterServer
-	*Service
-}
-
-func (s rosterServer) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire.RosterReport, error) {
+func (s server) GetRoster(_ context.Context, request *wire.RosterRequest) (*wire.RosterReport, error) {
 	report := &wire.RosterReport{DeployedUnixMs: map[string]int64{}}
 	if l := s.leader.Load(); l != nil { // The lease table's lock is taken before the state's.
 		report.IsLeader, report.DuplicateMembers = true, l.leases.listDuplicates()
@@ -79,13 +73,13 @@ func (s rosterServer) GetRoster(_ context.Context, request *wire.RosterRequest) 
 	return report, nil
 }
 
-func (s rosterServer) ForgetNode(ctx context.Context, request *wire.ForgetNodeRequest) (*wire.Empty, error) {
+func (s server) ForgetNode(ctx context.Context, request *wire.ForgetNodeRequest) (*wire.Empty, error) {
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_ForgetNode{ForgetNode: request.Name}}
-	isStore, err := s.isStore(ctx, request.Name)
+	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	if isStore {
+	if l.group.IsStore(request.Name) {
 		command.Refusal = newRefusal(codes.FailedPrecondition, "%s is a store; remove it with `burst drain %[1]s` first", request.Name)
 	}
 	_, err = s.commitChange(ctx, command)

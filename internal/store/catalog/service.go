@@ -17,9 +17,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -31,7 +33,8 @@ const (
 	// defaultLeaseDuration, with the expiry margin and a commit, keeps the rerun after a silent
 	// failure under 3 s.
 	defaultLeaseDuration = 2500 * time.Millisecond
-	retryDelay           = 100 * time.Millisecond
+	// dutyInterval is the period at which a leader looks for due prewarms and unfinished removals of stores.
+	dutyInterval = time.Second
 )
 
 // Config configures a Service. Zero values of tuning fields select the defaults.
@@ -46,12 +49,23 @@ type Config struct {
 	Metrics       prometheus.Registerer
 }
 
-// Service serves wire.Catalog and wire.Membership while this store leads the catalog group.
+// Service answers while this store leads the catalog group.
 type Service struct {
 	config      Config
 	state       *state
 	leader      atomic.Pointer[leader]
 	endedEpochs *prometheus.CounterVec
+}
+
+// server implements the catalog's gRPC services, whose definitions document the methods.
+type server struct {
+	wire.UnimplementedCatalogServer
+	wire.UnimplementedFunctionsServer
+	wire.UnimplementedMembershipServer
+	wire.UnimplementedRosterServer
+	wire.UnimplementedTokensServer
+	wire.UnimplementedVersionAgeServer
+	*Service
 }
 
 // New registers the catalog's services on the endpoint.
@@ -65,22 +79,18 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config,
 		state:  newState(),
-		endedEpochs: prometheus.NewCounterVec(prometheus.CounterOpts{
+		endedEpochs: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "burst_catalog_ended_epochs_total",
 			Help: "Epochs that this store ended as the catalog's leader, by cause: process_gone, connection_refused or lease_expired.",
 		}, []string{"cause"}),
 	}
-	if config.Metrics != nil {
-		if err := config.Metrics.Register(s.endedEpochs); err != nil {
-			return nil, fmt.Errorf("register catalog metrics: %w", err)
-		}
-	}
-	wire.RegisterVersionAgeServer(config.Endpoint, versionAgeServer{Service: s})
-	wire.RegisterRosterServer(config.Endpoint, rosterServer{Service: s})
-	wire.RegisterFunctionsServer(config.Endpoint, functionsServer{Service: s})
-	wire.RegisterTokensServer(config.Endpoint, tokensServer{Service: s})
-	wire.RegisterCatalogServer(config.Endpoint, catalogServer{Service: s})
-	wire.RegisterMembershipServer(config.Endpoint, membershipServer{Service: s})
+	services := server{Service: s}
+	wire.RegisterVersionAgeServer(config.Endpoint, services)
+	wire.RegisterRosterServer(config.Endpoint, services)
+	wire.RegisterFunctionsServer(config.Endpoint, services)
+	wire.RegisterTokensServer(config.Endpoint, services)
+	wire.RegisterCatalogServer(config.Endpoint, services)
+	wire.RegisterMembershipServer(config.Endpoint, services)
 	return s, nil
 }
 
@@ -120,8 +130,13 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint
 	var loops sync.WaitGroup
 	loops.Go(l.expireLeases)
 	loops.Go(l.propagateFunctions)
-	loops.Go(l.runScheduledPrewarms)
-	loops.Go(l.retryStoreRemovals)
+	for _, duty := range []func(context.Context){l.runDuePrewarms, l.removeStores} {
+		loops.Go(func() {
+			for clock.Sleep(ctx, dutyInterval) {
+				duty(ctx)
+			}
+		})
+	}
 	loops.Wait()
 }
 
@@ -175,4 +190,24 @@ func (l *leader) waitForChange(ctx context.Context, changed <-chan struct{}) err
 	case <-l.termCtx.Done():
 		return router.NotLeaderError(router.CatalogGroup)
 	}
+}
+
+// readState runs read under the state's lock. A follower may discard its state, so what read found counts only if the
+// term has outlasted it.
+func (l *leader) readState(read func(*state) error) error {
+	l.state.mu.RLock()
+	defer l.state.mu.RUnlock()
+	if err := read(l.state); l.termCtx.Err() == nil {
+		return err
+	}
+	return router.NotLeaderError(router.CatalogGroup)
+}
+
+// readLatestState is readState on a state that includes everything committed before the call.
+func (s *Service) readLatestState(ctx context.Context, read func(*state) error) error {
+	l, err := s.getConfirmedLeader(ctx)
+	if err != nil {
+		return err
+	}
+	return l.readState(read)
 }

@@ -27,15 +27,19 @@ type state struct {
 	prewarms  table[string, *wire.PrewarmRequest]
 	changes   table[uint64, *wire.CatalogChange]
 	tokens    table[uint64, *wire.Token]
-	// changeOwners has a row for each retained change ID that was issued to a scoped token.
+	// changeOwners has a row for each change ID that has not expired.
 	changeOwners table[uint64, *wire.Change]
 	// storeRemovals holds, by name, the committed removals that the store directory may not have yet.
 	storeRemovals table[string, *wire.Change]
 
+	// changeIDs holds the keys of changeOwners in order, by the result of getOwner.
+	changeIDs map[uint64][]uint64
+	// fences holds, by subject, the highest ID whose row in changes fences it.
+	fences map[string]uint64
 	// changedEpochs holds the epoch that changed at each of the latest revisions, the newest last.
 	changedEpochs []uint64
 	// unpropagated holds the functions with a change that not every shard has.
-	unpropagated map[string]struct{}
+	unpropagated map[string]*wire.CatalogFunction
 
 	membersChanged, functionsChanged signal
 }
@@ -45,6 +49,7 @@ type outcome struct {
 	err      error
 	member   *wire.Member
 	version  *wire.Version
+	token    *wire.Token
 	intentID uint64
 	changeID uint64
 	// isApplied reports that a refusal came after another try had taken effect.
@@ -71,7 +76,9 @@ func newState() *state {
 		changeOwners:  newTable[uint64, *wire.Change]('o'),
 		storeRemovals: newTable[string, *wire.Change]('s'),
 
-		unpropagated: make(map[string]struct{}),
+		changeIDs:    make(map[uint64][]uint64),
+		fences:       make(map[string]uint64),
+		unpropagated: make(map[string]*wire.CatalogFunction),
 	}
 }
 
@@ -96,11 +103,12 @@ func (s *state) Load(store kv.Reader) error {
 			return err
 		}
 	}
+	s.indexChanges()
 	s.changedEpochs = nil
 	clear(s.unpropagated)
 	for name, function := range s.functions.rows {
 		if !isPropagated(function) {
-			s.unpropagated[name] = struct{}{}
+			s.unpropagated[name] = function
 		}
 	}
 	return nil
@@ -144,7 +152,9 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_FinishStoreRemoval:
 		return s.finishStoreRemoval(store, id, operation.FinishStoreRemoval)
 	case *wire.CatalogCommand_BeginChange:
-		return s.beginChange(store, operation.BeginChange.TokenId)
+		return s.beginChange(store)
+	case *wire.CatalogCommand_IssueChange:
+		return s.issueChange(store, operation.IssueChange.TokenId)
 	case *wire.CatalogCommand_RefuseChange:
 		return s.refuseChange(store, id, command.Refusal)
 	case *wire.CatalogCommand_BeginDeploy:
@@ -157,7 +167,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_RenewIntent:
 		return s.renewIntent(store, operation.RenewIntent.Id, command.UnixMs)
 	case *wire.CatalogCommand_Rollback:
-		return applyChange(describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, operation.Rollback) })
+		return applyChange(describeRollback(id, operation.Rollback), func() outcome { return s.rollBack(store, id, operation.Rollback) })
 	case *wire.CatalogCommand_DeleteFunction:
 		name := operation.DeleteFunction.Function
 		return applyChange(describeDeletion(id, name), func() outcome { return s.deleteFunction(store, name) })
@@ -177,7 +187,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return s.recordDemand(store, operation.RecordDemand)
 	case *wire.CatalogCommand_CreateToken:
 		token := operation.CreateToken
-		return applyChange(describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })
+		result := applyChange(describeTokenCreation(id, token), func() outcome { return s.createToken(store, token, id, command.UnixMs) })
+		return outcome{err: result.err, token: s.tokens.rows[id]}
 	case *wire.CatalogCommand_RevokeToken:
 		return applyChange(describeRevocation(id, operation.RevokeToken), func() outcome { return s.revokeToken(store, operation.RevokeToken) })
 	default:

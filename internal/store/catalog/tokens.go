@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -60,53 +59,35 @@ func (s *state) revokeToken(store kv.ReadWriter, tokenID uint64) outcome {
 		return outcome{err: status.Errorf(codes.NotFound, "token %d does not exist", tokenID)}
 	}
 	s.tokens.delete(store, tokenID)
+	s.indexChanges()
 	s.counters.TokenRevision++
 	return outcome{}
 }
 
-// tokensServer implements wire.TokensServer, whose definition documents the methods.
-type tokensServer struct {
-	wire.UnimplementedTokensServer
-	*Service
-}
-
-func (s tokensServer) CreateToken(ctx context.Context, token *wire.Token) (*wire.Token, error) {
+func (s server) CreateToken(ctx context.Context, token *wire.Token) (*wire.Token, error) {
 	if len(token.Digest) != sha256.Size {
 		return nil, status.Errorf(codes.InvalidArgument, "create token: the digest has %d bytes, expected %d", len(token.Digest), sha256.Size)
 	}
-	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}}
-	if _, err := s.commitChange(ctx, command); err != nil {
-		return nil, err
+	result, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_CreateToken{CreateToken: token}})
+	if err == nil && result.token == nil {
+		err = status.Error(codes.Aborted, "the token was created and has been revoked since")
 	}
-	s.state.mu.RLock()
-	defer s.state.mu.RUnlock()
-	if created := s.state.tokens.rows[command.ChangeId]; created != nil {
-		return created, nil
-	}
-	return nil, status.Errorf(codes.Aborted, "token %d was created and has been revoked since", command.ChangeId)
+	return result.token, err
 }
 
-func (s tokensServer) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
+func (s server) RevokeToken(ctx context.Context, token *wire.Token) (*wire.Empty, error) {
 	_, err := s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: token.Id}})
 	return &wire.Empty{}, err
 }
 
-func (s tokensServer) ListTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {
-	l, err := s.getConfirmedLeader(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s.state.mu.RLock()
-	defer s.state.mu.RUnlock()
-	list := &wire.TokenList{Revision: s.state.counters.TokenRevision}
-	if list.Revision != request.Revision {
-		for _, id := range slices.Sorted(maps.Keys(s.state.tokens.rows)) {
-			list.Tokens = append(list.Tokens, s.state.tokens.rows[id])
+func (s server) ListTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenList, error) {
+	list := &wire.TokenList{}
+	return list, s.readLatestState(ctx, func(state *state) error {
+		if list.Revision = state.counters.TokenRevision; list.Revision != request.Revision {
+			for _, id := range slices.Sorted(maps.Keys(state.tokens.rows)) {
+				list.Tokens = append(list.Tokens, state.tokens.rows[id])
+			}
 		}
-	}
-	// The state is reloaded only on a follower, so it is trusted only if the term outlasts the read.
-	if l.termCtx.Err() != nil {
-		return nil, router.NotLeaderError(router.CatalogGroup)
-	}
-	return list, nil
+		return nil
+	})
 }

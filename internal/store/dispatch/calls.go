@@ -71,8 +71,8 @@ func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls) {
 		c := newCall(gateway, message)
 		if state := s.findAnswer(c); state == nil {
 			calls = append(calls, c)
-		} else if !gateway.stream.Send(c.buildReplies(state)) {
-			gateway.stream.Close()
+		} else {
+			gateway.stream.Send(c.buildReplies(state))
 		}
 	}
 	s.loop.postArrival(func() {

@@ -49,8 +49,6 @@ func (l *leader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	}
 }
 
-func (l *leader) GetSpaceShortage() string { return l.service.getSpaceVerdict().shortage }
-
 func (l *leader) ReserveBytes(function string, eventBytes int, isNested bool) func(isCommitted bool) {
 	s := l.service
 	if s.hasResultBacklog(function) {
@@ -66,8 +64,6 @@ func (l *leader) ReserveBytes(function string, eventBytes int, isNested bool) fu
 		s.budget.Release(reservation, isCommitted)
 	}
 }
-
-func (l *leader) GetOverloadFactor() float64 { return l.service.budget.GetOverloadFactor() }
 
 func (l *leader) Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse)) {
 	startTime := l.Now()

@@ -8,11 +8,8 @@ import (
 
 // GetFunctionURL confirms the leader first, so that it reflects every acknowledged deploy.
 func (s *server) GetFunctionURL(ctx context.Context, request *wire.GetFunctionURLRequest) (*wire.CurrentURL, error) {
-	l, err := s.service.getLeader(request.Shard)
+	l, err := s.service.getConfirmedLeader(ctx, request.Shard)
 	if err != nil {
-		return nil, err
-	}
-	if err := l.group.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
 	version := l.ledger.GetVersion(request.Function)

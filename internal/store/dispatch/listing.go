@@ -8,11 +8,8 @@ import (
 )
 
 func (s *server) ListInvocations(ctx context.Context, request *wire.ListInvocationsRequest) (*wire.InvocationList, error) {
-	l, err := s.service.getLeader(request.Shard)
+	l, err := s.service.getConfirmedLeader(ctx, request.Shard)
 	if err != nil {
-		return nil, err
-	}
-	if err := l.group.ConfirmLeader(ctx); err != nil {
 		return nil, err
 	}
 	list := &wire.InvocationList{IsFunctionDeployed: l.ledger.GetVersion(request.Function) != nil}

@@ -98,15 +98,8 @@ func (l *loop) runTask(task func()) {
 
 // send queues message for the end of the round.
 func (l *loop) send(stream *transport.Stream, message proto.Message) {
-	l.sendDeferred(stream, message)
+	stream.SendDeferred(message)
 	l.unflushed[stream] = struct{}{}
-}
-
-// sendDeferred closes a stream that is full, so that its peer learns of the loss.
-func (*loop) sendDeferred(stream *transport.Stream, message proto.Message) {
-	if !stream.SendDeferred(message) {
-		stream.Close()
-	}
 }
 
 // timer costs no runtime timer. A stopped one has no expire, and stays in the heap until it is the earliest.

@@ -89,6 +89,6 @@ func (s *Service) registerSpaceMetrics() {
 	}
 	registerGauge("burst_ledger_result_bytes", "Size of the results in this store's replicas.", (*wire.StoreSpace).GetResultBytes)
 	registerGauge("burst_ledger_available_bytes", "Room on this store before new invocations are refused.", func(space *wire.StoreSpace) int64 {
-		return max(0, min(countAvailableDiskBytes(space), countAvailableQuotaBytes(space)))
+		return max(0, countAvailableBytes(space))
 	})
 }

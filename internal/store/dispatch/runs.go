@@ -94,6 +94,6 @@ func (s *Service) commitOutcome(stream *transport.Stream, outcome *wire.Complete
 	}
 	l.coordinator.Complete(outcome, func() {
 		s.finishLargeResult(key, true)
-		s.loop.sendDeferred(stream, &wire.RunCommands{AcknowledgedIds: []uint64{key.id}})
+		stream.SendDeferred(&wire.RunCommands{AcknowledgedIds: []uint64{key.id}})
 	})
 }

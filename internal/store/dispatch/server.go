@@ -45,15 +45,12 @@ func (s *server) SetFunction(ctx context.Context, request *wire.SetFunctionReque
 
 // GetShardStatus confirms the leader first, because chunk collection relies on the manifests in use.
 func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRequest) (*wire.ShardStatus, error) {
-	l, err := s.service.getLeader(request.Shard)
+	l, err := s.service.getConfirmedLeader(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.group.ConfirmLeader(ctx); err != nil {
-		return nil, err
-	}
 	shardStatus := l.describeBacklog()
-	shardStatus.SpaceShortage = s.service.getSpaceVerdict().shortage
+	shardStatus.SpaceShortage = s.service.getSpaceVerdict().describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)
 		reply(shardStatus)

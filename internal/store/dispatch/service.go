@@ -44,7 +44,7 @@ const (
 )
 
 // gatewayStreamOptions has room for a small result for each of thousands of waiting calls.
-var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, FlushInterval: transport.BatchInterval, MaxDeferral: time.Second}
+var gatewayStreamOptions = transport.StreamOptions{MaxPendingBytes: 256 << 20, IsLossless: true, FlushInterval: transport.BatchInterval, MaxDeferral: time.Second}
 
 // Placer reserves slots. No method blocks.
 type Placer interface {
@@ -66,6 +66,8 @@ type Config struct {
 	DataDirectory string
 	// CountTableBytes returns the bytes that the store's compactions may rewrite. DataDirectory requires it.
 	CountTableBytes func() int64
+	// ExchangeSpace is that of replication.Node. DataDirectory requires it.
+	ExchangeSpace func(own *wire.StoreSpace) map[string]*wire.StoreSpace
 	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
 	ResultQuotaBytes int64
 	// Clock is read only for metrics.
@@ -105,8 +107,6 @@ type Service struct {
 	// shards maps every shard's group ID to its *shard.
 	shards sync.Map
 
-	// lastSpaces maps a store's name to its datedSpace.
-	lastSpaces   sync.Map
 	spaceVerdict atomic.Pointer[spaceVerdict]
 	shortageLog  rate.Sometimes
 }
@@ -134,7 +134,7 @@ func New(config Config) (*Service, error) {
 		largeResults:       map[outcomeKey]*largeResult{},
 		resultQueues:       map[string]*resultQueue{},
 	}
-	s.spaceVerdict.Store(&spaceVerdict{})
+	s.spaceVerdict.Store(evaluateSpace(nil))
 	s.shortageLog.Interval = time.Minute
 	s.registerLoopMetrics()
 	s.registerBacklogMetrics()
@@ -197,4 +197,13 @@ func (s *Service) getLeader(groupID uint32) (*leader, error) {
 		return l, nil
 	}
 	return nil, router.NotLeaderError(groupID)
+}
+
+// getConfirmedLeader returns a leader whose ledger has everything that was acknowledged before the call.
+func (s *Service) getConfirmedLeader(ctx context.Context, groupID uint32) (*leader, error) {
+	l, err := s.getLeader(groupID)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.group.ConfirmLeader(ctx)
 }

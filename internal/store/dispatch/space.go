@@ -4,27 +4,25 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
-	"sync"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Every store polls the free space of every store. Large results wait while that is below the reserve,
+// Every store measures its space, and learns that of the others with their heartbeats. Large results wait while that is below the reserve,
 // which is for compactions and for the commits that expire results. New invocations are refused a margin
-// earlier, which is for the results of accepted ones. journal/result-space.md has the reasons.
+// earlier, which is for the results of accepted ones. The largest functions stop before that, and leave the
+// remaining space to the others. journal/result-space.md has the reasons.
 const (
 	spacePollInterval = 100 * time.Millisecond
-	// spacePollTimeout is how long a silent store delays a poll.
-	spacePollTimeout = 250 * time.Millisecond
-	// lastSpaceLifetime outlasts a busy store's delay. After it, the others go on without a silent store.
-	lastSpaceLifetime = 5 * time.Second
 
 	// The margin is maxMarginBytes, or 1/diskMarginDivisor of a smaller disk.
 	maxMarginBytes    = 1 << 30
@@ -33,12 +31,22 @@ const (
 	// 1/compactionDivisor of a larger one, before it deletes its input.
 	wholeCompactionBytes = 1 << 30
 	compactionDivisor    = 20
+
+	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
+	shareFactor = 16
+	// Anonymous callers choose the size of their events. Those that fail are kept only while their function holds
+	// less than 1/anonymousShareDivisor of the available space.
+	anonymousShareDivisor = 8
 )
 
-// spaceVerdict is what the stores' space allows. The zero value allows everything.
+// spaceVerdict is what the stores' space allows.
 type spaceVerdict struct {
 	// shortage is the reason to refuse new invocations, or empty.
 	shortage string
+	// functionShortages holds the reason for each function that has used up its share.
+	functionShortages map[string]string
+	// availableBytes is that of the store that has least.
+	availableBytes int64
 	// isReserveReached makes large results wait.
 	isReserveReached bool
 }
@@ -51,67 +59,68 @@ func countAvailableQuotaBytes(space *wire.StoreSpace) int64 {
 	return cmp.Or(space.GetQuotaBytes(), math.MaxInt64) - space.GetResultBytes()
 }
 
-// evaluateSpace takes the space of each of stores, which is nil for one that did not answer.
-func evaluateSpace(stores []*wire.Store, spaces []*wire.StoreSpace) (verdict spaceVerdict) {
+func countAvailableBytes(space *wire.StoreSpace) int64 {
+	return min(countAvailableDiskBytes(space), countAvailableQuotaBytes(space))
+}
+
+// evaluateSpace takes the space of each store, by name.
+func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
+	verdict := &spaceVerdict{functionShortages: map[string]string{}, availableBytes: math.MaxInt64}
 	var expectedBytes int64
 	for _, space := range spaces {
 		expectedBytes += space.GetExpectedBytes()
 	}
-	for index, space := range spaces {
-		switch {
-		case space == nil:
-		case countAvailableDiskBytes(space) <= expectedBytes:
-			verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
-			verdict.shortage = fmt.Sprintf("the disk of store %s has no room for new results; add space or lower --result-retention", stores[index].Name)
-		case countAvailableQuotaBytes(space) <= expectedBytes:
-			verdict.shortage = fmt.Sprintf("store %s has reached its --result-quota of %s; raise it or lower --result-retention",
-				stores[index].Name, humanize.IBytes(uint64(space.QuotaBytes)))
+	for _, name := range slices.Sorted(maps.Keys(spaces)) {
+		space := spaces[name]
+		availableBytes := countAvailableBytes(space) - expectedBytes
+		verdict.availableBytes = min(verdict.availableBytes, availableBytes)
+		verdict.isReserveReached = verdict.isReserveReached || space.FreeBytes < space.ReserveBytes
+		if availableBytes <= 0 {
+			verdict.shortage = describeShortage(name, space, "")
+		}
+		for function, byteCount := range space.FunctionBytes {
+			if byteCount/shareFactor >= availableBytes {
+				verdict.functionShortages[function] = describeShortage(name, space, " of function "+function)
+			}
 		}
 	}
 	return verdict
 }
 
-func (s *Service) getSpaceVerdict() spaceVerdict { return *s.spaceVerdict.Load() }
+func describeShortage(storeName string, space *wire.StoreSpace, qualifier string) string {
+	if countAvailableDiskBytes(space) <= countAvailableQuotaBytes(space) {
+		return fmt.Sprintf("the disk of store %s has no room for new results%s; add space or lower --result-retention", storeName, qualifier)
+	}
+	return fmt.Sprintf("store %s has no room for new results%s in its --result-quota of %s; raise it or lower --result-retention",
+		storeName, qualifier, humanize.IBytes(uint64(space.QuotaBytes)))
+}
+
+// describeShortages returns the reasons for all refusals, or "".
+func (v *spaceVerdict) describeShortages() string {
+	return cmp.Or(v.shortage, strings.Join(slices.Sorted(maps.Values(v.functionShortages)), "; "))
+}
+
+func (l *leader) GetSpaceShortage(function string) string {
+	verdict := l.service.getSpaceVerdict()
+	return cmp.Or(verdict.shortage, verdict.functionShortages[function])
+}
+
+func (l *leader) HasRoomForAnonymousEvent(function string, eventBytes int) bool {
+	shareBytes := l.service.getSpaceVerdict().availableBytes / anonymousShareDivisor / int64(max(1, l.service.config.Router.ShardCount()))
+	return l.ledger.CountFunctionBytes(function)+int64(eventBytes) <= shareBytes
+}
+
+func (s *Service) getSpaceVerdict() *spaceVerdict { return s.spaceVerdict.Load() }
 
 // pollSpace updates the verdict until ctx ends.
 func (s *Service) pollSpace(ctx context.Context) {
-	for clock.Sleep(ctx, spacePollInterval) {
-		stores := s.config.Router.Stores()
-		verdict := evaluateSpace(stores, s.querySpaces(ctx, stores))
-		if previous := s.spaceVerdict.Swap(&verdict); previous.shortage == "" && verdict.shortage != "" {
-			s.shortageLog.Do(func() { s.config.Logger.Warn("refusing new invocations", "reason", verdict.shortage) })
+	for s.config.DataDirectory != "" && clock.Sleep(ctx, spacePollInterval) {
+		space, _ := s.measureSpace() // Without it, this store does not limit admission.
+		verdict := evaluateSpace(s.config.ExchangeSpace(space))
+		if previous := s.spaceVerdict.Swap(verdict); previous.describeShortages() == "" && verdict.describeShortages() != "" {
+			s.shortageLog.Do(func() { s.config.Logger.Warn("refusing new invocations", "reason", verdict.describeShortages()) })
 		}
 	}
-}
-
-// querySpaces returns each store's last answer, or nil after lastSpaceLifetime.
-func (s *Service) querySpaces(ctx context.Context, stores []*wire.Store) []*wire.StoreSpace {
-	ctx, cancel := context.WithTimeout(ctx, spacePollTimeout)
-	defer cancel()
-	spaces := make([]*wire.StoreSpace, len(stores))
-	var calls sync.WaitGroup
-	for index, store := range stores {
-		calls.Go(func() {
-			client := wire.NewLedgerClient(s.config.Endpoint.Conn(store.Address, transport.ClassControl))
-			if space, err := client.GetStoreSpace(ctx, &wire.Empty{}); err == nil {
-				s.lastSpaces.Store(store.Name, datedSpace{space, time.Now()})
-			}
-			if last, found := s.lastSpaces.Load(store.Name); found && time.Since(last.(datedSpace).receivedAt) < lastSpaceLifetime {
-				spaces[index] = last.(datedSpace).space
-			}
-		})
-	}
-	calls.Wait()
-	return spaces
-}
-
-type datedSpace struct {
-	space      *wire.StoreSpace
-	receivedAt time.Time
-}
-
-func (s *server) GetStoreSpace(context.Context, *wire.Empty) (*wire.StoreSpace, error) {
-	return s.service.measureSpace()
 }
 
 func (s *Service) measureSpace() (*wire.StoreSpace, error) {
@@ -128,6 +137,14 @@ func (s *Service) measureSpace() (*wire.StoreSpace, error) {
 	tableBytes := s.config.CountTableBytes()
 	compactionBytes := max(min(tableBytes, wholeCompactionBytes), tableBytes/compactionDivisor)
 	space.ReserveBytes = space.MarginBytes + compactionBytes
+	// Half of the share leaves room for the expected results, of which this store knows only a part.
+	if availableBytes := countAvailableBytes(space); availableBytes > 0 && space.ResultBytes/(shareFactor/2) >= availableBytes {
+		space.FunctionBytes = map[string]int64{}
+		for _, value := range s.shards.Range {
+			value.(*shard).ledger.AddFunctionBytes(space.FunctionBytes)
+		}
+		maps.DeleteFunc(space.FunctionBytes, func(_ string, byteCount int64) bool { return byteCount/(shareFactor/2) < availableBytes })
+	}
 	for l := range s.listLeaders {
 		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
 		space.ExpectedBytes += expectedBytes

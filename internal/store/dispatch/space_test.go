@@ -9,7 +9,6 @@ import (
 )
 
 func TestSpaceVerdict(t *testing.T) {
-	stores := []*wire.Store{{Name: "a"}, {Name: "b"}, {Name: "silent"}}
 	for name, test := range map[string]struct {
 		space                    *wire.StoreSpace
 		expectedBytesOfOther     int64
@@ -20,12 +19,20 @@ func TestSpaceVerdict(t *testing.T) {
 		"room is promised":          {&wire.StoreSpace{FreeBytes: 30, ReserveBytes: 10, MarginBytes: 10}, 10, "disk of store a", false},
 		"room for accepted work":    {&wire.StoreSpace{FreeBytes: 10, ReserveBytes: 10, MarginBytes: 10}, 0, "disk of store a", false},
 		"room for compactions only": {&wire.StoreSpace{FreeBytes: 9, ReserveBytes: 10, MarginBytes: 10}, 0, "disk of store a", true},
-		"quota is promised":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 5, QuotaBytes: 20}, 15, "store a has reached", false},
-		"quota is exceeded":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 50, QuotaBytes: 20}, 0, "store a has reached", false},
+		"quota is promised":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 5, QuotaBytes: 20}, 15, "store a has no room for new results in its --result-quota", false},
+		"quota is exceeded":         {&wire.StoreSpace{FreeBytes: 99, ResultBytes: 50, QuotaBytes: 20}, 0, "store a has no room for new results in its --result-quota", false},
 	} {
-		verdict := evaluateSpace(stores, []*wire.StoreSpace{test.space, {FreeBytes: 1000, ExpectedBytes: test.expectedBytesOfOther}, nil})
+		verdict := evaluateSpace(map[string]*wire.StoreSpace{"a": test.space, "b": {FreeBytes: 1000, ExpectedBytes: test.expectedBytesOfOther}})
 		require.Equal(t, test.expectedShortage == "", verdict.shortage == "", name)
 		require.Contains(t, verdict.shortage, test.expectedShortage, name)
 		require.Equal(t, test.expectedIsReserveReached, verdict.isReserveReached, name)
 	}
+}
+
+func TestLargestFunctionsStopFirst(t *testing.T) {
+	space := &wire.StoreSpace{FreeBytes: 1000, ResultBytes: 290, QuotaBytes: 300, FunctionBytes: map[string]int64{"large": 160, "small": 130}}
+	verdict := evaluateSpace(map[string]*wire.StoreSpace{"a": space})
+	require.Empty(t, verdict.shortage)
+	require.Len(t, verdict.functionShortages, 1)
+	require.Contains(t, verdict.functionShortages["large"], "store a has no room for new results of function large")
 }

@@ -9,23 +9,27 @@ const (
 	BucketPrefixBytes = 1 + 8
 )
 
-// Reader reads the records of one group. It is valid only during the call that received it.
-type Reader interface {
+// Getter reads the records of one group. It is valid only during the call that received it.
+type Getter interface {
 	// Get returns a copy of the value of key, and whether it exists.
 	Get(key []byte) ([]byte, bool)
+}
+
+// Reader is a Getter that can also scan.
+type Reader interface {
+	Getter
 	// Scan visits the keys from start up to but excluding end, in order, until visit returns false.
 	// A nil end is unbounded. The slices are valid only during visit.
 	Scan(start, end []byte, visit func(key, value []byte) bool)
 }
 
-// ReadWriter is a Reader that sees its own writes. It copies its arguments.
+// ReadWriter is a Getter that sees its own writes. It copies its arguments.
 type ReadWriter interface {
-	Reader
+	Getter
 	Set(key, value []byte)
 	Delete(key []byte)
-	// DeleteRange deletes the keys that Scan would visit. It reads them, unless start and end are the
-	// prefixes of two successive buckets.
-	DeleteRange(start, end []byte)
+	// DeleteBucket deletes the records of a bucket without reading them.
+	DeleteBucket(id uint64)
 }
 
 // UnknownCommand is the result of applying a command that the state machine cannot decode or does not

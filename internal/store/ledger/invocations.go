@@ -26,11 +26,11 @@ func (l *Ledger) HasRecord(key Key) bool {
 }
 
 // ReadEvent returns a copy of an unfinished invocation's event.
-func ReadEvent(state kv.Reader, key Key) (event []byte, found bool) {
+func ReadEvent(state kv.Getter, key Key) (event []byte, found bool) {
 	return state.Get(encodeInvocationKey(tableEvents, key))
 }
 
-func (l *Ledger) findInvocation(state kv.Reader, key Key) Outcome {
+func (l *Ledger) findInvocation(state kv.Getter, key Key) Outcome {
 	if record := l.records[key]; record != nil {
 		return Outcome{Record: record}
 	}
@@ -72,6 +72,9 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	if move.Rerun {
 		record.Attempt++
 	}
+	if move.RetryUnixNs != 0 {
+		record.RetryCount, record.RetryUnixNs, record.NeedsToken = record.RetryCount+1, move.RetryUnixNs, true
+	}
 	l.saveRecord(state, key, record)
 	return Outcome{Record: record}
 }
@@ -92,13 +95,21 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 	if started := cmp.Or(record.FirstStartedUnixNs, complete.Result.GetStartedUnixNs()); started != 0 {
 		result.State.StartLatencyNs = max(0, started-record.ArrivalUnixNs)
 	}
-	l.saveResult(state, key, result, complete.UseParts)
+	w := &bucketWriter{state: state, bucketID: l.metadata.Buckets[len(l.metadata.Buckets)-1].Id}
 	if complete.UseParts {
-		l.addToListing(state, record, complete.Result)
+		w.saveInParts(key, result)
+		w.addToListing(record, complete.Result)
+	} else {
+		state.Set(encodeResultKey(w.bucketID, key), encodeMessage(result))
+		addBodyReference(result, w.bucketID)
 	}
 	if complete.KeepsEvent {
-		l.keepFailedEvent(state, record)
+		w.keepFailedEvent(record)
 	}
+	if complete.CountsUsage {
+		l.addUsage(state, usageKey{w.bucketID, key.Function}, w.byteCount)
+	}
+	l.updateBucket(w)
 	state.Delete(encodeInvocationKey(tableRecords, key))
 	state.Delete(encodeInvocationKey(tableEvents, key))
 	l.mu.Lock()

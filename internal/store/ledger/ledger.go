@@ -56,6 +56,7 @@ type Ledger struct {
 	functions map[string]*wire.SetFunctionRequest
 	records   map[Key]*wire.LedgerRecord
 	accounts  map[string]*wire.LedgerTokenAccount
+	usages    map[usageKey]int64
 	metadata  *wire.LedgerMetadata
 }
 
@@ -65,6 +66,7 @@ func New() *Ledger {
 		functions: map[string]*wire.SetFunctionRequest{},
 		records:   map[Key]*wire.LedgerRecord{},
 		accounts:  map[string]*wire.LedgerTokenAccount{},
+		usages:    map[usageKey]int64{},
 		metadata:  &wire.LedgerMetadata{FormatVersion: formatVersion, Buckets: []*wire.LedgerMetadata_Bucket{{}}},
 	}
 }
@@ -77,7 +79,7 @@ func (l *Ledger) Load(state kv.Reader) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.functions, l.records, l.accounts, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.metadata
+	l.functions, l.records, l.accounts, l.usages, l.metadata = loaded.functions, loaded.records, loaded.accounts, loaded.usages, loaded.metadata
 	return nil
 }
 
@@ -97,6 +99,7 @@ func (l *Ledger) readTables(state kv.Reader) error {
 	if err != nil {
 		return err
 	}
+	l.readUsages(state)
 	return scanTable(state, tableRecords, func(_ string, record *wire.LedgerRecord) { l.records[GetRecordKey(record)] = record })
 }
 
@@ -109,8 +112,6 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 		return l.applyMove(state, kind.Move)
 	case *wire.LedgerCommand_Complete_:
 		return l.applyComplete(state, kind.Complete)
-	case *wire.LedgerCommand_Retry_:
-		return l.applyRetry(state, kind.Retry)
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_SetFunction:

@@ -28,14 +28,10 @@ func appendListingPosition(prefix []byte, arrivalUnixNs int64, invocationID stri
 	return append(binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(math.MaxInt64-max(0, arrivalUnixNs))), invocationID...)
 }
 
-func (l *Ledger) addToListing(state kv.ReadWriter, record *wire.LedgerRecord, result *wire.Result) {
-	bucketID := l.metadata.Buckets[len(l.metadata.Buckets)-1].Id
+func (w *bucketWriter) addToListing(record *wire.LedgerRecord, result *wire.Result) {
 	errorType := cmp.Or(result.GetFunctionError(), result.GetHttpError())
-	prefix := encodeListingPrefix(bucketID, record.Function, errorType != "")
-	key := appendListingPosition(prefix, record.ArrivalUnixNs, record.InvocationId)
-	value := encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType})
-	state.Set(key, value)
-	l.addToBucket(state, bucketID, len(key)+len(value))
+	key := appendListingPosition(encodeListingPrefix(w.bucketID, record.Function, errorType != ""), record.ArrivalUnixNs, record.InvocationId)
+	w.set(key, encodeMessage(&wire.InvocationSummary{Manifest: record.Version.GetManifest(), FunctionError: errorType}))
 }
 
 // CompareSummaries orders by arrival, newest first, and then by ID.

@@ -15,7 +15,7 @@ const (
 )
 
 // ReadPart returns a copy of one part of a result's body.
-func ReadPart(state kv.Reader, key Key, bucketID uint64, partIndex uint32) (part []byte, found bool) {
+func ReadPart(state kv.Getter, key Key, bucketID uint64, partIndex uint32) (part []byte, found bool) {
 	return state.Get(encodePartKey(bucketID, key, partIndex))
 }
 
@@ -25,28 +25,24 @@ func addBodyReference(result *wire.LedgerResult, bucketID uint64) {
 	}
 }
 
-// saveInParts moves the body out of a result that has a body reference.
-func (l *Ledger) saveInParts(state kv.ReadWriter, bucketID uint64, key Key, result *wire.LedgerResult) {
-	byteCount := 0
-	set := func(key, value []byte) {
-		state.Set(key, value)
-		byteCount += len(key) + len(value)
-	}
-	if result.State.BodyReference != nil {
+// saveInParts moves the body out of a large result, and so leaves result as FindResult would return it.
+func (w *bucketWriter) saveInParts(key Key, result *wire.LedgerResult) {
+	if addBodyReference(result, w.bucketID); result.State.BodyReference != nil {
 		partIndex := uint32(0)
 		for part := range slices.Chunk(result.State.Result.Body, partBytes) {
-			set(encodePartKey(bucketID, key, partIndex), part)
+			w.set(encodePartKey(w.bucketID, key, partIndex), part)
 			partIndex++
 		}
 		result.State.Result.Body = nil
 	}
-	set(encodeResultKey(bucketID, key), encodeMessage(result))
-	l.addToBucket(state, bucketID, byteCount)
+	w.set(encodeResultKey(w.bucketID, key), encodeMessage(result))
 }
 
 func (l *Ledger) applySplitResult(state kv.ReadWriter, split *wire.LedgerCommand_SplitResult) {
 	key := Key{split.Function, split.InvocationId}
 	if result := l.FindResult(state, key); len(result.GetState().GetResult().GetBody()) > maxInlineBodyBytes {
-		l.saveInParts(state, result.State.BodyReference.BucketId, key, result)
+		w := &bucketWriter{state: state, bucketID: result.State.BodyReference.BucketId}
+		w.saveInParts(key, result)
+		l.updateBucket(w)
 	}
 }

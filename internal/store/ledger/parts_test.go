@@ -35,6 +35,7 @@ func TestBodyIsReadWholeAndCountedUntilItExpires(t *testing.T) {
 			Run:    &wire.RunID{Function: key.Function, InvocationId: key.InvocationID, Assignment: 1},
 			Result: &wire.Result{Body: body}, UseParts: rapid.Bool().Draw(t, "use parts"),
 		}
+		complete.CountsUsage = complete.UseParts
 		outcome := shard.Apply(state, &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}})
 		require.True(t, proto.Equal(outcome.Result, shard.FindResult(state, key)))
 
@@ -57,6 +58,9 @@ func TestBodyIsReadWholeAndCountedUntilItExpires(t *testing.T) {
 		require.True(t, bytes.Equal(body, actual))
 		if isLarge || complete.UseParts {
 			require.InDelta(t, len(body)+100, shard.CountResultBytes(), 99)
+		}
+		if complete.CountsUsage {
+			require.Equal(t, shard.CountResultBytes(), shard.CountFunctionBytes(key.Function))
 		}
 
 		advanceTime()

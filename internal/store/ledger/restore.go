@@ -10,9 +10,9 @@ import "github.com/burst-runtime/burst/internal/store/kv"
 //
 // A function loses its URL unless keepsURL is true for it. The catalog's copy would arrive only after
 // the shard has begun to serve.
-func AmendRestored(state kv.ReadWriter, keepsURL func(function string) bool) error {
+func AmendRestored(restored kv.Reader, state kv.ReadWriter, keepsURL func(function string) bool) error {
 	l := New()
-	if err := l.Load(state); err != nil {
+	if err := l.Load(restored); err != nil {
 		return err
 	}
 	for function := range l.accounts {

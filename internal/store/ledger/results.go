@@ -17,7 +17,7 @@ const bucketsPerRetention = 2
 // FindResult returns an invocation's result, or nil if it has none. A large result has a body
 // reference, and has its body too unless that is stored in parts. FindResult panics on a value that
 // does not decode, because treating that as absent would run the invocation again.
-func (l *Ledger) FindResult(state kv.Reader, key Key) *wire.LedgerResult {
+func (l *Ledger) FindResult(state kv.Getter, key Key) *wire.LedgerResult {
 	for _, bucket := range slices.Backward(l.getBuckets()) {
 		if !bucket.HasResults {
 			continue
@@ -53,29 +53,26 @@ func (l *Ledger) CountResultBytes() (byteCount int64) {
 	return byteCount
 }
 
-// saveResult leaves result as FindResult would return it.
-func (l *Ledger) saveResult(state kv.ReadWriter, key Key, result *wire.LedgerResult, useParts bool) {
-	open := l.metadata.Buckets[len(l.metadata.Buckets)-1]
-	if useParts {
-		addBodyReference(result, open.Id)
-		l.saveInParts(state, open.Id, key, result)
-		return
-	}
-	if !open.HasResults {
-		l.addToBucket(state, open.Id, 0)
-	}
-	state.Set(encodeResultKey(open.Id, key), encodeMessage(result))
-	addBodyReference(result, open.Id)
+// bucketWriter adds records to a bucket, and counts their bytes.
+type bucketWriter struct {
+	state     kv.ReadWriter
+	bucketID  uint64
+	byteCount int
 }
 
-// addToBucket copies only what it changes, because it runs twice for each result.
-func (l *Ledger) addToBucket(state kv.ReadWriter, bucketID uint64, byteCount int) {
+func (w *bucketWriter) set(key, value []byte) {
+	w.state.Set(key, value)
+	w.byteCount += len(key) + len(value)
+}
+
+// updateBucket adds what w has written to the metadata. It copies only what it changes, because it runs for each result.
+func (l *Ledger) updateBucket(w *bucketWriter) {
 	buckets := slices.Clone(l.metadata.Buckets)
-	index := bucketID - buckets[0].Id
+	index := w.bucketID - buckets[0].Id
 	buckets[index] = &wire.LedgerMetadata_Bucket{
-		Id: bucketID, AgeNs: buckets[index].AgeNs, HasResults: true, ByteCount: buckets[index].ByteCount + int64(byteCount),
+		Id: w.bucketID, AgeNs: buckets[index].AgeNs, HasResults: true, ByteCount: buckets[index].ByteCount + int64(w.byteCount),
 	}
-	l.saveMetadata(state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets})
+	l.saveMetadata(w.state, &wire.LedgerMetadata{FormatVersion: l.metadata.FormatVersion, Buckets: buckets})
 }
 
 // applyAdvanceTime ages every bucket, deletes the closed ones that have reached the retention time,
@@ -87,7 +84,8 @@ func (l *Ledger) applyAdvanceTime(state kv.ReadWriter, advance *wire.LedgerComma
 	}
 	for len(metadata.Buckets) > 1 && metadata.Buckets[0].AgeNs >= advance.RetentionNs {
 		id := metadata.Buckets[0].Id
-		state.DeleteRange(appendBucketPrefix(nil, id), appendBucketPrefix(nil, id+1))
+		state.DeleteBucket(id)
+		l.deleteUsages(state, id)
 		metadata.Buckets = metadata.Buckets[1:]
 	}
 	if open := metadata.Buckets[len(metadata.Buckets)-1]; open.AgeNs >= advance.RetentionNs/bucketsPerRetention {

@@ -21,13 +21,12 @@ const (
 	tableRecords   byte = 'u' // invocation -> LedgerRecord
 	tableEvents    byte = 'e' // invocation -> event
 	tableResults   byte = 'r' // bucket ID, invocation -> LedgerResult
+	tableUsages    byte = 'b' // bucket ID, function -> the bytes of its results, in 64 bits
 )
 
 // A part of a large result's body is in the result's bucket, so that one range deletion expires both. Its
 // key continues with partMarker, which is the length of no function name, the invocation and the part's index.
 const partMarker = 0
-
-const bucketPrefixBytes = 1 + 8
 
 func encodeFunctionKey(table byte, function string) []byte {
 	return append([]byte{table}, function...)
@@ -47,7 +46,7 @@ func encodePartKey(bucketID uint64, key Key, partIndex uint32) []byte {
 }
 
 func allocateKey(key Key) []byte {
-	return make([]byte, 0, bucketPrefixBytes+binary.MaxVarintLen16+len(key.Function)+len(key.InvocationID))
+	return make([]byte, 0, kv.BucketPrefixBytes+binary.MaxVarintLen16+len(key.Function)+len(key.InvocationID))
 }
 
 func appendBucketPrefix(buffer []byte, bucketID uint64) []byte {

@@ -77,7 +77,7 @@ func (p *Placer) Run(ctx context.Context) error {
 		p.update(func(now time.Time) {
 			for address, link := range p.fleet.SetView(view, now) {
 				expected[link] = func(ctx context.Context) {
-					p.config.Endpoint.KeepStream(ctx, address, wire.CreditsService, transport.StreamOptions{FlushInterval: policy.FlushInterval},
+					p.config.Endpoint.KeepStream(ctx, address, wire.CreditsService, transport.StreamOptions{IsLossless: true, FlushInterval: policy.FlushInterval},
 						func(stream *transport.Stream) { p.serveStream(link, stream) })
 				}
 			}
@@ -88,13 +88,7 @@ func (p *Placer) Run(ctx context.Context) error {
 }
 
 func (p *Placer) serveStream(link *policy.SchedulerLink, stream *transport.Stream) {
-	p.update(func(time.Time) {
-		p.fleet.Connect(link, func(message *wire.PlacerMessage) {
-			if !stream.Send(message) {
-				stream.Close()
-			}
-		})
-	})
+	p.update(func(time.Time) { p.fleet.Connect(link, func(message *wire.PlacerMessage) { stream.Send(message) }) })
 	_ = transport.ReceiveBatches(stream, func(update *wire.PlacerUpdate) { // KeepStream opens another.
 		p.update(func(now time.Time) { p.fleet.ApplyUpdate(link, update, now) })
 	})

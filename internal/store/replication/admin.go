@@ -70,13 +70,18 @@ func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStor
 }
 
 func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire.StoreAdmin_ExportGroupServer) error {
+	if request.Hello != nil {
+		if _, err := s.node.peers.admit(request.Hello); err != nil {
+			return err
+		}
+	}
 	var group *Group
 	var r *replica
 	err := s.node.callEngine(func(e *engine) error {
 		switch r = e.replicas[request.Group]; {
 		case r == nil:
 			return status.Errorf(codes.NotFound, "group %d does not exist", request.Group)
-		case request.AllowsStale:
+		case request.Hello != nil:
 		case !r.isServing():
 			return router.NotLeaderError(request.Group)
 		default:
@@ -92,10 +97,11 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 	}
 	e := r.engine
 	return e.db.runWhileOpen(func() error {
-		return e.exportState(&wire.SnapshotHeader{Group: request.Group}, func(part *wire.SnapshotPart) error {
+		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
 				return err
 			}
+			e.metrics.snapshotBytes.Add(float64(len(part.Records)))
 			return stream.Send(part)
 		})
 	})

@@ -112,7 +112,7 @@ func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 	previous, records, samples := a.state.Load(), a.records.Load(), *a.samples.Load()
 	if records == nil {
 		records = loadRecordCache(a.db, a.groupID, previous)
-		if err := a.machine.Load(records); err != nil {
+		if err := a.machine.Load(records.stored); err != nil {
 			return false, fmt.Errorf("load state of group %d at index %d: %w", a.groupID, previous.Index, err)
 		}
 		a.records.Store(records)

@@ -75,7 +75,7 @@ func copyGroup(ctx context.Context, conn grpc.ClientConnInterface, groupID uint3
 // the same backup, and then start them. An initial store that is left empty copies its groups from the others.
 // amend may change the state of each group, and must be deterministic. amendmentHash identifies its effect, and is
 // part of the cluster's identity, so that stores whose first states differ never form a group.
-func Restore(ctx context.Context, config Config, name string, input io.Reader, amendmentHash uint64, amend func(groupID uint32, state kv.ReadWriter) error) (err error) {
+func Restore(ctx context.Context, config Config, name string, input io.Reader, amendmentHash uint64, amend func(groupID uint32, restored kv.Reader, state kv.ReadWriter) error) (err error) {
 	if config, err = completeConfig(config); err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	}
 	for groupID, state := range states {
 		records, batch := loadRecordCache(db, groupID, state), db.NewBatch()
-		err := amend(groupID, records)
+		err := amend(groupID, records.stored, records)
 		state.Checksum = records.checksum.encode()
 		records.save(batch)
 		if err = errors.Join(err, batch.Close()); err != nil {

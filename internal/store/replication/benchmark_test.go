@@ -116,7 +116,7 @@ func BenchmarkCommit(b *testing.B) {
 				groups = append(groups, group)
 			}
 			if b.N > 1 {
-				time.Sleep(3 * time.Second) // The spare log files are being written.
+				time.Sleep(3 * time.Second) // The leaderships settle.
 			}
 			if load.hasLargeCommands {
 				defer transporttest.Start(b, c.writeLargeCommands)()
@@ -132,7 +132,7 @@ func BenchmarkCommit(b *testing.B) {
 // BenchmarkIdle measures the CPU time of three idle stores for each second. Give -benchtime 10x.
 func BenchmarkIdle(b *testing.B) {
 	startBenchmarkCluster(b)
-	time.Sleep(4 * time.Second) // The spare log files are being written.
+	time.Sleep(4 * time.Second) // The leaderships settle.
 	cpuTime := getProcessCPUTime(b)
 	for b.Loop() {
 		time.Sleep(time.Second)

@@ -35,9 +35,6 @@ func hashRecord(key, value []byte) uint64 {
 	return digest.Sum64()
 }
 
-// recordHashes holds the hashes of records by key.
-type recordHashes map[string]uint64
-
 func findBucket(key []byte) (id uint64, isBucketed bool) {
 	if len(key) < kv.BucketPrefixBytes || key[0] != kv.BucketTable {
 		return 0, false
@@ -69,29 +66,17 @@ func (c *checksum) getTotal() uint64 {
 	return total
 }
 
-// compare returns an error if state has another checksum. States of cluster version 1 may have none.
-func (c *checksum) compare(state *wire.AppliedState) error {
-	if saved := decodeChecksum(state.Checksum); state.Checksum != nil && saved.getTotal() != c.getTotal() {
-		return fmt.Errorf("the records at index %d have checksum %016x, expected %016x", state.Index, c.getTotal(), saved.getTotal())
-	}
-	return nil
-}
-
-// verifyRecords passes the records of a group's state to visit, if that is not nil, and returns their
+// verifyRecords passes the records of a group's state to visit, and returns their
 // checksum. It returns errChecksumMismatch if the state has another one, or the first error of visit.
 func verifyRecords(view pebble.Reader, groupID uint32, state *wire.AppliedState, visit func(key, value []byte) error) (sum checksum, err error) {
-	reader := recordReader{source: view, prefix: makeRecordPrefix(groupID, state.Generation)}
-	reader.Scan(nil, nil, func(key, value []byte) bool {
-		if sum.add(key, value); visit != nil {
-			err = visit(key, value)
-		}
+	newRecordReader(view, groupID, state).Scan(nil, nil, func(key, value []byte) bool {
+		sum.add(key, value)
+		err = visit(key, value)
 		return err == nil
 	})
-	if err != nil {
-		return sum, err
+	// States of cluster version 1 may have no checksum.
+	if saved := decodeChecksum(state.Checksum); err == nil && state.Checksum != nil && saved.getTotal() != sum.getTotal() {
+		err = fmt.Errorf("%w in group %d: the records at index %d have checksum %016x, expected %016x", errChecksumMismatch, groupID, state.Index, sum.getTotal(), saved.getTotal())
 	}
-	if err := sum.compare(state); err != nil {
-		return sum, fmt.Errorf("%w in group %d: %w", errChecksumMismatch, groupID, err)
-	}
-	return sum, nil
+	return sum, err
 }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/replication"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
@@ -68,7 +70,8 @@ func TestCommandsAreAppliedInSubmitOrder(t *testing.T) {
 
 func TestBatchesGetTheirOwnResultsInOrder(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{}, nil)
+	// With more stores, a leader whose write is slow may hand over, and rightly fail the remaining batches.
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
 	group, _ := c.waitForGroup(1)
 	const batchCount = 50
 	outcomes := make(chan []any, batchCount)
@@ -83,7 +86,6 @@ func TestBatchesGetTheirOwnResultsInOrder(t *testing.T) {
 		appliedCount += size
 		require.Equal(t, appliedCount, results[size-1])
 	}
-	require.Zero(t, group.GetCommitDelay())
 }
 
 func TestReaderIsScopedToItsGroup(t *testing.T) {
@@ -96,6 +98,21 @@ func TestReaderIsScopedToItsGroup(t *testing.T) {
 		state.Scan(nil, nil, func(_, _ []byte) bool { keyCount++; return true })
 	}))
 	require.Equal(t, 2, keyCount, "expected the register and one request ID")
+}
+
+func TestScanSeesWritesThatAreOnlyInTheCache(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{StoreCount: 1}, nil)
+	group, _ := c.waitForGroup(1)
+	for value := range byte(50) { // The periodic save can precede only a few of the scans.
+		_, err := group.Propose(t.Context(), makeRequest(1, operationWrite, 1, []byte{value}))
+		require.NoError(t, err)
+		var actual []byte
+		require.NoError(t, group.Read(func(state kv.Reader) {
+			state.Scan([]byte{1}, []byte{1, 0}, func(_, value []byte) bool { actual = bytes.Clone(value); return true })
+		}))
+		require.Equal(t, []byte{value}, actual)
+	}
 }
 
 func TestLargeCommandsReplicateBesideSmallOnes(t *testing.T) {
@@ -132,11 +149,11 @@ func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 	}
 	command := makeRequest(1, operationWrite, 1, make([]byte, 20<<20))
 	proposals = append(proposals, group.Submit(command), group.Submit(command), group.Submit(command), group.Submit(command))
-	require.True(t, router.IsNotLeader(group.ConfirmLeader(t.Context())))
+	require.True(t, isNotLeader(group.ConfirmLeader(t.Context())))
 	for i, proposal := range proposals {
 		_, err := proposal.Wait(t.Context())
 		require.Error(t, err)
-		if i == len(proposals)-1 && !router.IsNotLeader(err) {
+		if i == len(proposals)-1 && !isNotLeader(err) {
 			require.ErrorIs(t, err, replication.ErrOverloaded)
 		}
 	}
@@ -146,7 +163,7 @@ func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 	c.requireAll(1, savedValue)
 
 	_, err := group.Propose(t.Context(), command[:requestHeaderSize])
-	require.True(t, router.IsNotLeader(err), "an ended leadership must stay ended, got %v", err)
+	require.True(t, isNotLeader(err), "an ended leadership must stay ended, got %v", err)
 }
 
 func TestLeaderIsReplacedUnderOneWayPartition(t *testing.T) {
@@ -205,4 +222,8 @@ func TestUnknownCommandStopsTheStore(t *testing.T) {
 	require.Error(t, err)
 	c.Restart(0)
 	require.ErrorContains(t, c.WaitForExit(0), "this binary cannot apply", "a restart must not skip the command")
+}
+
+func isNotLeader(err error) bool {
+	return status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "this store is not the leader")
 }

@@ -2,20 +2,12 @@ package replication
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/store/kv"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
-
-// maxMissingRecordCount bounds the memory of a comparison. A replica with more missing records is kept.
-const maxMissingRecordCount = 1 << 18
 
 // verificationTicks is how long a leader waits for the checksum of a replica that is catching up.
 const verificationTicks = 25
@@ -181,10 +173,10 @@ func (r *replica) hasAllVotes() bool {
 }
 
 func (r *replica) startComparison(rival *peer) {
-	e, c, term, address := r.engine, &r.comparison, r.getTerm(), rival.address
+	e, c, term, source := r.engine, &r.comparison, r.getTerm(), rival.describe()
 	c.isRunning = true
 	e.spawn(func() {
-		isContained, err := e.network.isContainedAt(e, r.applier, address)
+		isContained, err := e.isContainedAt(r.applier, source)
 		e.postEvent(func() {
 			r.processReady()
 			c.isRunning, c.nextTicks[rival.id] = false, e.tickCount+repollIntervalTicks
@@ -206,97 +198,36 @@ func (r *replica) startComparison(rival *peer) {
 	})
 }
 
-func (*peerService) isContainedAt(e *engine, a *applier, address string) (bool, error) {
-	ctx, cancel := context.WithCancel(e.ctx)
-	defer cancel()
-	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
-	defer timeout.Stop()
-	var stream wire.StoreAdmin_ExportGroupClient
-	receive := func() (_ *wire.SnapshotPart, err error) {
-		if timeout.Reset(snapshotPartTimeout); stream == nil {
-			client := wire.NewStoreAdminClient(e.config.Endpoint.Conn(address, transport.ClassBulk))
-			if stream, err = client.ExportGroup(ctx, &wire.ExportGroupRequest{Group: a.groupID, AllowsStale: true}); err != nil {
-				return nil, err
-			}
-		}
-		return stream.Recv()
-	}
-	return a.isContainedIn(receive, func() bool { return clock.Sleep(ctx, tickInterval) })
-}
-
-// isContainedIn reports whether the state that receive exports has every record of this one. sleep pauses
-// while the applier runs, and returns false to give up.
+// isContainedAt reports whether the replica at source has every record of that of a.
 //
 // The two states are at different indexes, this one at the lower. A record that the other lacks may have been
 // changed in between, so it counts only if it is still here once this replica has reached the other's index.
-func (a *applier) isContainedIn(receive func() (*wire.SnapshotPart, error), sleep func() bool) (bool, error) {
-	a.save()
-	view, state := a.db.NewSnapshot(), &wire.AppliedState{}
+func (e *engine) isContainedAt(a *applier, source *wire.Store) (bool, error) {
+	view, earlier := a.openSavedState()
 	defer view.Close()
-	readMessage(view, makeGroupKey(kindApplied, a.groupID), state)
-	first, err := receive()
+	other, err := e.fetchState(a.groupID, source, earlier.Index)
 	if err != nil {
 		return false, err
 	}
-	otherIndex := first.Header.GetState().GetIndex()
-	if otherIndex < state.Index {
-		return false, fmt.Errorf("the other replica is at index %d, before %d", otherIndex, state.Index)
-	}
-	prefix := makeRecordPrefix(a.groupID, state.Generation)
-	missing, err := listMissingRecords(&recordReader{source: view, prefix: prefix}, receive)
-	if err != nil || len(missing) > maxMissingRecordCount {
-		return false, err
-	}
-	for a.state.Load().Index < otherIndex {
-		if !sleep() {
-			return false, fmt.Errorf("this replica has not reached index %d", otherIndex)
+	defer e.deleteState(a.groupID, other)
+	for tickCount := 0; a.state.Load().Index < other.Index; tickCount++ {
+		if tickCount > verificationTicks || !clock.Sleep(e.ctx, tickInterval) {
+			return false, fmt.Errorf("this replica has not reached index %d", other.Index)
 		}
 	}
-	a.save()
-	current := &recordReader{source: a.db, prefix: prefix}
-	for key, hash := range missing {
-		if value, exists := current.Get([]byte(key)); exists && hashRecord([]byte(key), value) == hash {
-			return false, nil
-		}
+	laterView, later := a.openSavedState()
+	defer laterView.Close()
+	if later.Generation != earlier.Generation {
+		return false, fmt.Errorf("the state was replaced by one at index %d", later.Index)
 	}
-	if a.state.Load().Generation != state.Generation {
-		return false, errors.New("the state was replaced")
+	hasRecord := func(records *recordReader, key, expected []byte) bool {
+		value, exists := records.Get(key)
+		return exists && bytes.Equal(value, expected)
 	}
-	return true, nil
-}
-
-// listMissingRecords returns the records of own that the parts from receive lack. Both are in key order. It stops
-// above maxMissingRecordCount.
-func listMissingRecords(own kv.Reader, receive func() (*wire.SnapshotPart, error)) (missing recordHashes, err error) {
-	missing = recordHashes{}
-	part := &wire.SnapshotPart{}
-	var otherKey, otherValue []byte
-	// advance moves to the next record of the parts, and reports whether there is one.
-	advance := func() bool {
-		for len(part.Records) == 0 {
-			if part.IsLast {
-				return false
-			}
-			if part, err = receive(); err != nil {
-				return false
-			}
-		}
-		otherKey, otherValue, part.Records, err = consumeRecord(part.Records)
-		return err == nil
-	}
-	hasOther := advance()
-	own.Scan(nil, nil, func(key, value []byte) bool {
-		for hasOther && bytes.Compare(otherKey, key) < 0 {
-			hasOther = advance()
-		}
-		if !hasOther || !bytes.Equal(otherKey, key) || !bytes.Equal(otherValue, value) {
-			missing[string(key)] = hashRecord(key, value)
-		}
-		return err == nil && len(missing) <= maxMissingRecordCount
+	isContained, otherRecords, laterRecords := true, newRecordReader(e.db, a.groupID, other), newRecordReader(laterView, a.groupID, later)
+	newRecordReader(view, a.groupID, earlier).Scan(nil, nil, func(key, value []byte) bool {
+		isContained = hasRecord(otherRecords, key, value) || !hasRecord(laterRecords, key, value)
+		return isContained && e.ctx.Err() == nil
 	})
-	// The sender withholds the last part if its records do not match their checksum.
-	for hasOther && len(missing) <= maxMissingRecordCount {
-		hasOther = advance()
-	}
-	return missing, err
+	return isContained, e.ctx.Err()
 }

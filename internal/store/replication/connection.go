@@ -27,9 +27,8 @@ const (
 type peerNetwork interface {
 	// dial attaches links to a store until ctx ends, which does not end the link that is attached by then.
 	dial(ctx context.Context, e *engine, p *peer, address string)
-	sendSnapshot(e *engine, p *peer, address string, header *wire.SnapshotHeader) error
-	// isContainedAt runs applier.isContainedIn on the replica at address.
-	isContainedAt(e *engine, a *applier, address string) (bool, error)
+	// openExport calls ExportGroup at address, and returns the function that receives its next part.
+	openExport(ctx context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error)
 }
 
 // peerService accepts the streams of other stores, and implements wire.StorePeerServer and peerNetwork.
@@ -110,8 +109,7 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 		if e.config.DropFrame != nil && e.config.DropFrame(link.hello.Sender.Name) {
 			droppedDirectories = frame.Directories
 		} else {
-			// A heartbeat alone can wait for the next tick.
-			e.events.putAndSignalIf(func() { e.receiveFrame(link, frame) }, len(frame.Messages)+len(frame.Directories) > 0)
+			e.postEvent(func() { e.receiveFrame(link, frame) })
 		}
 		return nil
 	}
@@ -145,4 +143,14 @@ func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address stri
 			return
 		}
 	}
+}
+
+func (*peerService) openExport(ctx context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error) {
+	conn := e.config.Endpoint.Conn(address, transport.ClassBulk)
+	conn.ResetConnectBackoff()
+	stream, err := wire.NewStoreAdminClient(conn).ExportGroup(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv, nil
 }

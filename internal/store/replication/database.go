@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	databaseName  = "raft"
-	memTableBytes = 32 << 20
+	databaseName = "raft"
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
 )
@@ -84,7 +83,7 @@ func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          512 << 20,
-		MemTableSize:       memTableBytes,
+		MemTableSize:       32 << 20,
 		// A write stall would hold up every commit, so a burst is absorbed and compacted afterwards.
 		MemTableStopWritesThreshold: 16,
 		L0StopWritesThreshold:       1000,
@@ -174,25 +173,13 @@ func readValue(reader pebble.Reader, key []byte) ([]byte, bool) {
 	return bytes.Clone(value), true
 }
 
+// scanRange calls visit for the keys from start up to but excluding end, until that returns false.
 func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) {
-	visitRange(openRange(reader, start, end), visit)
-}
-
-// openRange returns an iterator over the keys that are now in a range, or nil if start is not below end.
-func openRange(reader pebble.Reader, start, end []byte) *pebble.Iterator {
 	if bytes.Compare(start, end) >= 0 {
-		return nil
+		return
 	}
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	mustSucceed(err)
-	return iterator
-}
-
-// visitRange calls visit until that returns false, and closes iterator.
-func visitRange(iterator *pebble.Iterator, visit func(key, value []byte) bool) {
-	if iterator == nil {
-		return
-	}
 	defer func() { mustSucceed(iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()

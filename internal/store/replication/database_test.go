@@ -42,7 +42,7 @@ func BenchmarkMissingKey(b *testing.B) {
 	require.NoError(b, db.Compact(b.Context(), prefix, makePrefixEnd(prefix), true))
 	cache := loadRecordCache(db, 1, &wire.AppliedState{})
 	cache.indexBuckets(b.Context())
-	for name, reader := range map[string]kv.Reader{"Pebble": &cache.stored, "key filter": cache} {
+	for name, reader := range map[string]kv.Getter{"Pebble": cache.stored, "key filter": cache} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if _, exists := reader.Get(binary.BigEndian.AppendUint64(makeBucketPrefix(0), rand.Uint64N(batchCount*batchLength*keyStep)|1)); exists {
@@ -50,25 +50,6 @@ func BenchmarkMissingKey(b *testing.B) {
 				}
 			}
 		})
-	}
-}
-
-func TestSpareLogsKeepSyncedWritesAcrossPowerLoss(t *testing.T) {
-	t.Parallel()
-	disk := vfs.NewCrashableMem()
-	spareLogs := newSpareLogFS(disk)
-	db := openTestDatabase(t, spareLogs, "/data")
-	require.NoError(t, spareLogs.prepare(t.Context(), "/data/"+databaseName))
-	value := make([]byte, 100<<10)
-	for count := range byte(20) { // enough for several memtables, which start small
-		db.write(pebble.Sync, func(batch *pebble.Batch) { insertRecord(batch, []byte{kindRecord}, []byte{count}, value) })
-	}
-	require.Less(t, len(spareLogs.spares), spareLogCount)
-
-	reopened := openTestDatabase(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/data")
-	for count := range byte(20) {
-		_, exists := readValue(reopened, []byte{kindRecord, count})
-		require.True(t, exists, "record %d", count)
 	}
 }
 

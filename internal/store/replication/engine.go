@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -43,7 +43,7 @@ type engine struct {
 	writer              *logWriter
 	replicas            map[uint32]*replica
 	orderedReplicas     []*replica
-	// events is bounded by Raft's flow control. Those that nobody waits for are queued without a signal.
+	// events is bounded by Raft's flow control.
 	events  *mailbox[func()]
 	network peerNetwork
 	// spawn runs a function in the background. Run waits for it.
@@ -52,10 +52,12 @@ type engine struct {
 	random *rand.Rand
 	// indexingMutex limits the building of key filters to one core.
 	indexingMutex sync.Mutex
+	fetchSlots    *semaphore.Weighted
 
 	directory *wire.StoreDirectory
 	peers     map[uint64]*peer
 	report    *wire.StoreReport
+	space     *wire.StoreSpace
 	rounds    roundPacer
 	// isJoining is set from a start with an empty disk until the directory lists the store as active.
 	isJoining          bool
@@ -68,6 +70,8 @@ type engine struct {
 	pendingWriteCount int
 	// stalledTicks counts the ticks for which writes were pending and none completed.
 	stalledTicks int
+	// lastWriteTime is that of the last write since the last tick, and writeDelay is the mean of slowdisk.go.
+	lastWriteTime, writeDelay time.Duration
 }
 
 func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engine {
@@ -83,6 +87,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		failureTimeoutTicks: int(n.config.FailureTimeout / tickInterval),
 		replicas:            map[uint32]*replica{},
 		events:              newMailbox[func()](),
+		fetchSlots:          semaphore.NewWeighted(maxConcurrentFetches),
 		network:             n.peers,
 		random:              rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		directory:           directory,
@@ -101,8 +106,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.endJoiningIfActive()
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
-	e.writer.complete = func(writes []*logWrite) {
-		e.events.putAndSignalIf(func() { e.finishWrites(writes) }, slices.ContainsFunc(writes, func(write *logWrite) bool { return write.isAwaited }))
+	e.writer.complete = func(writes []*logWrite, duration time.Duration) {
+		e.postEvent(func() { e.finishWrites(writes, duration) })
 	}
 	e.rounds.timer = time.NewTimer(0)
 	for _, groupID := range listGroupIDs(directory.Identity.ShardCount) {
@@ -165,10 +170,6 @@ func (e *engine) iterate(isTickDue bool) {
 	e.processReplicas()
 	e.startRoundIfDue()
 	e.processReplicas()
-	// An applier that finished before its replica set isApplyAwaited has sent no signal.
-	if e.events.countItems() > 0 {
-		notify(e.events.signal)
-	}
 	for _, p := range e.peers {
 		p.link.flush()
 	}
@@ -193,9 +194,7 @@ func (e *engine) processReplicas() {
 
 func (e *engine) tick() {
 	e.tickCount++
-	if e.pendingWriteCount > 0 {
-		e.stalledTicks++
-	}
+	e.tickDisk()
 	for _, r := range e.orderedReplicas {
 		r.processReady()
 	}
@@ -217,7 +216,7 @@ func (e *engine) tick() {
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
-	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase}
+	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space}
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
 			r.resolveConflicts()
@@ -259,20 +258,15 @@ func (e *engine) queueWrite(write *logWrite) {
 	e.newWrites = append(e.newWrites, write)
 }
 
-func (e *engine) finishWrites(writes []*logWrite) {
+func (e *engine) finishWrites(writes []*logWrite, duration time.Duration) {
 	e.pendingWriteCount -= len(writes)
-	e.stalledTicks = 0
+	e.stalledTicks, e.lastWriteTime = 0, duration
 	for _, write := range writes {
 		if write.replica != nil {
 			write.replica.finishWrite(write)
 		}
 	}
 }
-
-func (e *engine) isDiskStalled() bool { return e.stalledTicks >= diskStallTicks }
-
-// isDiskSlow reports whether the pending write has taken long enough to give up leaderships.
-func (e *engine) isDiskSlow() bool { return e.stalledTicks >= e.failureTimeoutTicks }
 
 // getQuorumCheckTicks returns the period after which a leader without a quorum steps down. Followers
 // replace it sooner; this only ends the calls that wait on it.

@@ -37,13 +37,9 @@ type Group struct {
 
 	mutex   sync.Mutex
 	isEnded bool
-	// batches holds the unfinished batches in order. The last queuedCount are not in the log yet, and only the
-	// last of those takes commands.
-	batches          []*commandBatch
-	queuedCount      int
+	// queued holds the batches that are not in the log yet. Only the last takes commands.
+	queued           []*commandBatch
 	uncommittedBytes int
-	// lastCommitDelay is the time that the last finished batch took.
-	lastCommitDelay time.Duration
 	// nextConfirmation holds the callbacks that the next ReadIndex will serve.
 	nextConfirmation confirmation
 }
@@ -77,15 +73,13 @@ type submission struct {
 }
 
 func (b *commandBatch) finish(err error) {
-	g, delay := b.group, time.Since(b.startTime)
+	g := b.group
 	g.mutex.Lock()
 	g.uncommittedBytes -= len(b.data)
-	index := slices.Index(g.batches, b)
-	g.batches, g.lastCommitDelay = slices.Delete(g.batches, index, index+1), delay
 	g.mutex.Unlock()
 	if err == nil {
 		g.replica.engine.metrics.commands.Add(float64(b.commandCount))
-		g.replica.engine.metrics.commitDuration.Observe(delay.Seconds())
+		g.replica.engine.metrics.commitDuration.Observe(time.Since(b.startTime).Seconds())
 	}
 	for _, s := range b.submissions {
 		var results []any
@@ -117,12 +111,11 @@ func (g *Group) SubmitBatch(commands [][]byte, done func(results []any, err erro
 		g.replica.engine.metrics.overloads.Inc()
 		return ErrOverloaded
 	}
-	if g.queuedCount == 0 || len(g.batches[len(g.batches)-1].data)+byteCount > maxBatchBytes {
-		g.batches = append(g.batches, &commandBatch{group: g, startTime: time.Now()})
-		g.queuedCount++
+	if len(g.queued) == 0 || len(g.queued[len(g.queued)-1].data)+byteCount > maxBatchBytes {
+		g.queued = append(g.queued, &commandBatch{group: g, startTime: time.Now()})
 		g.replica.engine.requestRound()
 	}
-	batch := g.batches[len(g.batches)-1]
+	batch := g.queued[len(g.queued)-1]
 	batch.data = slices.Grow(batch.data, byteCount)
 	for _, command := range commands {
 		batch.data = protowire.AppendBytes(batch.data, command)
@@ -146,17 +139,6 @@ func (g *Group) RequestConfirmation(done func(error)) error {
 		g.replica.engine.requestRound()
 	}
 	return nil
-}
-
-// GetCommitDelay estimates how long a command submitted now will take: the age of the oldest unfinished one, or
-// the time that the last one took if that is longer. It is zero while none is unfinished.
-func (g *Group) GetCommitDelay() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.batches) == 0 {
-		return 0
-	}
-	return max(time.Since(g.batches[0].startTime), g.lastCommitDelay)
 }
 
 // Proposal is the outcome of one command, for a caller that blocks.
@@ -211,18 +193,34 @@ func (g *Group) ConfirmLeader(ctx context.Context) error {
 	return err
 }
 
-// Read runs read on the applied state, concurrently with Apply, whose writes it sees one by one. It does not
+// Read runs read on the applied state, concurrently with Apply, whose writes a Get sees one by one. It does not
 // check leadership. It fails when the store has stopped or the state was replaced; the caller must then discard
 // what it read.
 func (g *Group) Read(read func(kv.Reader)) error {
 	applier := g.replica.applier
 	return applier.db.runWhileOpen(func() error {
-		read(g.records)
+		read(stateReader{g.records, applier})
 		if applier.records.Load() != g.records {
 			return fmt.Errorf("state was replaced during a read: %w", g.makeNotLeaderError())
 		}
 		return nil
 	})
+}
+
+// stateReader saves the state before a scan, which then needs only Pebble.
+type stateReader struct {
+	*recordCache
+	applier *applier
+}
+
+func (r stateReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	r.applier.save()
+	r.stored.Scan(start, end, visit)
+}
+
+// IsStore reports whether this store knows of a store with the given name that has not been removed, live or not.
+func (g *Group) IsStore(name string) bool {
+	return isExpected(findEntry(g.replica.engine.published.Load(), getStoreID(name)))
 }
 
 func (g *Group) makeNotLeaderError() error { return router.NotLeaderError(g.replica.groupID) }
@@ -231,11 +229,12 @@ func (g *Group) makeNotLeaderError() error { return router.NotLeaderError(g.repl
 func (g *Group) takeBatch() *commandBatch {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.queuedCount == 0 {
+	if len(g.queued) == 0 {
 		return nil
 	}
-	g.queuedCount--
-	return g.batches[len(g.batches)-g.queuedCount-1]
+	batch := g.queued[0]
+	g.queued = slices.Delete(g.queued, 0, 1)
+	return batch
 }
 
 // takeConfirmation removes and returns the waiting confirmation, or nil.

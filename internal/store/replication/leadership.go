@@ -27,9 +27,9 @@ type leadership struct {
 	confirming confirmation
 	// confirmed waits for apply, in index order.
 	confirmed []confirmedRead
-	// transferTarget is the store that is about to take over. Proposals are held meanwhile.
-	transferTarget   uint64
-	transferDeadline int
+	// transferTarget is the store that has been about to take over since transferTick. Proposals are held meanwhile.
+	transferTarget uint64
+	transferTick   int
 	// checkedCommitIndex is the commit index at the previous report, which current replicas have passed.
 	checkedCommitIndex uint64
 }
@@ -112,9 +112,9 @@ func (r *replica) forwardRequests() {
 	r.isDirty = true
 }
 
-// forwardTransfer lets Raft hand over the leadership. Waiting for the proposed entries gives each a known outcome.
+// forwardTransfer lets Raft hand over the leadership. A short wait for the proposed entries gives each a known outcome.
 func (r *replica) forwardTransfer() {
-	if l := r.leadership; l.transferTarget != raft.None && (len(l.proposed) == 0 || r.engine.isDiskSlow()) {
+	if l, e := r.leadership, r.engine; l.transferTarget != raft.None && (len(l.proposed) == 0 || e.tickCount >= l.transferTick+e.failureTimeoutTicks/3) {
 		r.raw.TransferLeader(l.transferTarget)
 	}
 }
@@ -129,7 +129,7 @@ func (l *leadership) hasRequestsInFlight() bool { return l.confirming != nil || 
 func (l *leadership) hasForwardableRequests() bool {
 	l.group.mutex.Lock()
 	defer l.group.mutex.Unlock()
-	return l.confirming == nil && l.group.nextConfirmation != nil || l.canPropose() && l.group.queuedCount > 0
+	return l.confirming == nil && l.group.nextConfirmation != nil || l.canPropose() && len(l.group.queued) > 0
 }
 
 // takeProposed returns the batches of committed entries. The entries of this term that

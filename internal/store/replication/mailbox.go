@@ -21,23 +21,11 @@ func (m *mailbox[T]) put(items ...T) {
 	notify(m.signal)
 }
 
-func (m *mailbox[T]) putAndSignalIf(item T, isAwaited bool) {
-	if m.putWithoutSignal(item); isAwaited {
-		notify(m.signal)
-	}
-}
-
 // putWithoutSignal adds items without waking the consumer.
 func (m *mailbox[T]) putWithoutSignal(items ...T) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.items = append(m.items, items...)
-}
-
-func (m *mailbox[T]) countItems() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return len(m.items)
 }
 
 func (m *mailbox[T]) drain() []T {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -103,6 +104,23 @@ func TestRemoveStoreRejectsUnsafeRequests(t *testing.T) {
 	require.Equal(t, codes.FailedPrecondition, status.Code(replication.RemoveStore(t.Context(), c.routes, "store-1")))
 }
 
+// damageContent flips the first bit from the middle of a zstd stream that changes what it decodes to. Some change
+// nothing, such as one in the offset of a match within a run of equal bytes.
+func damageContent(t *testing.T, compressed []byte) []byte {
+	decoder, err := zstd.NewReader(nil, zstd.IgnoreChecksum(true))
+	require.NoError(t, err)
+	defer decoder.Close()
+	content, err := decoder.DecodeAll(compressed, nil)
+	require.NoError(t, err)
+	for index := len(compressed) / 2; ; index++ {
+		damaged := bytes.Clone(compressed)
+		damaged[index] ^= 1
+		if decoded, _ := decoder.DecodeAll(damaged, nil); !bytes.Equal(decoded, content) {
+			return damaged
+		}
+	}
+}
+
 func TestClusterRestartsFromBackup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{}, nil)
@@ -116,11 +134,10 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	restore := func(index int, disk vfs.FS, data []byte) error {
 		config := c.Store(index).Config
 		config.FileSystem = disk
-		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), 0, func(uint32, kv.ReadWriter) error { return nil })
+		return replication.Restore(t.Context(), config, getStoreName(index), bytes.NewReader(data), 0, func(uint32, kv.Reader, kv.ReadWriter) error { return nil })
 	}
 	require.ErrorContains(t, restore(0, c.CopyDisk(0), backup.Bytes()), "already holds a store")
-	damaged := bytes.Clone(backup.Bytes())
-	damaged[len(damaged)/2] ^= 1
+	damaged := damageContent(t, backup.Bytes())
 	for index := range 3 {
 		c.Kill(index)
 		disk := vfs.NewCrashableMem()

@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		overloads:          newCounter("overloads_total", "Commands rejected at the limit of uncommitted bytes."),
 		leaderships:        newCounter("leaderships_total", "Terms in which this store began to lead a group."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because the queue to a peer was full."),
-		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other stores."),
+		snapshotBytes:      newCounter("snapshot_sent_bytes_total", "Bytes of states sent to other stores and to backups."),
 		divergences:        newCounter("divergences_total", "Replicas discarded because they lacked records that the leader has."),
 		commitDuration:     newHistogram("commit_duration_seconds", "Time from the first command of an entry until it is applied."),
 		syncDuration:       newHistogram("sync_duration_seconds", "Time of one synced log write."),

@@ -82,9 +82,7 @@ func completeConfig(config Config) (Config, error) {
 // ctx ends or the store cannot continue.
 func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.announcer.close()
-	config, spareLogs := n.config, newSpareLogFS(n.config.FileSystem)
-	config.FileSystem = spareLogs
-	db, err := openOrReplaceDatabase(ctx, config)
+	db, err := openOrReplaceDatabase(ctx, n.config)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
@@ -99,13 +97,6 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	e := discovery.finish(ctx, db)
-	if n.config.FileSystem == vfs.Default { // A file system in memory gains nothing from spares.
-		e.spawn(func() {
-			if err := spareLogs.prepare(e.ctx, spareLogs.PathJoin(config.DataDirectory, databaseName)); err != nil && e.ctx.Err() == nil {
-				config.Logger.Warn("cannot prepare spare log files; the first commits will be slower", "error", err)
-			}
-		})
-	}
 	n.engine.Store(e)
 	defer n.engine.Store(nil)
 	return e.run()

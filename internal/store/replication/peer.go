@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/peerhealth"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -32,7 +31,6 @@ type peer struct {
 	// cancelDial is set while the peer is being dialed.
 	cancelDial      context.CancelFunc
 	connectionCount uint32
-	snapshotSlots   *semaphore.Weighted
 	// runIDs holds the runs of the peer that have connected, in order.
 	runIDs []uint64
 
@@ -66,7 +64,7 @@ func (e *engine) connectPeer(name, address string) *peer {
 	id := getStoreID(name)
 	p := e.peers[id]
 	if p == nil {
-		p = &peer{engine: e, id: id, name: name, snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots)}
+		p = &peer{engine: e, id: id, name: name}
 		p.resetDetector()
 		e.peers[id] = p
 	}
@@ -76,6 +74,8 @@ func (e *engine) connectPeer(name, address string) *peer {
 	}
 	return p
 }
+
+func (p *peer) describe() *wire.Store { return &wire.Store{Name: p.name, Address: p.address} }
 
 func (p *peer) startDialing() {
 	if e, address := p.engine, p.address; p.cancelDial == nil {
@@ -116,9 +116,9 @@ func (p *peer) hasCurrentDirectory() bool {
 // suspectsThisStore reports whether the link from this store to the peer has failed, although the other direction works.
 func (p *peer) suspectsThisStore() bool { return p.heartbeat.GetIsReceiverSilent() }
 
-func (p *peer) isHealthy() bool { return p.isLive() && !p.suspectsThisStore() && !p.isDiskStalled() }
-
-func (p *peer) isDiskStalled() bool { return p.heartbeat.GetStalledTicks() >= diskStallTicks }
+func (p *peer) isHealthy() bool {
+	return p.isLive() && !p.suspectsThisStore() && !p.heartbeat.IsDiskStalled
+}
 
 func (p *peer) hasRecovered(groupID uint32) bool {
 	return findReplicaReport(p.report, groupID).GetIsRecovered()
@@ -136,7 +136,7 @@ func findReplicaReport(report *wire.StoreReport, groupID uint32) *wire.ReplicaRe
 // tick advances the failure detector and sends a heartbeat, with report if that is not nil.
 func (p *peer) tick(report *wire.StoreReport) {
 	e := p.engine
-	if p.healthyTicks++; !p.isHealthy() || int(p.heartbeat.StalledTicks) >= e.failureTimeoutTicks {
+	if p.healthyTicks++; !p.isHealthy() {
 		p.healthyTicks = 0
 	}
 	if p.getSilentTicks() > forgetPeerTicks && p.link == nil && !isExpected(findEntry(e.directory, p.id)) {
@@ -150,8 +150,8 @@ func (p *peer) tick(report *wire.StoreReport) {
 	heartbeat := &wire.PeerHeartbeat{
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
-		StalledTicks:       uint32(e.stalledTicks),
-		SyncTimeNs:         int64(e.writer.syncTime.get()),
+		IsDiskStalled:      e.isDiskStalled(),
+		WriteDelayNs:       int64(e.writeDelay),
 		Tick:               int64(e.tickCount),
 		AcknowledgedTick:   p.heartbeat.GetTick(),
 		IsJoining:          e.isJoining,

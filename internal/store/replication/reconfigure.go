@@ -73,23 +73,16 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 	}
 	placement := r.getPlacement()
 	isDisplaced := isPlaced && !slices.Contains(placement, e.storeID)
+	fasterVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(id uint64) bool { return id == e.storeID || !e.peers[id].hasMuchFasterDisk() })
 	for rank, id := range placement {
-		if id == e.storeID || !slices.Contains(currentVoters, id) {
-			continue
-		}
-		target := e.peers[id]
-		// Stores that share a disk stall together, and a transfer would gain nothing.
-		hasBetterDisk := e.isDiskSlow() && int(target.heartbeat.StalledTicks) <= e.failureTimeoutTicks/4
-		// For balance, one group moves at a time, so that few requests are disturbed at once.
-		canRebalance := target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount
-		switch {
+		switch target := e.peers[id]; {
+		case id == e.storeID || !slices.Contains(currentVoters, id):
 		case isDisplaced:
 			r.startTransfer(id, "the group has moved")
-		case hasBetterDisk:
-			r.startTransfer(id, "this store's disk is stalled")
-		case canRebalance && target.hasMuchFasterDisk() && r.hasFasterQuorum(currentVoters):
+		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
 			r.startTransfer(id, "this store's disk is much slower than the others")
-		case canRebalance && rank == 0 && !target.hasSlowerDisk():
+		// For balance, one group moves at a time, so that few requests are disturbed at once.
+		case rank == 0 && target.healthyTicks >= stableTicks && e.lastTransferTick != e.tickCount && !target.hasSlowerDisk():
 			r.startTransfer(id, "it is the preferred leader")
 		}
 	}
@@ -99,8 +92,7 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 // startTransfer hands the leadership to targetID, unless a transfer is running.
 func (r *replica) startTransfer(targetID uint64, reason string) {
 	if l, e := r.leadership, r.engine; l.transferTarget == raft.None {
-		l.transferTarget, l.transferDeadline = targetID, e.tickCount+e.failureTimeoutTicks
-		e.lastTransferTick = e.tickCount
+		l.transferTarget, l.transferTick, e.lastTransferTick = targetID, e.tickCount, e.tickCount
 		r.logger.Info("transferring leadership", "to", e.peers[targetID].name, "reason", reason)
 		r.isDirty = true
 	}
@@ -109,7 +101,7 @@ func (r *replica) startTransfer(targetID uint64, reason string) {
 // tickTransfer abandons a transfer that has taken too long.
 func (r *replica) tickTransfer() {
 	l := r.leadership
-	if l == nil || l.transferTarget == raft.None || r.engine.tickCount < l.transferDeadline {
+	if l == nil || l.transferTarget == raft.None || r.engine.tickCount < l.transferTick+r.engine.failureTimeoutTicks {
 		return
 	}
 	if target := r.engine.peers[l.transferTarget]; target != nil {

@@ -21,7 +21,7 @@ import (
 //
 // One goroutine at a time writes and saves. Others may read concurrently, and see each write as it is made.
 type recordCache struct {
-	stored recordReader
+	stored *recordReader
 	// checksum follows the writes. It and dirtyByteCount belong to the goroutine that writes.
 	checksum       checksum
 	dirtyByteCount int
@@ -32,7 +32,7 @@ type recordCache struct {
 	dirty          map[string]dirtyRecord
 	deletedBuckets []uint64
 	// hashes holds, by key, the hash of every record outside the buckets. State machines index those in memory anyway.
-	hashes recordHashes
+	hashes map[string]uint64
 	// filters holds the keys of each bucket, except for the stored keys of unindexedBuckets.
 	filters          map[uint64]*keyFilter
 	unindexedBuckets map[uint64]bool
@@ -48,10 +48,10 @@ type dirtyRecord struct {
 
 func loadRecordCache(source pebble.Reader, groupID uint32, state *wire.AppliedState) *recordCache {
 	c := &recordCache{
-		stored:           recordReader{source: source, prefix: makeRecordPrefix(groupID, state.Generation)},
+		stored:           newRecordReader(source, groupID, state),
 		checksum:         decodeChecksum(state.Checksum),
 		dirty:            map[string]dirtyRecord{},
-		hashes:           recordHashes{},
+		hashes:           map[string]uint64{},
 		filters:          map[uint64]*keyFilter{},
 		unindexedBuckets: map[uint64]bool{},
 	}
@@ -105,12 +105,6 @@ func (c *recordCache) addToFilter(bucketID uint64, key []byte) {
 	c.filters[bucketID].add(key)
 }
 
-// isInDeletedBucket reports whether a stored key is hidden by the deletion of one of bucketIDs.
-func isInDeletedBucket(key []byte, bucketIDs []uint64) bool {
-	id, isBucketed := findBucket(key)
-	return isBucketed && slices.Contains(bucketIDs, id)
-}
-
 // findInMemory returns the record of key, or reports that only Pebble can tell.
 func (c *recordCache) findInMemory(key []byte) (record dirtyRecord, isKnown bool) {
 	c.mutex.Lock()
@@ -130,43 +124,6 @@ func (c *recordCache) Get(key []byte) ([]byte, bool) {
 		return bytes.Clone(record.value), !record.isDeleted
 	}
 	return c.stored.Get(key)
-}
-
-// Scan merges the dirty records with the stored ones, as both are at one moment.
-func (c *recordCache) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	type change struct {
-		key []byte
-		dirtyRecord
-	}
-	var changes []change
-	c.mutex.Lock()
-	for key, record := range c.dirty {
-		if key >= string(start) && (end == nil || key < string(end)) {
-			changes = append(changes, change{[]byte(key), record})
-		}
-	}
-	lower, upper := c.stored.makeBounds(start, end)
-	iterator, deletedBuckets := openRange(c.stored.source, lower, upper), c.deletedBuckets
-	c.mutex.Unlock()
-	slices.SortFunc(changes, func(a, b change) int { return bytes.Compare(a.key, b.key) })
-	isStopped := false
-	visitChange := func() {
-		isStopped = !changes[0].isDeleted && !visit(changes[0].key, changes[0].value)
-		changes = changes[1:]
-	}
-	visitRange(iterator, func(key, value []byte) bool {
-		key = key[len(c.stored.prefix):]
-		isHidden := isInDeletedBucket(key, deletedBuckets)
-		for !isStopped && len(changes) > 0 && bytes.Compare(changes[0].key, key) <= 0 {
-			isHidden = isHidden || bytes.Equal(changes[0].key, key)
-			visitChange()
-		}
-		isStopped = isStopped || !isHidden && !visit(key, value)
-		return !isStopped
-	})
-	for !isStopped && len(changes) > 0 {
-		visitChange()
-	}
 }
 
 func (c *recordCache) Set(key, value []byte) { c.replace(key, dirtyRecord{value: bytes.Clone(value)}) }
@@ -210,17 +167,7 @@ func (c *recordCache) replace(key []byte, next dirtyRecord) {
 	}
 }
 
-func (c *recordCache) DeleteRange(start, end []byte) {
-	startID, isStartBucketed := findBucket(start)
-	endID, isEndBucketed := findBucket(end)
-	if isStartBucketed && isEndBucketed && len(start) == kv.BucketPrefixBytes && startID < endID {
-		c.deleteBucket(startID)
-		start = makePrefixEnd(start)
-	}
-	c.Scan(start, end, func(key, _ []byte) bool { c.Delete(key); return true })
-}
-
-func (c *recordCache) deleteBucket(id uint64) {
+func (c *recordCache) DeleteBucket(id uint64) {
 	delete(c.checksum.buckets, id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

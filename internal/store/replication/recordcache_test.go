@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,10 +27,6 @@ func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 		keys := rapid.OneOf(shortKeys, rapid.Just(string(makeBucketPrefix(256))[:8]), rapid.Custom(func(t *rapid.T) string {
 			return string(makeBucketPrefix(bucketIDs.Draw(t, "bucket"))) + shortKeys.Draw(t, "suffix")
 		}))
-		deleteRange := func(start, end string) {
-			records.DeleteRange([]byte(start), []byte(end))
-			maps.DeleteFunc(expected, func(key, _ string) bool { return start <= key && key < end })
-		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := keys.Draw(t, "key"), keys.Draw(t, "value")
@@ -41,12 +38,10 @@ func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 				records.Delete([]byte(key))
 				delete(expected, key)
 			},
-			"delete range": func(t *rapid.T) {
-				deleteRange(keys.Draw(t, "start"), keys.Draw(t, "end")+"a")
-			},
 			"delete bucket": func(t *rapid.T) {
 				id := bucketIDs.Draw(t, "bucket")
-				deleteRange(string(makeBucketPrefix(id)), string(makeBucketPrefix(id+1)))
+				records.DeleteBucket(id)
+				maps.DeleteFunc(expected, func(key, _ string) bool { return strings.HasPrefix(key, string(makeBucketPrefix(id))) })
 			},
 			"": func(t *rapid.T) {
 				var sum checksum
@@ -77,7 +72,8 @@ func TestRecordCacheBehavesLikeAMap(t *testing.T) {
 				start, limit := keys.Draw(t, "start"), rapid.IntRange(1, 30).Draw(t, "limit")
 				expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return key < start })
 				var actualKeys []string
-				records.Scan([]byte(start), nil, func(key, value []byte) bool {
+				records.save(db.NewBatch())
+				records.stored.Scan([]byte(start), nil, func(key, value []byte) bool {
 					require.Equal(t, expected[string(key)], string(value))
 					actualKeys = append(actualKeys, string(key))
 					return len(actualKeys) < limit

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // recordReader implements kv.Reader for the keys under prefix.
@@ -12,20 +14,20 @@ type recordReader struct {
 	prefix []byte
 }
 
+func newRecordReader(source pebble.Reader, groupID uint32, state *wire.AppliedState) *recordReader {
+	return &recordReader{source: source, prefix: makeRecordPrefix(groupID, state.Generation)}
+}
+
 func (r *recordReader) Get(key []byte) ([]byte, bool) {
 	return readValue(r.source, slices.Concat(r.prefix, key))
 }
 
 func (r *recordReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	lower, upper := r.makeBounds(start, end)
-	scanRange(r.source, lower, upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
-}
-
-func (r *recordReader) makeBounds(start, end []byte) (lower, upper []byte) {
-	if end == nil {
-		return slices.Concat(r.prefix, start), makePrefixEnd(r.prefix)
+	upper := makePrefixEnd(r.prefix)
+	if end != nil {
+		upper = slices.Concat(r.prefix, end)
 	}
-	return slices.Concat(r.prefix, start), slices.Concat(r.prefix, end)
+	scanRange(r.source, slices.Concat(r.prefix, start), upper, func(key, value []byte) bool { return visit(key[len(r.prefix):], value) })
 }
 
 // insertRecord adds a record to batch, under prefix.

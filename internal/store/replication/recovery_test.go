@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
-	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -122,7 +121,7 @@ func TestRolledBackStoreDoesNotFollowADeposedLeader(t *testing.T) {
 	c.network.setLoss(1, 0, 0)
 	c.Restart(2)
 	c.Restart(1)
-	require.True(t, router.IsNotLeader(deposed.ConfirmLeader(t.Context())))
+	require.True(t, isNotLeader(deposed.ConfirmLeader(t.Context())))
 
 	c.network.heal()
 	actual, err := c.execute(testTimeout, groupID, operationRead, 1, nil)
@@ -213,7 +212,9 @@ func TestLaggingStoreReceivesSnapshotsAfterCompaction(t *testing.T) {
 	for key := range byte(8) {
 		c.requireAll(key, value)
 	}
-	require.Greater(t, origintest.SumMetric(t, registry, "burst_raft_snapshot_sent_bytes_total"), int64(len(value)))
+	sentBytes := origintest.SumMetric(t, registry, "burst_raft_snapshot_sent_bytes_total")
+	require.Greater(t, sentBytes, int64(len(value)))
+	require.Less(t, sentBytes, int64(4*8*len(value)), "each of the three groups must be sent once, although its leader repeats the request")
 }
 
 func TestStoreWithCorruptFilesIsRebuilt(t *testing.T) {

@@ -3,7 +3,6 @@ package replication
 import (
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,8 +31,6 @@ type replica struct {
 	logger  *slog.Logger
 	// isDirty is set when the replica may have work for the event loop.
 	isDirty bool
-	// isApplyAwaited is set while a confirmation, a change of replicas or a new leader waits for the applier.
-	isApplyAwaited atomic.Bool
 
 	// raw is nil until the recovery poll is complete.
 	raw       *raft.RawNode
@@ -53,6 +50,7 @@ type replica struct {
 	pendingInstallCount int
 	// receivedSnapshot is set while its MsgSnap is being stepped, and cleared if Raft accepts it.
 	receivedSnapshot *wire.AppliedState
+	nextFetchTick    int
 	// emptyAppends holds, by receiver, a MsgApp without entries until the next tick. Most only announce
 	// a commit index, which the next MsgApp carries too.
 	emptyAppends map[uint64]*raftpb.Message
@@ -87,11 +85,7 @@ func newReplica(e *engine, groupID uint32, machine StateMachine) *replica {
 			records.indexBuckets(e.ctx)
 		})
 	}
-	r.applier.complete = func(jobs []applyJob) {
-		if e.events.putWithoutSignal(func() { r.finishApply(jobs) }); r.isApplyAwaited.Load() {
-			notify(e.events.signal)
-		}
-	}
+	r.applier.complete = func(jobs []applyJob) { e.postEvent(func() { r.finishApply(jobs) }) }
 	return r
 }
 
@@ -127,14 +121,13 @@ func (r *replica) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return r.hardState, makeConfState(r.replicas), nil
 }
 
-// Snapshot implements raft.Storage. It only starts a transfer, which sends the state of its own time.
+// Snapshot implements raft.Storage. It names the position that a follower must reach to go on with the log.
 func (r *replica) Snapshot() (*raftpb.Snapshot, error) {
-	return makeRaftSnapshot(r.applier.state.Load()), nil
+	return makeRaftSnapshot(position{r.slots[0].term, r.baseIndex}, r.replicas), nil
 }
 
-func makeRaftSnapshot(state *wire.AppliedState) *raftpb.Snapshot {
-	metadata := &raftpb.SnapshotMetadata{Index: new(state.Index), Term: new(state.Term), ConfState: makeConfState(state.Replicas)}
-	return &raftpb.Snapshot{Metadata: metadata}
+func makeRaftSnapshot(last position, replicas *wire.ReplicaSet) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &last.index, Term: &last.term, ConfState: makeConfState(replicas)}}
 }
 
 func makeConfState(replicas *wire.ReplicaSet) *raftpb.ConfState {
@@ -158,7 +151,11 @@ func (r *replica) step(message *raftpb.Message) {
 
 // receive handles a Raft message from a peer.
 func (r *replica) receive(sender *peer, message *raftpb.Message) {
-	if r.raw != nil && r.filterForRecovery(message) && r.filterForElection(sender, message) {
+	switch {
+	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message):
+	case message.GetSnapshot().GetMetadata().GetIndex() > r.appliedIndex:
+		r.startSnapshotFetch(sender, message)
+	default: // Raft answers any other MsgSnap with its commit index.
 		r.step(message)
 	}
 }
@@ -179,8 +176,6 @@ func (r *replica) process() {
 		r.forwardTransfer()
 		r.processReady()
 	}
-	l := r.leadership
-	r.isApplyAwaited.Store(r.isLeader() && (l == nil || l.confirming != nil || len(l.confirmed) > 0 || l.isChanging))
 }
 
 func (r *replica) processReady() {
@@ -219,9 +214,12 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 		}
 		r.pendingApplyCount++
 		// Nobody waits for a follower's state, so it applies a whole tick's entries in one batch.
-		r.applier.queue.putAndSignalIf(job, r.softState.RaftState != raft.StateFollower || len(job.batches) > 0)
+		if r.applier.queue.putWithoutSignal(job); r.softState.RaftState != raft.StateFollower || len(job.batches) > 0 {
+			notify(r.applier.queue.signal)
+		}
 	case raftpb.MsgSnap:
-		r.startSnapshotTransfer(message.GetTo())
+		r.send(message)
+		r.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // The next heartbeat repeats it.
 	case raftpb.MsgApp:
 		if len(message.Entries) == 0 {
 			r.emptyAppends[message.GetTo()] = message
@@ -255,8 +253,6 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 	if mustSync || write.installed != nil {
 		write.hardState = proto.CloneOf(r.hardState)
 	}
-	// Only a leader or a candidate waits for its own write.
-	write.isAwaited = write.installed != nil || r.softState.RaftState != raft.StateFollower
 	for _, response := range message.Responses {
 		if response.GetTo() == r.engine.storeID {
 			write.localResponses = append(write.localResponses, response)

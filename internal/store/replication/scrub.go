@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -32,10 +31,9 @@ func (e *engine) scrub() {
 		return nil
 	}
 	for index := 0; clock.Sleep(e.ctx, e.config.ScrubInterval/time.Duration(len(e.orderedReplicas))); index++ {
-		groupID := e.orderedReplicas[index%len(e.orderedReplicas)].groupID
-		view, state := e.db.NewSnapshot(), &wire.AppliedState{}
-		readMessage(view, makeGroupKey(kindApplied, groupID), state)
-		_, err := verifyRecords(view, groupID, state, pace)
+		r := e.orderedReplicas[index%len(e.orderedReplicas)]
+		view, state := r.applier.openSavedState()
+		_, err := verifyRecords(view, r.groupID, state, pace)
 		mustSucceed(view.Close())
 		e.failIfDamaged(err)
 	}

@@ -68,14 +68,23 @@ func (s *simulation) sendRequests() {
 }
 
 func (s *simulation) requireKeys(group *Group, keys [][]byte) {
-	found := map[string]bool{}
+	index := -1
 	if group.Read(func(state kv.Reader) {
-		state.Scan(nil, nil, func(key, _ []byte) bool { found[string(key)] = true; return true })
+		// One scan is faster than a Get for each key. That of state would save the cache, and so hide a lost write-back.
+		isStored := map[string]bool{}
+		group.records.stored.Scan(nil, nil, func(key, _ []byte) bool { isStored[string(key)] = true; return true })
+		index = slices.IndexFunc(keys, func(key []byte) bool {
+			if isStored[string(key)] {
+				return false
+			}
+			_, exists := state.Get(key)
+			return !exists
+		})
 	}) != nil {
 		return
 	}
 	s.readCount++
-	if index := slices.IndexFunc(keys, func(key []byte) bool { return !found[string(key)] }); index >= 0 {
+	if index >= 0 {
 		s.t.Fatalf("tick %d: %s lacks acknowledged write %d of %d in group %d", s.tickCount, group.replica.engine.config.Endpoint.Name(), index, len(keys), group.replica.groupID)
 	}
 }

@@ -181,6 +181,8 @@ func (w *world) advanceDiscovery(s *simulatedStore) {
 	e := s.discovery.finish(context.Background(), s.db)
 	e.network, e.random = w, w.random
 	e.spawn = func(task func()) { s.tasks = append(s.tasks, task) }
+	complete := e.writer.complete
+	e.writer.complete = func(writes []*logWrite, _ time.Duration) { complete(writes, 0) } // Only stalls make a disk slow.
 	e.connectMembers()
 	s.engine = e
 	s.node.engine.Store(e)
@@ -213,40 +215,21 @@ func (w *world) dial(ctx context.Context, e *engine, p *peer, address string) {
 	}
 }
 
-// exportParts returns a function that yields the parts of a state, which is exported at the first call.
-func exportParts(e *engine, header *wire.SnapshotHeader) func() (*wire.SnapshotPart, error) {
+func (w *world) openExport(_ context.Context, e *engine, address string, request *wire.ExportGroupRequest) (func() (*wire.SnapshotPart, error), error) {
+	_, callee := w.findReachable(e.config.Endpoint, address)
+	if callee == nil {
+		return nil, errUnreachable
+	}
+	source, err := callee.node.peers.admit(request.Hello)
+	if err != nil {
+		return nil, err
+	}
 	var parts []*wire.SnapshotPart
-	return func() (part *wire.SnapshotPart, err error) {
-		if parts == nil {
-			if err := e.exportState(header, func(part *wire.SnapshotPart) error { parts = append(parts, part); return nil }); err != nil {
-				return nil, err
-			}
-		}
+	err = source.exportState(request.Group, func(part *wire.SnapshotPart) error { parts = append(parts, part); return nil })
+	return func() (part *wire.SnapshotPart, _ error) {
 		part, parts = parts[0], parts[1:]
 		return part, nil
-	}
-}
-
-func (w *world) sendSnapshot(e *engine, _ *peer, address string, header *wire.SnapshotHeader) error {
-	_, callee := w.findReachable(e.config.Endpoint, address)
-	if callee == nil || callee.engine == nil {
-		return errUnreachable
-	}
-	receive := exportParts(e, header)
-	if _, err := receive(); err != nil {
-		return err
-	}
-	header.State.Generation = w.random.Uint64()
-	require.NoError(w.t, importRecords(callee.db, header, receive))
-	return callee.engine.replicas[header.Group].offerSnapshot(header)
-}
-
-func (w *world) isContainedAt(e *engine, a *applier, address string) (bool, error) {
-	_, callee := w.findReachable(e.config.Endpoint, address)
-	if callee == nil || callee.engine == nil {
-		return false, errUnreachable
-	}
-	return a.isContainedIn(exportParts(callee.engine, &wire.SnapshotHeader{Group: a.groupID}), func() bool { return false })
+	}, err
 }
 
 // deliverFrames passes on some of each stream's frames. A cut delays them, as TCP does.
@@ -277,8 +260,7 @@ func (w *world) deliverFrames() {
 // runStore lets the event loop of a store run once, and most of its other goroutines.
 func (w *world) runStore(s *simulatedStore, isTickDue bool) {
 	e := s.engine
-	e.rounds.lastStart = time.Time{}  // The pacing of rounds would depend on real time.
-	e.writer.syncTime.offset.Store(0) // So would the comparison of disks.
+	e.rounds.lastStart = time.Time{} // The pacing of rounds would depend on real time.
 	e.iterate(isTickDue)
 	require.NoError(w.t, context.Cause(e.ctx))
 	if w.tickCount >= s.stalledUntil && w.random.IntN(4) != 0 {
@@ -290,7 +272,7 @@ func (w *world) runStore(s *simulatedStore, isTickDue bool) {
 		s.applyStalledUntil = w.tickCount + w.random.IntN(maxOutageTicks)
 	}
 	for _, r := range e.orderedReplicas {
-		if r.applier.queue.countItems() > 0 && w.tickCount >= s.applyStalledUntil && w.random.IntN(4) != 0 {
+		if len(r.applier.queue.items) > 0 && w.tickCount >= s.applyStalledUntil && w.random.IntN(4) != 0 {
 			require.NoError(w.t, r.applier.runJobs(r.applier.queue.drain()))
 		}
 	}

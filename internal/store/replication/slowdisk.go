@@ -1,49 +1,39 @@
 package replication
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
+// A leader applies only what it has synced itself, whereas nobody waits for a slow follower. So a store hands over its
+// groups when its writes take much longer than those of a majority, whether its disk is slow, stalled or full.
+//
+// The measure is a mean over ticks, and not over writes, so that the worse a disk is, the sooner it shows: a stall
+// in about 120 ms, and syncs of 7 ms beside 1.4 ms in two seconds.
 const (
-	// syncTimeMargin is the difference between two disks that is not worth a transfer.
-	syncTimeMargin = time.Millisecond
-	// medianStepDivisor lets an estimate double in about 90 samples, so that a short stall moves no leader.
-	medianStepDivisor = 128
+	// writeDelayTicks is the time constant of the mean.
+	writeDelayTicks = 128
+	// writeDelayMarginDivisor gives the part of the failure timeout that is not worth a transfer.
+	writeDelayMarginDivisor = 128
 )
 
-// medianEstimate follows the median of a series by a small step toward each sample, however far away that is.
-// It starts at syncTimeMargin. One goroutine observes, and any may read.
-type medianEstimate struct{ offset atomic.Int64 }
-
-func (m *medianEstimate) get() time.Duration { return syncTimeMargin + time.Duration(m.offset.Load()) }
-
-func (m *medianEstimate) observe(sample time.Duration) {
-	step := int64(m.get()/medianStepDivisor) + 1
-	if sample < m.get() {
-		step = -step
+// tickDisk samples the last finished write or the unfinished one. A tick without either counts as zero, so an idle
+// store is trusted again.
+func (e *engine) tickDisk() {
+	sample := min(max(e.lastWriteTime, time.Duration(e.stalledTicks)*tickInterval), e.config.FailureTimeout)
+	e.writeDelay += (sample - e.writeDelay) / writeDelayTicks
+	if e.lastWriteTime = 0; e.pendingWriteCount > 0 {
+		e.stalledTicks++
 	}
-	m.offset.Add(step)
 }
 
-// hasMuchFasterDisk reports whether a commit would gain much from the peer's disk in place of this store's.
+// isDiskStalled reports whether the store counts as failed.
+func (e *engine) isDiskStalled() bool { return e.stalledTicks >= diskStallTicks }
+
 func (p *peer) hasMuchFasterDisk() bool {
-	return p.engine.writer.syncTime.get() > 2*(time.Duration(p.heartbeat.SyncTimeNs)+syncTimeMargin)
+	e := p.engine
+	return e.writeDelay > 2*time.Duration(p.heartbeat.WriteDelayNs)+e.config.FailureTimeout/writeDelayMarginDivisor
 }
 
 // hasSlowerDisk is a weaker condition than the reverse of hasMuchFasterDisk, so that leaders do not move back and forth.
 func (p *peer) hasSlowerDisk() bool {
-	return time.Duration(p.heartbeat.SyncTimeNs) > p.engine.writer.syncTime.get()*3/2+syncTimeMargin
-}
-
-// hasFasterQuorum reports whether a majority of the voters have much faster disks. A leader applies only what it
-// has synced itself, whereas nobody would wait for it as a follower.
-func (r *replica) hasFasterQuorum(currentVoters []uint64) bool {
-	fasterCount := 0
-	for _, id := range currentVoters {
-		if id != r.engine.storeID && r.engine.peers[id].hasMuchFasterDisk() {
-			fasterCount++
-		}
-	}
-	return 2*fasterCount > len(r.replicas.Voters)
+	e := p.engine
+	return time.Duration(p.heartbeat.WriteDelayNs) > e.writeDelay*3/2+e.config.FailureTimeout/writeDelayMarginDivisor/2
 }

@@ -3,52 +3,57 @@ package replication
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/clusterversion"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// A state leaves a store in one way, for a backup, a comparison or a follower that is behind the leader's log: the
+// receiver calls ExportGroup. The leader's MsgSnap only tells a follower to do that, and is repeated until the
+// follower has caught up.
 
 const (
 	snapshotPartBytes = 256 << 10
 	// snapshotPartTimeout ends a transfer that makes no progress.
 	snapshotPartTimeout = 10 * time.Second
-	snapshotRetryDelay  = 100 * time.Millisecond
-	// maxConcurrentSnapshots bounds the snapshot transfers to one peer.
-	maxConcurrentSnapshots = 2
+	// maxConcurrentFetches bounds the states that a store receives at once.
+	maxConcurrentFetches = 4
 )
+
+// openSavedState saves a group's state and returns it with a view of its records, which the caller closes.
+func (a *applier) openSavedState() (*pebble.Snapshot, *wire.AppliedState) {
+	a.save()
+	view, state := a.db.NewSnapshot(), &wire.AppliedState{}
+	readMessage(view, makeGroupKey(kindApplied, a.groupID), state)
+	return view, state
+}
 
 // exportState passes a consistent copy of a group's state to send, as header and further parts. It sends
 // the last part only if the records match their checksum.
-func (e *engine) exportState(header *wire.SnapshotHeader, send func(*wire.SnapshotPart) error) error {
-	e.replicas[header.Group].applier.save()
-	view := e.db.NewSnapshot()
+func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error) error {
+	view, state := e.replicas[groupID].applier.openSavedState()
 	defer view.Close()
-	state := &wire.AppliedState{}
-	if readMessage(view, makeGroupKey(kindApplied, header.Group), state); state.Index == 0 {
-		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", header.Group)
+	if state.Index == 0 {
+		return status.Errorf(codes.Unavailable, "this store has no replica of group %d", groupID)
 	}
 	// The receiver computes its own checksum.
-	header.State = &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
-	header.ClusterVersion = clusterversion.Latest
-	if err := send(&wire.SnapshotPart{Header: header}); err != nil {
+	exported := &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
+	if err := send(&wire.SnapshotPart{Header: &wire.SnapshotHeader{Group: groupID, State: exported, ClusterVersion: clusterversion.Latest}}); err != nil {
 		return err
 	}
 	var records []byte
-	_, err := verifyRecords(view, header.Group, state, func(key, value []byte) (err error) {
+	_, err := verifyRecords(view, groupID, state, func(key, value []byte) (err error) {
 		if records = protowire.AppendBytes(protowire.AppendBytes(records, key), value); len(records) >= snapshotPartBytes {
 			err, records = send(&wire.SnapshotPart{Records: records}), nil
 		}
@@ -60,18 +65,46 @@ func (e *engine) exportState(header *wire.SnapshotHeader, send func(*wire.Snapsh
 	return send(&wire.SnapshotPart{Records: records, IsLast: true})
 }
 
-// importRecords stores the parts that follow a header. The records become durable with the next
-// synced write.
-func importRecords(db *database, header *wire.SnapshotHeader, receive func() (*wire.SnapshotPart, error)) error {
-	for {
-		part, err := receive()
-		if err != nil {
-			return err
-		}
-		if err := db.runWhileOpen(func() error { return importPart(db, header, part.Records) }); err != nil || part.IsLast {
-			return err
+// fetchState stores a peer's state of a group, unless that is before minIndex. It has a new generation beside the current
+// one, so a state of any size needs little memory. The caller installs it or calls deleteState. Its records become durable
+// with the next synced write.
+func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64) (*wire.AppliedState, error) {
+	if err := e.fetchSlots.Acquire(e.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer e.fetchSlots.Release(1)
+	ctx, cancel := context.WithCancel(e.ctx)
+	defer cancel()
+	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
+	defer timeout.Stop()
+	receive, err := e.network.openExport(ctx, e, source.Address, &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name)})
+	if err != nil {
+		return nil, err
+	}
+	part, err := receive()
+	if err != nil {
+		return nil, err
+	}
+	header := part.Header
+	if header.State.Index < minIndex {
+		return nil, fmt.Errorf("the replica on %s is at index %d, before %d", source.Name, header.State.Index, minIndex)
+	}
+	header.State.Generation = rand.Uint64()
+	for err == nil && !part.IsLast {
+		timeout.Reset(snapshotPartTimeout)
+		if part, err = receive(); err == nil {
+			err = importPart(e.db, header, part.Records)
 		}
 	}
+	if err != nil {
+		e.deleteState(groupID, header.State)
+		return nil, err
+	}
+	return header.State, nil
+}
+
+func (e *engine) deleteState(groupID uint32, state *wire.AppliedState) {
+	e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deletePrefix(batch, makeRecordPrefix(groupID, state.Generation)) })
 }
 
 // importPart stores records under the generation of the state in header, and adds them to its checksum.
@@ -80,132 +113,50 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 	defer batch.Close()
 	prefix, sum := makeRecordPrefix(header.Group, header.State.Generation), decodeChecksum(header.State.Checksum)
 	for len(records) > 0 {
-		key, value, remaining, err := consumeRecord(records)
-		if err != nil {
-			return err
+		key, keySize := protowire.ConsumeBytes(records)
+		value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
+		if keySize < 0 || valueSize < 0 {
+			return fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
 		}
 		insertRecord(batch, prefix, key, value)
 		sum.add(key, value)
-		records = remaining
+		records = records[keySize+valueSize:]
 	}
 	header.State.Checksum = sum.encode()
 	return batch.Commit(pebble.NoSync)
 }
 
-// consumeRecord splits the first record off the records of a wire.SnapshotPart.
-func consumeRecord(records []byte) (key, value, remaining []byte, err error) {
-	key, keySize := protowire.ConsumeBytes(records)
-	value, valueSize := protowire.ConsumeBytes(records[max(keySize, 0):])
-	if keySize < 0 || valueSize < 0 {
-		return nil, nil, nil, fmt.Errorf("decode snapshot record: %w", io.ErrUnexpectedEOF)
-	}
-	return key, value, records[keySize+valueSize:], nil
-}
-
-// startSnapshotTransfer sends the state to a follower in the background, and tells Raft the outcome.
-func (r *replica) startSnapshotTransfer(followerID uint64) {
-	e, term, follower := r.engine, r.getTerm(), r.engine.peers[followerID]
-	if follower == nil {
-		r.raw.ReportSnapshot(followerID, raft.SnapshotFailure)
+// startSnapshotFetch fetches the state of the leader that has sent message, unless a fetch is running or has just failed.
+func (r *replica) startSnapshotFetch(leader *peer, message *raftpb.Message) {
+	e, source := r.engine, leader.describe()
+	if e.tickCount < r.nextFetchTick || message.GetTerm() < r.getTerm() {
 		return
 	}
-	address := follower.address
+	r.nextFetchTick = math.MaxInt
 	e.spawn(func() {
-		outcome := raft.SnapshotFinish
-		if err := e.network.sendSnapshot(e, follower, address, &wire.SnapshotHeader{Group: r.groupID, Hello: e.makeHello(follower.name), LeaderTerm: term}); err != nil {
-			r.logger.Warn("snapshot transfer failed", "store", follower.name, "error", err)
-			outcome = raft.SnapshotFailure
-		}
+		state, err := e.fetchState(r.groupID, source, message.GetSnapshot().GetMetadata().GetIndex())
 		e.postEvent(func() {
-			if r.raw != nil && r.getTerm() == term {
-				r.raw.ReportSnapshot(followerID, outcome)
+			r.nextFetchTick = e.tickCount + reportIntervalTicks
+			if err != nil {
+				r.logger.Warn("snapshot transfer failed", "store", source.Name, "error", err)
+			} else if !r.offerSnapshot(message, state) {
+				e.spawn(func() { e.deleteState(r.groupID, state) })
 			}
 		})
 	})
 }
 
-func (*peerService) sendSnapshot(e *engine, p *peer, address string, header *wire.SnapshotHeader) (err error) {
-	defer func() {
-		if err != nil {
-			clock.Sleep(e.ctx, snapshotRetryDelay) // Raft asks again at once.
-		}
-	}()
-	if err := p.snapshotSlots.Acquire(e.ctx, 1); err != nil {
-		return err
+// offerSnapshot reports whether Raft accepts state as the snapshot of message.
+func (r *replica) offerSnapshot(message *raftpb.Message, state *wire.AppliedState) bool {
+	if r.processReady(); state.Term > message.GetTerm() { // The sender has a successor.
+		return false
 	}
-	defer p.snapshotSlots.Release(1)
-	ctx, cancel := context.WithCancel(e.ctx)
-	defer cancel()
-	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
-	defer timeout.Stop()
-	conn := e.config.Endpoint.Conn(address, transport.ClassBulk)
-	conn.ResetConnectBackoff()
-	stream, err := wire.NewStorePeerClient(conn).InstallSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	err = e.exportState(header, func(part *wire.SnapshotPart) error {
-		timeout.Reset(snapshotPartTimeout)
-		if err := e.config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(part.Records)); err != nil {
-			return err
-		}
-		e.metrics.snapshotBytes.Add(float64(len(part.Records)))
-		return stream.Send(part)
-	})
-	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the receiver's error.
-		_, err = stream.CloseAndRecv()
-	}
-	return err
-}
-
-// InstallSnapshot stores the records under a new generation, beside the current state, and then offers
-// them to Raft. Only the final switch is atomic, so a snapshot of any size needs little memory.
-func (s *peerService) InstallSnapshot(stream wire.StorePeer_InstallSnapshotServer) error {
-	first, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	header := first.Header
-	e, err := s.admit(header.GetHello())
-	if err != nil {
-		return err
-	}
-	r := e.replicas[header.Group]
-	if r == nil || header.State == nil {
-		return status.Errorf(codes.InvalidArgument, "snapshot header for group %d names no group or no state", header.Group)
-	}
-	header.State.Generation = rand.Uint64()
-	prefix := makeRecordPrefix(header.Group, header.State.Generation)
-	if err = importRecords(e.db, header, stream.Recv); err == nil {
-		err = e.call(func() error { return r.offerSnapshot(header) })
-	}
-	if err == nil {
-		return stream.SendAndClose(&wire.Empty{})
-	}
-	// A stopping store may have installed the snapshot; its next start deletes what is unused.
-	if !errors.Is(err, errStopped) {
-		_ = e.db.runWhileOpen(func() error {
-			e.db.write(pebble.NoSync, func(batch *pebble.Batch) { deletePrefix(batch, prefix) })
-			return nil
-		})
-	}
-	return err
-}
-
-func (r *replica) offerSnapshot(header *wire.SnapshotHeader) error {
-	r.processReady()
-	r.receivedSnapshot = header.State
-	r.step(&raftpb.Message{
-		Type:     raftpb.MsgSnap.Enum(),
-		From:     new(getStoreID(header.Hello.Sender.GetName())),
-		To:       new(r.engine.storeID),
-		Term:     new(header.LeaderTerm),
-		Snapshot: makeRaftSnapshot(header.State),
-	})
+	r.receivedSnapshot, message.Snapshot = state, makeRaftSnapshot(position{state.Term, state.Index}, state.Replicas)
+	r.step(message)
 	if r.processReady(); r.receivedSnapshot != nil {
 		r.receivedSnapshot = nil
-		return status.Errorf(codes.FailedPrecondition, "group %d has no use for a snapshot at index %d from term %d", r.groupID, header.State.Index, header.LeaderTerm)
+		return false
 	}
-	r.logger.Info("installing a snapshot", "index", header.State.Index)
-	return nil
+	r.logger.Info("installing a snapshot", "index", state.Index)
+	return true
 }

@@ -46,7 +46,7 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()
 		} else if p := e.peers[id]; p != nil {
-			store.IsDiskStalled = store.IsLive && p.isDiskStalled()
+			store.IsDiskStalled = store.IsLive && p.heartbeat.IsDiskStalled
 		}
 		cluster.Stores = append(cluster.Stores, store)
 	}

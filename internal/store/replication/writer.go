@@ -32,8 +32,6 @@ type logWrite struct {
 	// key and value are a record of the whole store. Such a write has no replica, and is synced.
 	key, value []byte
 
-	// isAwaited is set if the event loop must learn of the completion before its next tick.
-	isAwaited       bool
 	remoteResponses []addressedMessage
 	localResponses  []*raftpb.Message
 }
@@ -51,9 +49,8 @@ type logWriter struct {
 	metrics      *metrics
 	logger       *slog.Logger
 	slowWriteLog rate.Sometimes
-	syncTime     medianEstimate
 	// complete reports durable writes to the event loop.
-	complete func([]*logWrite)
+	complete func(writes []*logWrite, duration time.Duration)
 }
 
 func (w *logWriter) run(ctx context.Context) {
@@ -64,7 +61,7 @@ func (w *logWriter) run(ctx context.Context) {
 
 // write persists writes and then sends their responses, in one frame to each peer.
 func (w *logWriter) write(writes []*logWrite) {
-	w.persist(writes)
+	duration := w.persist(writes)
 	var links []*peerLink
 	for _, write := range writes {
 		for _, response := range write.remoteResponses {
@@ -76,10 +73,10 @@ func (w *logWriter) write(writes []*logWrite) {
 	for _, link := range links {
 		link.flush()
 	}
-	w.complete(writes)
+	w.complete(writes, duration)
 }
 
-func (w *logWriter) persist(writes []*logWrite) {
+func (w *logWriter) persist(writes []*logWrite) time.Duration {
 	startTime := time.Now()
 	batch := w.db.NewBatch()
 	defer batch.Close()
@@ -97,17 +94,17 @@ func (w *logWriter) persist(writes []*logWrite) {
 		write.addTo(batch)
 	}
 	if batch.Empty() {
-		return
+		return 0
 	}
 	w.db.commit(batch, options)
 	duration := time.Since(startTime)
 	if options.Sync {
 		w.metrics.syncDuration.Observe(duration.Seconds())
-		w.syncTime.observe(duration)
 	}
 	if duration > slowWriteDuration {
 		w.slowWriteLog.Do(func() { w.logger.Warn("slow log write", "duration", duration, "bytes", batch.Len()) })
 	}
+	return duration
 }
 
 func (w *logWrite) addTo(batch *pebble.Batch) {

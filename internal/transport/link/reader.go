@@ -46,23 +46,6 @@ func NewTimedConn(wrapped net.Conn) (*TimedConn, error) {
 	return &TimedConn{conn: onLink, socket: socket}, nil
 }
 
-// TimedListener makes a TimedConn of each connection of a listener that WrapListener returned.
-type TimedListener struct{ net.Listener }
-
-// Accept skips a connection that fails before it is set up.
-func (l TimedListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if timed, err := NewTimedConn(accepted); err == nil {
-			return timed, nil
-		}
-		_ = accepted.Close()
-	}
-}
-
 // GetArrivalTime returns when the bytes of the last Read had passed the link.
 func (c *TimedConn) GetArrivalTime() time.Time { return c.arrivalTime }
 

@@ -183,8 +183,11 @@ func (c *checker) checkChange(description string, change ChangeOutcome) {
 
 // hasFault reports whether a fault that matches may have had an effect between from and to.
 func (c *checker) hasFault(from, to time.Duration, matches func(Fault) bool) bool {
-	return slices.ContainsFunc(c.history.Faults, func(fault Fault) bool {
+	isMatch := func(fault Fault) bool {
 		return fault.Began <= to && from <= fault.Recovered+faultSlack && matches(fault)
+	}
+	return slices.ContainsFunc(c.history.Faults, func(fault Fault) bool {
+		return isMatch(fault) || fault.Pause != nil && isMatch(*fault.Pause)
 	})
 }
 

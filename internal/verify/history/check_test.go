@@ -63,7 +63,16 @@ func TestCheckNamesEachViolation(t *testing.T) {
 		"refusal without retry-after": {func(_ *History, i *Invocation) { i.Exchanges[0].HasRetryAfter = false }, []Rule{RuleDecided}},
 		"server error":                {func(_ *History, i *Invocation) { i.Exchanges[2].Status = 500 }, []Rule{RuleDecided}},
 		"slow decision":               {func(_ *History, i *Invocation) { i.Exchanges[1].Decision = 51 * time.Millisecond }, []Rule{RuleDecisionTime}},
-		"record disappears":           {func(_ *History, i *Invocation) { i.Exchanges[6].Status = 404 }, []Rule{RuleNotLost, RuleLinearizable}},
+		"slow decision of a gateway that another fault has paused": {func(h *History, i *Invocation) {
+			i.Exchanges[4].Decision = second
+			h.Faults[0].Pause = &Fault{Action: ActionPause, NodeRoles: []string{"store", "gateway"}, Began: 22 * second, Recovered: 23 * second}
+		}, nil},
+		"slow decision after that pause": {func(h *History, i *Invocation) {
+			i.Exchanges[4].Decision = second
+			h.Faults[0].Began = 10 * second
+			h.Faults[0].Pause = &Fault{Action: ActionPause, NodeRoles: []string{"store", "gateway"}, Began: 10 * second, Recovered: 11 * second}
+		}, []Rule{RuleDecisionTime}},
+		"record disappears": {func(_ *History, i *Invocation) { i.Exchanges[6].Status = 404 }, []Rule{RuleNotLost, RuleLinearizable}},
 		"never finishes": {func(_ *History, i *Invocation) {
 			setResults(i, func(e *Exchange) { e.Status = 202 })
 		}, []Rule{RuleNotLost, RuleExercised}},

@@ -130,6 +130,8 @@ type Fault struct {
 	Error string `json:"error,omitempty"`
 	// Damage describes what was done to a file.
 	Damage string `json:"damage,omitempty"`
+	// Pause is that of another node, if the fault includes one.
+	Pause *Fault `json:"pause,omitempty"`
 	// Change is set for RoleAdmin.
 	Change *ChangeOutcome `json:"change,omitempty"`
 	// IsSkipped is set if the fault tested nothing, such as when no file of its kind existed.

@@ -23,7 +23,7 @@ const (
 	retryInterval = 100 * time.Millisecond
 )
 
-var screenshotDirectory = flag.String("screenshots", "", "directory for pictures of the pages")
+var screenshotDirectory = flag.String("screenshots", "", "output directory for screenshots")
 
 // Page is a browser tab that can reach only loopback. An uncaught exception fails the test.
 type Page struct {
@@ -77,7 +77,7 @@ func (p *Page) WaitForText(selector, expectedPattern string) {
 	p.WaitForValue(fmt.Sprintf(`[...document.querySelectorAll(%q)].find((element) => element.checkVisibility()).innerText.replace(/\s+/g, " ").trim()`, selector), expectedPattern)
 }
 
-// SaveScreenshots pictures the page at a desktop's width and a phone's, if the -screenshots flag is set.
+// SaveScreenshots captures the page at a desktop's width and a phone's, if the -screenshots flag is set.
 func (p *Page) SaveScreenshots(name string) {
 	if *screenshotDirectory == "" {
 		return
@@ -85,8 +85,8 @@ func (p *Page) SaveScreenshots(name string) {
 	for _, width := range []int64{390, 1400} {
 		p.Run(chromedp.EmulateViewport(width, 800))
 		time.Sleep(2500 * time.Millisecond) // The next sample draws the charts at this width.
-		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+		screenshot, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		require.NoError(p.t, err)
-		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", name, width)), picture, 0o644))
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", name, width)), screenshot, 0o644))
 	}
 }

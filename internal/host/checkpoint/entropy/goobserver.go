@@ -28,7 +28,7 @@ var goFunctions = [tracee.BreakpointCount][]string{
 
 // goObserver follows a Go program.
 type goObserver struct {
-	program         *program
+	program         *GoProgram
 	breakpoints     breakpoints
 	hasReaderMethod bool // bytesBreakpoint is in readerMethod
 
@@ -48,12 +48,12 @@ type draw struct {
 	drawSizes
 }
 
-func newGoObserver(program *program) *goObserver {
+func newGoObserver(program *GoProgram) *goObserver {
 	o := &goObserver{program: program, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
 	for index, names := range goFunctions {
-		o.breakpoints[index] = program.findFunction(names...)
+		o.breakpoints[index] = program.FindFunction(names...).Address
 	}
-	o.hasReaderMethod = o.breakpoints[bytesBreakpoint] == program.findFunction(readerMethod)
+	o.hasReaderMethod = o.breakpoints[bytesBreakpoint] == program.FindFunction(readerMethod).Address
 	return o
 }
 
@@ -67,7 +67,7 @@ func (o *goObserver) getHitLimit(index int) int {
 }
 
 func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error {
-	memory := threadMemory(thread.ID)
+	memory := tracee.Memory(thread.ID)
 	frames, callers := o.program.readStack(memory, registers.Rsp, registers.Rbp)
 	if index == seedBreakpoint {
 		o.recordSeed(registers.Rax, int64(registers.Rbx), frames)

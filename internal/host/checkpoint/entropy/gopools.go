@@ -63,7 +63,7 @@ func (p pool) hasBufioReader(memory io.ReaderAt, address uint64) bool {
 
 // seedsGenerator reports whether the code after call creates a generator of math/rand/v2. Its constructors
 // are inlined, so only the line table shows them.
-func (p *program) seedsGenerator(call frame) bool {
+func (p *GoProgram) seedsGenerator(call frame) bool {
 	start := call.returnAddress - p.loadBias
 	for address := start; address < min(start+maxConstructorDistance, call.function.End); address += 2 {
 		if file, _, _ := p.table.PCToLine(address); inlinedGenerator.MatchString(file) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"path"
-	"slices"
 	"strings"
 )
 
@@ -20,36 +19,45 @@ const (
 	moduleTextWord  = 22
 )
 
-// program is a Go executable in a running process. A stripped one has its function table too.
-type program struct {
-	table      *gosym.Table
+// GoProgram is a Go executable in a running process. A stripped one has its function table too.
+type GoProgram struct {
+	Version string
+	// Data has the writable segments.
+	Data       []Span
+	table      *gosym.Table // empty if it cannot be read
 	mainModule string
 	loadBias   uint64
 }
 
-// openProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
-func openProgram(executablePath string, entryPoint uint64) (opened *program) {
+// openGoProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
+func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram) {
 	defer func() { _ = recover() }() // debug/gosym and debug/elf may panic on a damaged file
 	info, err := buildinfo.ReadFile(executablePath)
 	if err != nil {
 		return nil
 	}
+	opened = &GoProgram{Version: info.GoVersion, table: &gosym.Table{}, mainModule: info.Main.Path}
 	executable, err := elf.Open(executablePath)
 	if err != nil {
-		return nil
+		return opened
 	}
 	defer executable.Close()
-	index := slices.IndexFunc(executable.Sections, func(section *elf.Section) bool { return strings.HasSuffix(section.Name, ".gopclntab") })
-	if index < 0 || executable.Sections[index].Size > maxTableBytes {
-		return nil
+	opened.loadBias = entryPoint - executable.Entry
+	for _, segment := range executable.Progs {
+		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W != 0 {
+			opened.Data = append(opened.Data, Span{(segment.Vaddr + opened.loadBias) &^ 7, segment.Memsz &^ 7})
+		}
 	}
-	section := executable.Sections[index]
-	lines, linesErr := section.Data()
-	table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, findTextStart(executable, section.Addr)))
-	if errors.Join(linesErr, tableErr) != nil {
-		return nil
+	for _, section := range executable.Sections {
+		if strings.HasSuffix(section.Name, ".gopclntab") && section.Size <= maxTableBytes {
+			lines, linesErr := section.Data()
+			table, tableErr := gosym.NewTable(nil, gosym.NewLineTable(lines, findTextStart(executable, section.Addr)))
+			if errors.Join(linesErr, tableErr) == nil {
+				opened.table = table
+			}
+		}
 	}
-	return &program{table: table, mainModule: info.Main.Path, loadBias: entryPoint - executable.Entry}
+	return opened
 }
 
 // findTextStart reads runtime.text from runtime.moduledata. With cgo, C code precedes it in the section.
@@ -71,24 +79,24 @@ func findTextStart(executable *elf.File, tableAddress uint64) uint64 {
 	return text.Addr
 }
 
-// findFunction returns the address of the first of the named functions that the program links, or 0.
-func (p *program) findFunction(names ...string) uint64 {
+// FindFunction returns the code of the first of the named functions that the program links, or an empty span.
+func (p *GoProgram) FindFunction(names ...string) Span {
 	for _, name := range names {
 		if function := p.table.LookupFunc(name); function != nil {
-			return function.Entry + p.loadBias
-		}
-	}
-	return 0
-}
-
-// FindFunction returns the code of a function. It is empty unless the process is a Go program that links it.
-func (t *Tracker) FindFunction(name string) Span {
-	if o, isGo := t.observer.(*goObserver); isGo {
-		if function := o.program.table.LookupFunc(name); function != nil {
-			return Span{function.Entry + o.program.loadBias, function.End - function.Entry}
+			return Span{function.Entry + p.loadBias, function.End - function.Entry}
 		}
 	}
 	return Span{}
+}
+
+// ListClosures returns the code of the closures that are directly inside the named function.
+func (p *GoProgram) ListClosures(name string) (closures []Span) {
+	for _, function := range p.table.Funcs {
+		if number, isInside := strings.CutPrefix(function.Name, name+".func"); isInside && !strings.Contains(number, ".") {
+			closures = append(closures, p.FindFunction(function.Name))
+		}
+	}
+	return closures
 }
 
 type frame struct {
@@ -98,7 +106,7 @@ type frame struct {
 
 // readStack follows the frame pointers from a function's first instruction. It returns the frames
 // outside the standard library, innermost first, and the names of the functions up to the first of those.
-func (p *program) readStack(memory io.ReaderAt, stackPointer, framePointer uint64) (frames []frame, callers []string) {
+func (p *GoProgram) readStack(memory io.ReaderAt, stackPointer, framePointer uint64) (frames []frame, callers []string) {
 	returnAddress := readWord(memory, stackPointer)
 	for range maxFrameCount {
 		function := p.table.PCToFunc(returnAddress - p.loadBias - 1)
@@ -116,13 +124,13 @@ func (p *program) readStack(memory io.ReaderAt, stackPointer, framePointer uint6
 	return frames, callers
 }
 
-func (p *program) isStandardLibrary(function *gosym.Func) bool {
+func (p *GoProgram) isStandardLibrary(function *gosym.Func) bool {
 	name := function.PackageName()
 	firstElement, _, _ := strings.Cut(name, "/")
 	return name != "main" && !strings.Contains(firstElement, ".") && !strings.HasPrefix(name+"/", p.mainModule+"/")
 }
 
-func (p *program) describeCallSite(innermost, outermost frame) string {
+func (p *GoProgram) describeCallSite(innermost, outermost frame) string {
 	description := p.describeFrame(innermost)
 	if outermost != innermost {
 		description += " from " + p.describeFrame(outermost)
@@ -131,7 +139,7 @@ func (p *program) describeCallSite(innermost, outermost frame) string {
 }
 
 // describeFrame gives no line for a call that was inlined from another package, whose file would mislead.
-func (p *program) describeFrame(call frame) string {
+func (p *GoProgram) describeFrame(call frame) string {
 	file, line, _ := p.table.PCToLine(call.returnAddress - p.loadBias - 1)
 	if ownFile, _, _ := p.table.PCToLine(call.function.Entry); path.Dir(ownFile) != path.Dir(file) {
 		return call.function.Name

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
 )
 
 func TestSourceIsLocatedOnlyWhileItsStateIsIntact(t *testing.T) {
@@ -22,7 +24,7 @@ func TestSourceIsLocatedOnlyWhileItsStateIsIntact(t *testing.T) {
 		var pinner runtime.Pinner
 		pinner.Pin(generator)
 		defer pinner.Unpin()
-		state := readBytes(threadMemory(os.Getpid()), uint64(reflect.ValueOf(generator).Pointer()), ringOffset+8*ringLength)
+		state := readBytes(tracee.Memory(os.Getpid()), uint64(reflect.ValueOf(generator).Pointer()), ringOffset+8*ringLength)
 		require.Equal(t, []Span{{ringOffset, 8 * ringLength}}, seeded.locate(bytes.NewReader(state), 0))
 
 		state[rapid.IntRange(0, len(state)-1).Draw(t, "offset")] ^= rapid.ByteMin(1).Draw(t, "mask")

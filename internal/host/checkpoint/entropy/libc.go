@@ -64,7 +64,7 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		return nil
 	}
 	if o.isInterpreter && (index == openBreakpoint || index == dlopenBreakpoint) {
-		if tracedPath.Match(readBytes(threadMemory(thread.ID), registers.Rdi, maxPathBytes)) {
+		if tracedPath.Match(readBytes(tracee.Memory(thread.ID), registers.Rdi, maxPathBytes)) {
 			o.hasOpenedTracedPath, thread.StopsAtSyscalls = true, true
 		}
 		return nil
@@ -73,7 +73,7 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		o.hasClockSeed = isClockReading(int64(uint32(registers.Rdi)))
 		return nil
 	}
-	returnAddress := readWord(threadMemory(thread.ID), registers.Rsp)
+	returnAddress := readWord(tracee.Memory(thread.ID), registers.Rsp)
 	if o.ruby.isSeedRequest(returnAddress, registers) {
 		result := map[int]uint64{getrandomBreakpoint: rubySeedBytes, getentropyBreakpoint: 0}[index]
 		return o.ruby.supplySeed(thread, result, registers)
@@ -84,7 +84,7 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 
 // recordSyscall records the code that makes a system call itself or through syscall(3), which has no stack frame.
 func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.PtraceRegs) {
-	switch memory := threadMemory(thread.ID); {
+	switch memory := tracee.Memory(thread.ID); {
 	case registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size:
 		o.recordCall(readWord(memory, registers.Rsp), registers.Rsi)
 	case o.isInterpreter && registers.Rip-o.getentropyFunction.Value < o.getentropyFunction.Size:

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 	maxCallSiteCount = 256
 	// maxTableBytes bounds the symbol tables that a function's files can make the host read.
 	maxTableBytes = 128 << 20
-	auxEntryPoint = 9 // AT_ENTRY
 )
 
 // Span is a range of the process's memory.
@@ -45,6 +45,9 @@ type observer interface {
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
 type Tracker struct {
+	// GoProgram is nil unless the process runs one.
+	GoProgram *GoProgram
+
 	observer         observer // nil until the process executes a program
 	hitCounts        [tracee.BreakpointCount]int
 	syscallStopCount int
@@ -59,19 +62,14 @@ func (t *Tracker) Reset(thread *tracee.Thread) error {
 	if err != nil {
 		return tracee.ErrExited
 	}
-	var entryPoint uint64
-	for entry := range slices.Chunk(auxVector, 16) {
-		if binary.LittleEndian.Uint64(entry) == auxEntryPoint {
-			entryPoint = binary.LittleEndian.Uint64(entry[8:])
-		}
-	}
+	entryPoint := procfile.GetAuxValue(auxVector, procfile.AuxEntryPoint)
 	executable, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread.ID)) // fails only after an exit
 	isInterpreter := strings.HasPrefix(executable, "/var/lang/bin/")
 	*t = Tracker{pid: thread.ID, deviceReads: map[int32]uint64{}, observer: &libcObserver{
 		pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}, calls: map[uint64]*nativeCall{},
 	}}
-	if program := openProgram(fmt.Sprintf("/proc/%d/exe", thread.ID), entryPoint); program != nil {
-		t.observer = newGoObserver(program)
+	if t.GoProgram = openGoProgram(procfile.Path(thread.ID, "exe"), entryPoint); t.GoProgram != nil {
+		t.observer = newGoObserver(t.GoProgram)
 	}
 	return t.SetBreakpoints(thread)
 }
@@ -129,29 +127,13 @@ func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []CallSite)
 // bytes. registers hold the function's results. If address is not writable, the function runs and the
 // result is nil.
 func supplyBytes(thread *tracee.Thread, address uint64, length int, registers unix.PtraceRegs) ([]byte, error) {
-	memory, supplied := threadMemory(thread.ID), make([]byte, length)
+	memory, supplied := tracee.Memory(thread.ID), make([]byte, length)
 	_, _ = rand.Read(supplied) // never fails
 	if byteCount, _ := memory.WriteAt(supplied, int64(address)); byteCount != length {
 		return nil, nil
 	}
 	registers.Rip, registers.Rsp = readWord(memory, registers.Rsp), registers.Rsp+8
 	return supplied, thread.SetRegisters(registers)
-}
-
-// threadMemory is the memory of the stopped thread with this ID.
-type threadMemory int
-
-func (m threadMemory) ReadAt(buffer []byte, address int64) (int, error) {
-	return m.transfer(unix.ProcessVMReadv, buffer, address)
-}
-
-func (m threadMemory) WriteAt(buffer []byte, address int64) (int, error) {
-	return m.transfer(unix.ProcessVMWritev, buffer, address)
-}
-
-func (m threadMemory) transfer(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), buffer []byte, address int64) (int, error) {
-	local := unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
-	return call(int(m), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
 }
 
 // readWord returns 0 for an address that is not mapped.

@@ -18,13 +18,14 @@ import (
 const PageSize = 4096
 
 // The stub occupies fixed addresses below those at which linkers place
-// executables. Snapshots depend on VDSOTableAddress and EndAddress.
+// executables. Snapshots depend on VDSOTableAddress, EntryTimeAddress and EndAddress.
 const (
 	CodeAddress           = 0x10000
 	CopyAndSyscallAddress = CodeAddress + 0x800 // copies RCX bytes from RSI to RDI, then makes a system call
 	getrandomAddress      = CodeAddress + 0x900
 	VDSOTableAddress      = 0x11000  // one pointer for each of VDSOFunctions
 	ResidentAddress       = 0x12000  // the program that Executable embeds
+	EntryTimeAddress      = 0x12ff0  // a struct timespec that a copy may write, in a page that is already private
 	VDSOAddress           = 0x20000  // the running kernel's vDSO and its data pages
 	ProgramAddress        = 0x50000  // programs received later
 	EndAddress            = 0x200000 // first address available to a snapshot
@@ -57,8 +58,8 @@ func readRoutine(start *byte) []byte {
 	panic("stub routine has no end marker")
 }
 
-// Executable returns a static ELF file that runs resident, a program of at
-// most one page that was assembled for ResidentAddress.
+// Executable returns a static ELF file that runs resident, a program that was
+// assembled for ResidentAddress and ends before EntryTimeAddress.
 func Executable(resident []byte) []byte {
 	segments := []elf.Prog64{
 		{Flags: uint32(elf.PF_R | elf.PF_X), Off: PageSize, Vaddr: CodeAddress},

@@ -1,14 +1,12 @@
 package tracee
 
 import (
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // The kernel offers a signal for the process to its leader first, and programs rely on that: only a
@@ -36,7 +34,7 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 		return false
 	}
 	mainID := findMainThread(pid)
-	if mainID == stop.Thread.ID || readSignalSet(mainID, "SigBlk")&(1<<(stop.Signal-1)) != 0 || unix.Tgkill(pid, mainID, stop.Signal) != nil {
+	if mainID == stop.Thread.ID || hasSignal(mainID, "SigBlk", stop.Signal) || unix.Tgkill(pid, mainID, stop.Signal) != nil {
 		return false
 	}
 	f[stop.Signal] = info
@@ -54,24 +52,14 @@ func isForProcess(signal syscall.Signal, code int32) bool {
 
 // findMainThread returns the oldest thread after the leader, or 0.
 func findMainThread(pid int) int {
-	tasks, err := os.Open(fmt.Sprintf("/proc/%d/task", pid))
-	if err != nil {
-		return 0
+	if tids, _ := procfile.ListNumbers(procfile.Path(pid, "task")); len(tids) > 1 {
+		return tids[1]
 	}
-	defer tasks.Close()
-	names, _ := tasks.Readdirnames(2)
-	if len(names) < 2 {
-		return 0
-	}
-	tid, _ := strconv.Atoi(names[1])
-	return tid
+	return 0
 }
 
-// readSignalSet returns a field of a thread's status file, or AllSignals if the thread is gone.
-func readSignalSet(tid int, field string) uint64 {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", tid))
-	_, text, _ := strings.Cut(string(status), "\n"+field+":")
-	set := uint64(AllSignals)
-	_, _ = fmt.Sscanf(text, "%x", &set)
-	return set
+// hasSignal reports whether a signal set of a thread's status file has signal, or the thread is gone.
+func hasSignal(tid int, field string, signal syscall.Signal) bool {
+	status, err := procfile.ReadFields(procfile.Path(tid, "status"))
+	return err != nil || status.GetNumber(field, 16)&(1<<(signal-1)) != 0
 }

@@ -35,6 +35,10 @@ var (
 	epollCalls = []uint64{unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2}
 )
 
+func isRestartedAfterEINTR(number uint64) bool {
+	return slices.Contains(timedCalls, number) || slices.Contains(epollCalls, number)
+}
+
 // DeliverSignal continues a stopped thread of an initializing process and delivers signal, unless that is 0.
 // It restarts a system call that was waiting for the seccomp listener, or that returns EINTR although no handler runs.
 func (t *Thread) DeliverSignal(signal syscall.Signal) error {
@@ -51,9 +55,7 @@ func (t *Thread) restartCall(registers unix.PtraceRegs, signal syscall.Signal, s
 	switch {
 	case result == restartIfFlagged && seccomp.MayNotify(registers.Orig_rax):
 		result = restartAlways
-	case isInterrupted && slices.Contains(timedCalls, registers.Orig_rax):
-		result = restartIfNotHandled
-	case isInterrupted && slices.Contains(epollCalls, registers.Orig_rax):
+	case isInterrupted && isRestartedAfterEINTR(registers.Orig_rax):
 		t.shortenEpollTimeout(&registers, stoppedAt)
 		result = restartIfNotHandled
 	default:
@@ -129,7 +131,7 @@ func (t *Tracer) GetRewoundRegisters(thread *Thread) (unix.PtraceRegs, error) {
 	}
 	number, result := registers.Orig_rax, int64(registers.Rax)
 	isRewound := int64(number) >= 0 && slices.Contains([]int64{restartIfFlagged, restartAlways, restartIfNotHandled, restartFromBlock}, result) ||
-		result == -int64(unix.EINTR) && (slices.Contains(timedCalls, number) || slices.Contains(epollCalls, number))
+		result == -int64(unix.EINTR) && isRestartedAfterEINTR(number)
 	if isRewound {
 		if hasEpollTimeout(registers) && number != unix.SYS_EPOLL_PWAIT2 {
 			tagEpollWait(&registers, int32(registers.R10), 0)

@@ -6,17 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-const followDescendants = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEEXEC
+	"github.com/burst-runtime/burst/internal/host/procfile"
+)
 
 // Values of si_code.
 const (
@@ -48,9 +46,9 @@ type Supervisor struct {
 	observer       Observer
 	attached, done chan struct{}
 
-	mu           sync.Mutex
-	tracer       *tracerThread // nil until Run
-	shouldFreeze bool
+	mu            sync.Mutex
+	tracer        *tracerThread // nil until Run
+	freezeReasons FreezeReason
 	// Only the tracer's thread changes threads, so it reads it without mu.
 	threads map[int]*supervisedThread
 
@@ -85,7 +83,7 @@ func (s *Supervisor) Run() {
 	defer tracer.release()
 	s.mu.Lock()
 	s.tracer = tracer
-	isFrozen := s.shouldFreeze
+	isFrozen := s.freezeReasons != 0
 	tracer.enqueueCall(func() {
 		err := s.attach()
 		s.setFrozen(isFrozen)
@@ -99,14 +97,26 @@ func (s *Supervisor) Run() {
 	<-s.done
 }
 
-// SetFrozen stops or resumes every thread, and does not wait.
-func (s *Supervisor) SetFrozen(isFrozen bool) {
+// FreezeReason is a bit of a set. The threads run only while that set is empty.
+type FreezeReason int
+
+// The reasons to freeze.
+const (
+	Idle FreezeReason = 1 << iota
+	Suspended
+)
+
+// SetFrozen adds or removes a reason to stop every thread, and does not wait.
+func (s *Supervisor) SetFrozen(reason FreezeReason, applies bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shouldFreeze != isFrozen && s.tracer != nil {
+	wasFrozen := s.freezeReasons != 0
+	if s.freezeReasons &^= reason; applies {
+		s.freezeReasons |= reason
+	}
+	if isFrozen := s.freezeReasons != 0; isFrozen != wasFrozen && s.tracer != nil {
 		s.tracer.enqueueCall(func() { s.setFrozen(isFrozen) })
 	}
-	s.shouldFreeze = isFrozen
 }
 
 // WaitRunning returns once OnAttached and the earlier calls of SetFrozen have taken effect, or when ctx ends.
@@ -196,11 +206,10 @@ func (t *supervisedThread) abortRequest() {
 
 func (s *Supervisor) attach() error {
 	s.tracer.byUserID[s.userID] = s
-	tasks, err := os.ReadDir("/proc/" + strconv.Itoa(s.pid) + "/task")
+	tids, err := procfile.ListNumbers(procfile.Path(s.pid, "task"))
 	err = errors.Join(err, prepareProcess())
-	for _, task := range tasks {
-		tid, _ := strconv.Atoi(task.Name())
-		if seizeErr := (&Thread{ID: tid}).seize(followDescendants); seizeErr != nil {
+	for _, tid := range tids {
+		if seizeErr := (&Thread{ID: tid}).seize(); seizeErr != nil {
 			err = fmt.Errorf("attach to thread %d: %w", tid, seizeErr)
 		} else {
 			s.addThread(tid)
@@ -275,8 +284,8 @@ func (s *Supervisor) handleStop(stop Stop) {
 		}
 		s.removeThread(tid)
 		s.addThread(tid)
-		s.hasIdleLeader = s.hasIdleLeader && tid != s.pid
 	}
+	s.hasIdleLeader = s.hasIdleLeader && tid != s.pid // after a stop it runs code that the function can replace
 	if stop.isSignalDelivery() && s.forwarded.forward(s.pid, stop) {
 		stop.Signal = 0
 	} else if stop.isSignalDelivery() && isFromOutside(stop.Thread) {
@@ -306,16 +315,15 @@ func (s *Supervisor) resume(stop Stop) {
 		stop.Signal = 0
 	}
 	registers, err := stop.Thread.GetRegisters()
-	switch {
-	case err != nil:
-	case stop.Signal != 0 && hasEpollTimeout(registers) && !isRestartedEpollWait(registers):
+	if err != nil {
+		return
+	}
+	if stop.Signal != 0 && hasEpollTimeout(registers) && !isRestartedEpollWait(registers) {
 		// A restart would repeat the part of the timeout that has passed, and so delay a running
 		// handler's timers. An event loop computes the rest exactly after EINTR.
 		_ = stop.Thread.Continue(stop.Signal)
-	default:
-		if state.transfer = startTransfer(stop, registers); state.transfer == nil {
-			_ = stop.Thread.restartCall(registers, stop.Signal, stop.reportedAt)
-		}
+	} else if state.transfer = startTransfer(stop, registers); state.transfer == nil {
+		_ = stop.Thread.restartCall(registers, stop.Signal, stop.reportedAt)
 	}
 }
 
@@ -329,6 +337,6 @@ func isFromOutside(thread *Thread) bool {
 // ReadUserID returns the user of thread tid, or 0 if the thread is gone.
 func ReadUserID(tid int) uint32 {
 	var stat unix.Stat_t
-	_ = unix.Stat("/proc/"+strconv.Itoa(tid), &stat)
+	_ = unix.Stat(procfile.Path(tid), &stat)
 	return stat.Uid
 }

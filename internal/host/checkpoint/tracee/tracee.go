@@ -2,6 +2,7 @@
 package tracee
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,7 +24,7 @@ const SyscallStopSignal = unix.SIGTRAP | 0x80
 // Tracer traces a child process and its descendants. It is valid only inside Trace.
 type Tracer struct {
 	childPID int
-	deferred []Stop // reported while waiting for another thread
+	stops    []Stop // reported, and not yet returned by wait
 	// restartBlocks holds each thread's registers at its last result of restartFromBlock.
 	restartBlocks map[int]unix.PtraceRegs
 }
@@ -45,38 +46,40 @@ func Trace(childPID int, function func(*Tracer) error) error {
 	return osthread.RunDisposable(func() error { return function(&Tracer{childPID: childPID, restartBlocks: map[int]unix.PtraceRegs{}}) })
 }
 
-// Seize attaches to the thread tid, with PTRACE_O options, and leaves it running.
-func (t *Tracer) Seize(tid, options int) (*Thread, error) {
-	thread := &Thread{ID: tid, waitForStop: t.waitForStop}
-	return thread, thread.seize(options)
+// Seize attaches to the child process, which has one thread, and leaves it running.
+func (t *Tracer) Seize() error {
+	return errors.Join(prepareProcess(), (&Thread{ID: t.childPID}).seize())
 }
 
-// Interrupt asks the thread tid to stop, and attaches to it first if necessary.
-// WaitInterrupted must follow.
-func (t *Tracer) Interrupt(tid int) (*Thread, error) {
+// StopThread returns the traced thread tid once it has stopped.
+func (t *Tracer) StopThread(tid int) (*Thread, error) {
 	thread := &Thread{ID: tid, waitForStop: t.waitForStop}
-	if thread.Interrupt() == nil {
-		return thread, nil
-	}
-	if _, err := t.Seize(tid, 0); err != nil {
+	if err := thread.Interrupt(); err != nil {
 		return nil, err
 	}
-	return thread, thread.Interrupt()
+	return thread, thread.WaitInterrupted()
 }
 
-// PollStop returns a stop of any traced thread, or one without a Thread if none
-// is waiting. It returns ErrExited once the child process has exited.
-func (t *Tracer) PollStop() (Stop, error) {
-	if len(t.deferred) > 0 {
-		stop := t.deferred[0]
-		t.deferred = t.deferred[1:]
-		return stop, nil
-	}
-	for {
-		if stop, hasExited, err := t.wait(unix.WNOHANG); err != nil || !hasExited {
-			return stop, err
+// Serve passes each stop of any traced thread to handle, until ctx ends, handle fails or the child process exits.
+func (t *Tracer) Serve(ctx context.Context, handle func(Stop) error) error {
+	var waiter eventWaiter
+	defer context.AfterFunc(ctx, waiter.wake)()
+	for threadID := unix.Gettid(); ctx.Err() == nil; {
+		stop, err := t.wait(anyThread, unix.WNOHANG)
+		switch {
+		case errors.Is(err, ErrExited):
+			return nil
+		case err != nil:
+			return err
+		case stop.Thread == nil:
+			waiter.wait(threadID)
+		default:
+			if err := handle(stop); err != nil && !errors.Is(err, ErrExited) {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
 // childInfo is the SIGCHLD variant of siginfo_t.
@@ -92,26 +95,37 @@ type childInfo struct {
 
 const codeTrapped = 4 // CLD_TRAPPED
 
-// wait returns the next stop or exit. It waits for every tracee because a
-// process's leader is not reported until its other threads have been reaped.
-func (t *Tracer) wait(options int) (stop Stop, hasExited bool, err error) {
+const anyThread = 0
+
+// wait returns the next stop of thread expectedID, or of anyThread, and with WNOHANG possibly
+// a Stop without a Thread. An exit is ErrExited. It waits for every tracee, because a process's
+// leader is not reported until its other threads have been reaped.
+func (t *Tracer) wait(expectedID, options int) (Stop, error) {
+	isExpected := func(stop Stop) bool { return expectedID == anyThread || stop.Thread.ID == expectedID }
 	for {
+		if index := slices.IndexFunc(t.stops, isExpected); index >= 0 {
+			stop := t.stops[index]
+			t.stops = slices.Delete(t.stops, index, index+1)
+			return stop, nil
+		}
 		var info childInfo
 		err := waitID(&info, options)
 		switch tid := int(info.pid); {
 		case err != nil || tid == 0:
-			return Stop{}, false, err
+			return Stop{}, err
 		case info.code == codeTrapped:
 			if stop, isStopped := consumeStop(tid); isStopped {
 				stop.Thread.waitForStop = t.waitForStop
 				t.recordRestartBlock(stop.Thread)
-				return stop, false, nil
+				t.stops = append(t.stops, stop)
 			}
 		case tid == t.childPID:
-			return Stop{}, true, ErrExited
+			return Stop{}, ErrExited
 		default:
 			reapThread(tid)
-			return Stop{Thread: &Thread{ID: tid}}, true, nil
+			if tid == expectedID {
+				return Stop{}, ErrExited
+			}
 		}
 	}
 }
@@ -125,8 +139,10 @@ type Thread struct {
 	waitForStop     func(tid int) (Stop, error)
 }
 
-func (t *Thread) seize(options int) error {
-	return t.request(unix.PTRACE_SEIZE, 0, uintptr(options|unix.PTRACE_O_TRACESYSGOOD))
+// seize also attaches to every thread and process that the thread creates.
+func (t *Thread) seize() error {
+	const followDescendants = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACEEXEC
+	return t.request(unix.PTRACE_SEIZE, 0, followDescendants|unix.PTRACE_O_TRACESYSGOOD)
 }
 
 // Interrupt asks the thread to stop. WaitInterrupted must follow.
@@ -149,29 +165,7 @@ func (t *Thread) WaitInterrupted() error {
 	}
 }
 
-func (t *Tracer) waitForStop(tid int) (Stop, error) {
-	deferred := &t.deferred
-	if i := slices.IndexFunc(*deferred, func(stop Stop) bool { return stop.Thread.ID == tid }); i >= 0 {
-		stop := (*deferred)[i]
-		*deferred = slices.Delete(*deferred, i, i+1)
-		return stop, nil
-	}
-	for {
-		stop, hasExited, err := t.wait(0)
-		switch {
-		case err != nil:
-			return Stop{}, err
-		case stop.Thread.ID != tid:
-			if !hasExited {
-				*deferred = append(*deferred, stop)
-			}
-		case hasExited:
-			return Stop{}, ErrExited
-		default:
-			return stop, nil
-		}
-	}
-}
+func (t *Tracer) waitForStop(tid int) (Stop, error) { return t.wait(tid, 0) }
 
 // Continue resumes the thread and delivers signal, unless that is 0.
 func (t *Thread) Continue(signal syscall.Signal) error {

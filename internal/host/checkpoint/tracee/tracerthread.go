@@ -1,36 +1,29 @@
 package tracee
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/osthread"
 )
 
-const (
-	// supervisorsPerThread balances two linear costs of each event: the kernel visits every waiting thread
-	// of this process, and waitid visits every tracee of its caller.
-	supervisorsPerThread = 32
-
-	minWakeRetryDelay = time.Millisecond
-	maxWakeRetryDelay = 100 * time.Millisecond
-)
+// supervisorsPerThread balances two linear costs of each event: the kernel visits every waiting thread
+// of this process, and waitid visits every tracee of its caller.
+const supervisorsPerThread = 32
 
 // tracerThread is an OS thread that traces the processes of several Supervisors. It never waits for a
 // particular tracee.
 type tracerThread struct {
 	supervisorCount int // guarded by tracerThreads.mu
-	hasCalls        chan struct{}
+	// The thread waits for hasCalls while it has no tracee, and otherwise in waiter.
+	hasCalls chan struct{}
+	waiter   eventWaiter
 
-	mu         sync.Mutex
-	calls      []func()
-	waitingID  int // the thread's ID from just before waitid until just after it, and otherwise 0
-	retryTimer *time.Timer
+	mu    sync.Mutex
+	calls []func()
 
 	// Only the thread itself uses the fields below.
 	byThreadID map[int]*Supervisor
@@ -65,56 +58,26 @@ func (t *tracerThread) release() {
 // enqueueCall makes the thread run call, after all earlier ones. It does not wait.
 func (t *tracerThread) enqueueCall(call func()) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.calls = append(t.calls, call); len(t.calls) == 1 {
-		t.interruptWaitLocked(minWakeRetryDelay)
-	}
+	t.calls = append(t.calls, call)
+	t.mu.Unlock()
+	t.waiter.wake()
 	select {
 	case t.hasCalls <- struct{}{}:
 	default:
 	}
 }
 
-// interruptWaitLocked repeats the signal, because one that arrives just before waitid does not interrupt it.
-func (t *tracerThread) interruptWaitLocked(retryDelay time.Duration) {
-	if t.waitingID == 0 || len(t.calls) == 0 {
-		return
-	}
-	_ = unix.Tgkill(os.Getpid(), t.waitingID, wakeSignal)
-	t.retryTimer = time.AfterFunc(retryDelay, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.interruptWaitLocked(min(2*retryDelay, maxWakeRetryDelay))
-	})
-}
-
-// takeCalls is followed by waitid in thread waitingID if it returns no call and that is not 0.
-func (t *tracerThread) takeCalls(waitingID int) (calls []func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.retryTimer != nil {
-		t.retryTimer.Stop()
-	}
-	if calls, t.calls, t.retryTimer, t.waitingID = t.calls, nil, nil, 0; len(calls) == 0 {
-		t.waitingID = waitingID
-	}
-	return calls
-}
-
 func (t *tracerThread) serve() error {
 	for threadID := unix.Gettid(); ; {
-		waitingID := 0
-		eventCount, hasTracees := t.serveEvents()
-		if eventCount == 0 && hasTracees {
-			waitingID = threadID
-		}
-		calls := t.takeCalls(waitingID)
-		if len(calls) == 0 && waitingID != 0 {
-			waitForEvent(new(childInfo))
-			calls = t.takeCalls(0)
-		} else if len(calls) == 0 && !hasTracees {
+		if eventCount, hasTracees := t.serveEvents(); !hasTracees {
 			<-t.hasCalls
+		} else if eventCount == 0 {
+			t.waiter.wait(threadID)
 		}
+		t.mu.Lock()
+		calls := t.calls
+		t.calls = nil
+		t.mu.Unlock()
 		for _, call := range calls {
 			call()
 		}

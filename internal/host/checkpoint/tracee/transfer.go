@@ -50,7 +50,7 @@ func startTransfer(stop Stop, saved unix.PtraceRegs) *transfer {
 	isReceive := saved.Orig_rax == unix.SYS_RECVFROM || saved.Orig_rax == unix.SYS_RECVMSG
 	rest := findRest(buffers, int(saved.Rax))
 	if rest.Len == 0 || isReceive && flags&(unix.MSG_WAITALL|unix.MSG_PEEK) != unix.MSG_WAITALL || flags&unix.MSG_DONTWAIT != 0 ||
-		stop.Signal != 0 && readSignalSet(thread.ID, "SigCgt")&(1<<(stop.Signal-1)) != 0 {
+		stop.Signal != 0 && hasSignal(thread.ID, "SigCgt", stop.Signal) {
 		return nil
 	}
 	switch isPipe, isStream := classifyDescriptor(thread.ID, int32(saved.Rdi)); {

@@ -17,7 +17,7 @@ const wakeSignal = unix.SIGPWR
 // signalAction is the kernel's struct sigaction.
 type signalAction struct{ handler, flags, restorer, mask uint64 }
 
-// prepareProcess adapts this process to running supervisors.
+// prepareProcess adapts this process to eventWaiter.
 var prepareProcess = sync.OnceValue(func() error {
 	const restartFlag = 0x10000000 // SA_RESTART
 	var action signalAction
@@ -66,6 +66,55 @@ func consumeStop(tid int) (stop Stop, isStopped bool) {
 // reapThread releases a tracee that has exited, or passes it on to its parent.
 func reapThread(tid int) {
 	_ = unix.Waitid(unix.P_PID, tid, nil, unix.WEXITED|unix.WNOHANG|unix.WALL, nil)
+}
+
+// A wakeSignal that arrives just before waitid does not interrupt it, so it is repeated.
+const minWakeRetryDelay, maxWakeRetryDelay = time.Millisecond, 100 * time.Millisecond
+
+// eventWaiter lets other goroutines end one thread's wait for its tracees. The zero value is ready.
+type eventWaiter struct {
+	mu sync.Mutex
+	// isWoken is set from wake until the next return from wait.
+	isWoken    bool
+	waitingID  int // the thread's ID from just before waitid until just after it, and otherwise 0
+	retryTimer *time.Timer
+}
+
+// wait returns when waitID would find an event, or wake has been called since the last return. threadID is the caller's.
+func (w *eventWaiter) wait(threadID int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.isWoken {
+		w.waitingID = threadID
+		w.mu.Unlock()
+		waitForEvent(new(childInfo))
+		w.mu.Lock()
+	}
+	if w.retryTimer != nil {
+		w.retryTimer.Stop()
+	}
+	w.isWoken, w.waitingID, w.retryTimer = false, 0, nil
+}
+
+func (w *eventWaiter) wake() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.isWoken {
+		w.isWoken = true
+		w.interruptLocked(minWakeRetryDelay)
+	}
+}
+
+func (w *eventWaiter) interruptLocked(retryDelay time.Duration) {
+	if w.waitingID == 0 || !w.isWoken {
+		return
+	}
+	_ = unix.Tgkill(os.Getpid(), w.waitingID, wakeSignal)
+	w.retryTimer = time.AfterFunc(retryDelay, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.interruptLocked(min(2*retryDelay, maxWakeRetryDelay))
+	})
 }
 
 // waitForEvent returns when waitID would find an event, or at wakeSignal. An ordinary system call would keep

@@ -27,8 +27,6 @@ import (
 const (
 	fdControl = 3 + iota
 	fdHostAlive
-	fdSuspended
-	fdResumed
 	fdBaseMounts
 	fdPIDNamespace // during setup, the network namespace
 	fdFirstFree    // during setup, the UTS namespace
@@ -82,7 +80,7 @@ func startProcess(shared *Shared) (*Launcher, error) {
 	}
 	command := &exec.Cmd{
 		Path: fmt.Sprintf("/proc/self/fd/%d", fdExecutable), Args: []string{"burst-launcher"}, Env: []string{}, Dir: "/",
-		ExtraFiles:  []*os.File{remote, shared.hostAlive, shared.suspended, shared.resumed, shared.baseMounts, shared.network, shared.hostname},
+		ExtraFiles:  []*os.File{remote, shared.hostAlive, shared.baseMounts, shared.network, shared.hostname},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	for range 2 {

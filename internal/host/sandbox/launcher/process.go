@@ -113,10 +113,9 @@ func (p *Process) Kill() {
 	if p.isReaped {
 		return
 	}
-	// Init kills the rest only once it is scheduled.
+	// Init kills every process, but only once it is scheduled.
 	if p.PID != 0 {
 		_ = unix.Kill(-p.PID, unix.SIGKILL)
-		_ = unix.Kill(p.PID, unix.SIGKILL)
 	}
 	_ = unix.Kill(p.initPID, unix.SIGKILL)
 }

@@ -10,7 +10,7 @@ import (
 type residentProgram struct {
 	program []byte
 	receive uint64 // reads a program from fdControl and runs it
-	init    uint64 // the loop of a sandbox's init process
+	init    uint64 // the program of a sandbox's init process
 }
 
 var resident = buildResidentProgram()
@@ -35,23 +35,13 @@ func buildResidentProgram() residentProgram {
 	return residentProgram{p.Bytes(), readLength.Address(), init.Address()}
 }
 
-// appendInit adds the loop of an init process. It shares the launcher's memory,
-// so it reads nothing that it or another process writes.
+// appendInit adds the program of an init process, which lasts until the host has exited. It shares the launcher's
+// memory, so it reads nothing that another process writes.
 func appendInit(p *stub.Program) {
-	const forever, allProcesses = 1<<64 - 1, 1<<64 - 1
 	p.SetCookie(0)
 	p.SetReportDescriptor(stub.NoDescriptor)
 	p.Call(unix.SYS_CLOSE_RANGE, 0, fdControl)
-	p.Call(unix.SYS_CLOSE_RANGE, fdResumed+1, stub.LastDescriptor)
-	loop := p.Nop()
-	for _, phase := range []struct {
-		event  int32
-		signal unix.Signal
-	}{{fdSuspended, unix.SIGSTOP}, {fdResumed, unix.SIGCONT}} {
-		watched := p.Value([]unix.PollFd{{Fd: fdHostAlive}, {Fd: phase.event, Events: unix.POLLIN}})
-		p.Call(unix.SYS_POLL, watched, 2, forever)
-		p.Call(unix.SYS_POLL, watched, 1, 0).RequireResult(2) // exits once the host has
-		p.Call(unix.SYS_KILL, allProcesses, uint64(phase.signal)).IgnoreFailure()
-	}
-	p.Jump(loop.Address())
+	p.Call(unix.SYS_CLOSE_RANGE, fdHostAlive+1, stub.LastDescriptor)
+	p.Call(unix.SYS_READ, fdHostAlive, p.Words(0), 1)
+	p.Call(unix.SYS_EXIT_GROUP)
 }

@@ -12,10 +12,8 @@ import (
 
 // Shared holds what all the launchers and sandboxes of a host have in common.
 type Shared struct {
-	// Every sandbox's init process watches these three. It exits, which kills
-	// the sandbox, when hostAlive's write end closes.
-	hostAlive, suspended, resumed *os.File
-	hostAliveWriter               *os.File
+	// Every sandbox's init process reads hostAlive. It exits, which kills the sandbox, when the write end closes.
+	hostAlive, hostAliveWriter *os.File
 
 	baseMounts *os.File // a mount namespace with only /dev
 	network    *os.File // an empty network namespace
@@ -31,38 +29,17 @@ func NewShared() (*Shared, error) {
 		return nil, err
 	}
 	s := &Shared{processIDs: newProcessIDSequence(processIDLimit)}
-	var pipeErr, suspendedErr, resumedErr error
-	s.hostAlive, s.hostAliveWriter, pipeErr = os.Pipe()
-	s.suspended, suspendedErr = newEventFile()
-	s.resumed, resumedErr = newEventFile()
-	if err := errors.Join(pipeErr, suspendedErr, resumedErr, osthread.RunDisposable(s.createNamespaces)); err != nil {
+	s.hostAlive, s.hostAliveWriter, err = os.Pipe()
+	if err := errors.Join(err, osthread.RunDisposable(s.createNamespaces)); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func newEventFile() (*os.File, error) {
-	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	return os.NewFile(uintptr(descriptor), "eventfd"), os.NewSyscallError("eventfd", err)
-}
-
-// SetSuspended makes each sandbox's init stop, or continue, all its processes.
-// Calls must not overlap.
-func (s *Shared) SetSuspended(isSuspended bool) {
-	cleared, set := s.suspended, s.resumed
-	if isSuspended {
-		cleared, set = set, cleared
-	}
-	counter := [8]byte{1}
-	_, _ = cleared.Write(counter[:]) // so that the read cannot block
-	_, _ = cleared.Read(make([]byte, len(counter)))
-	_, _ = set.Write(counter[:])
-}
-
 // Close kills every sandbox.
 func (s *Shared) Close() {
-	for _, file := range []*os.File{s.hostAliveWriter, s.hostAlive, s.suspended, s.resumed, s.baseMounts, s.network, s.hostname} {
+	for _, file := range []*os.File{s.hostAliveWriter, s.hostAlive, s.baseMounts, s.network, s.hostname} {
 		file.Close()
 	}
 }

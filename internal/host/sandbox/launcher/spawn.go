@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/host/checkpoint"
 	"github.com/burst-runtime/burst/internal/host/checkpoint/stub"
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 const (
@@ -38,23 +41,14 @@ const (
 
 // Descriptors that a prepared process opens in place of the launcher's.
 const (
-	fdClockOffsets = fdHostAlive + iota
-	fdTimeNamespace
+	fdClockOffsets  = fdHostAlive
+	fdTimeNamespace = fdPIDNamespace
 )
 
-// Cgroup says how a process joins its cgroup. At most one field is set.
-type Cgroup struct {
-	// Directory is a v2 cgroup, in which the process is created. Moving it there would take a machine-wide
-	// lock that waits for an RCU grace period.
-	Directory string
-	// TasksPath is the file of a v1 cgroup to which the process writes.
-	TasksPath string
-}
-
-// Spawn creates the processes of a sandbox. The second one has innerPID inside the sandbox, and joins cgroup.
+// Spawn creates the processes of a sandbox. The second one has innerPID inside the sandbox, and joins a cgroup.
 // It may still be preparing when Spawn returns. After an error, close the launcher.
-func (l *Launcher) Spawn(innerPID int, cgroup Cgroup) (*Process, error) {
-	reply, descriptors, err := l.call(buildSpawnProgram(innerPID, cgroup), 3)
+func (l *Launcher) Spawn(innerPID int, attachment cgroup.Attachment) (*Process, error) {
+	reply, descriptors, err := l.call(buildSpawnProgram(innerPID, attachment), 3)
 	if reply == nil {
 		return nil, fmt.Errorf("spawn sandbox: %w", err)
 	}
@@ -77,16 +71,16 @@ func (p *Process) adopt(descriptors []int) error {
 	if p.PID == 0 {
 		return errors.New("fork failed: check kernel.pid_max, kernel.threads-max and free memory")
 	}
-	mapping := fmt.Appendf(nil, "%d %d 1", UserID, p.HostUserID)
+	mapping := fmt.Sprintf("%d %d 1", UserID, p.HostUserID)
 	for _, name := range []string{"uid_map", "gid_map"} {
-		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", p.initPID, name), mapping, 0); err != nil {
+		if err := procfile.Write(procfile.Path(p.initPID, name), mapping); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func buildSpawnProgram(innerPID int, cgroup Cgroup) *stub.Program {
+func buildSpawnProgram(innerPID int, attachment cgroup.Attachment) *stub.Program {
 	p := stub.NewProgram(stub.ProgramAddress)
 	unused, pids := p.Words(0), p.Words(0)
 	// Sockets made by the host would belong to the host's network namespace.
@@ -94,8 +88,8 @@ func buildSpawnProgram(innerPID int, cgroup Cgroup) *stub.Program {
 	p.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM, 0, unused)
 	p.Call(unix.SYS_PIPE, unused)
 	forkOptions := stub.CloneOptions{Flags: unix.CLONE_PARENT, ID: innerPID}
-	if cgroup.Directory != "" { // opened first, because a failure after the first clone would leave that process behind
-		p.Open(cgroup.Directory, unix.O_PATH)
+	if attachment.IsUnified { // opened first, because a failure after the first clone would leave that process behind
+		p.Open(filepath.Dir(attachment.Path), unix.O_PATH)
 		p.MoveDescriptor(fdInit, fdCgroup)
 		forkOptions.Flags, forkOptions.Cgroup = forkOptions.Flags|unix.CLONE_INTO_CGROUP, fdCgroup
 	}
@@ -114,21 +108,21 @@ func buildSpawnProgram(innerPID int, cgroup Cgroup) *stub.Program {
 	appendReply(p, pids, fdHostControl, fdHostRuntimeAPI, fdHostLog)
 
 	fork.BranchIfZero(p.Nop().Address())
-	appendPreparation(p, cgroup)
+	appendPreparation(p, attachment)
 	return p
 }
 
 // appendPreparation does all the isolation that does not depend on the function.
-func appendPreparation(p *stub.Program, cgroup Cgroup) {
+func appendPreparation(p *stub.Program, attachment cgroup.Attachment) {
 	p.MoveDescriptor(fdSandboxControl, fdControl)
 	for _, descriptor := range []uint64{fdHostControl, fdHostRuntimeAPI, fdHostLog} {
 		p.Call(unix.SYS_CLOSE, descriptor)
 	}
 	p.Call(unix.SYS_CLOSE_RANGE, 0, 2)
 	p.Call(unix.SYS_CLOSE_RANGE, fdCgroup, fdCgroup)
-	if cgroup.TasksPath != "" {
+	if attachment.Path != "" && !attachment.IsUnified {
 		appendRealTimePolicy(p) // the write takes the machine's one cgroup lock
-		appendWriteFile(p, cgroup.TasksPath, "0")
+		appendWriteFile(p, attachment.Path, "0")
 		appendNormalPolicy(p)
 	}
 	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")

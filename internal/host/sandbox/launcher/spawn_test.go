@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 )
 
 // The hierarchy needs no controller, so this also runs where the memory controller is on cgroup v1.
@@ -35,7 +37,7 @@ func TestProcessIsCreatedInAUnifiedCgroup(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	defer launcher.Close()
-	process, err := launcher.Spawn(shared.NextProcessID(), Cgroup{Directory: directory})
+	process, err := launcher.Spawn(shared.NextProcessID(), cgroup.Attachment{Path: filepath.Join(directory, "cgroup.procs"), IsUnified: true})
 	require.NoError(t, err)
 	defer process.Discard()
 	require.NoError(t, process.Open())

@@ -30,8 +30,6 @@ const (
 	growthFactor      = 1.1
 	shrinkFactor      = 0.8
 	shareFactor       = 2
-	// maxOverloadFactor keeps a retry-after within a few seconds.
-	maxOverloadFactor = 16
 
 	// overheadBytes is added to each payload. Its time on a link is about an invocation's time on a processor.
 	overheadBytes = 4 << 10
@@ -65,8 +63,6 @@ type Budget struct {
 type pool struct {
 	byteCount          int
 	functionByteCounts map[string]int
-	// offeredCount and admittedCount are halved after each interval.
-	offeredCount, admittedCount float64
 }
 
 // Reservation is a part of the budget.
@@ -93,12 +89,6 @@ func (b *Budget) GetMaxLargeBytes() int {
 	return int(b.linkBytesPerSecond * 1.5 * targetDelay.Seconds())
 }
 
-// GetOverloadFactor returns the recent ratio of offered to admitted small payloads, at least 1. A retry-after that
-// grows with it keeps the refused from returning faster than they can be served.
-func (b *Budget) GetOverloadFactor() float64 {
-	return min(max(b.small.offeredCount/(b.small.admittedCount+1), 1), maxOverloadFactor)
-}
-
 // Reserve returns nil if a payload of function does not fit. Only earlier reservations count, so an idle store
 // admits any size. A nested call has twice the limit and no share, because its caller already holds a slot.
 func (b *Budget) Reserve(now time.Time, function string, payloadBytes int, isNested bool) *Reservation {
@@ -107,11 +97,9 @@ func (b *Budget) Reserve(now time.Time, function string, payloadBytes int, isNes
 	if payloadBytes > wire.SmallPayloadBytes {
 		p, limitBytes = &b.large, min(limitBytes, b.GetMaxLargeBytes())
 	}
-	p.offeredCount++
 	if p.functionByteCounts[function] >= shareFactor*(limitBytes-p.byteCount) && (!isNested || p.byteCount >= 2*limitBytes) {
 		return nil
 	}
-	p.admittedCount++
 	r := &Reservation{pool: p, function: function, byteCount: payloadBytes + overheadBytes}
 	p.byteCount += r.byteCount
 	p.functionByteCounts[function] += r.byteCount
@@ -153,6 +141,5 @@ func (b *Budget) adjustLimit(now time.Time) {
 		b.limitBytes = float64(b.committedBytes) * delay / elapsed.Seconds() * (shareFactor + 1) / shareFactor
 	}
 	b.limitBytes = min(max(b.limitBytes, b.minLimitBytes), maxLimitBytes)
-	b.small.offeredCount, b.small.admittedCount = b.small.offeredCount/2, b.small.admittedCount/2
 	b.startTime, b.committedBytes, b.delaySum, b.sampleCount, b.lateCount = now, 0, 0, 0, 0
 }

@@ -73,12 +73,10 @@ func TestOverloadKeepsGoodputAndDelayAndSparesOtherFunctions(t *testing.T) {
 		require.Greater(t, float64(len(m.delays)), 0.95*5*capacity)
 		require.Less(t, slices.Max(m.delays), 2*targetDelay)
 		require.Equal(t, m.offered["steady"], m.admitted["steady"])
-		require.InDelta(t, 3, m.GetOverloadFactor(), 1)
 
 		m.runLoad(200*time.Millisecond, functions, capacity/2, 200)
 		m.runLoad(time.Second, functions, capacity/2, 200)
 		require.Equal(t, m.offered, m.admitted, "after the overload")
-		require.EqualValues(t, 1, m.GetOverloadFactor())
 	}
 }
 

@@ -123,6 +123,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 		ArrivalUnixNs: request.ArrivalUnixNs,
 		IsAsync:       request.IsAsync,
 		CallDepth:     request.CallDepth,
+		IsAnonymous:   request.CallerKind == wire.CallerKind_CALLER_KIND_ANONYMOUS_URL,
 	}
 }
 
@@ -130,7 +131,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
-	switch shortage := c.env.GetSpaceShortage(); {
+	switch shortage := c.env.GetSpaceShortage(inv.key.Function); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
@@ -145,7 +146,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 	case !state.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
-		c.refuseInvocation(inv, causeOverload, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(uint64(baseRetryAfterMs * c.env.GetOverloadFactor()))})
+		c.refuseInvocation(inv, causeOverload, nil)
 	default:
 		c.startAdmissionTimer(inv)
 		if state.version.GetConfig().GetMaxConcurrency() == 0 {

@@ -230,7 +230,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		c.metrics.reruns.WithLabelValues("async_retry").Inc()
 	case request.Result != nil:
 		c.noteResultSize(inv.key.Function, len(request.Result.Body))
-		command = buildComplete(request.Run, request.Result)
+		command = c.buildComplete(inv.record, request.Result)
 	case request.IsHostFault:
 		c.noteFailure(inv, "host_fault")
 		command = c.buildMove(inv, nil, false)
@@ -268,11 +268,12 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *
 		"errorType":    AttemptsExhaustedError,
 		"errorMessage": fmt.Sprintf("the platform failed in each of %d attempts; the last failure was: %s", record.Attempt, cause),
 	})
-	return buildComplete(c.buildRunID(record), &wire.Result{Body: body, FunctionError: AttemptsExhaustedError, Attempt: record.Attempt})
+	return c.buildComplete(record, &wire.Result{Body: body, FunctionError: AttemptsExhaustedError, Attempt: record.Attempt})
 }
 
-func buildComplete(run *wire.RunID, result *wire.Result) *wire.LedgerCommand {
-	complete := &wire.LedgerCommand_Complete{Run: run, Result: result, UseParts: true, KeepsEvent: ledger.IsFailure(result)}
+func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
+	keepsEvent := ledger.IsFailure(result) && (!record.IsAnonymous || c.env.HasRoomForAnonymousEvent(record.Function, int(record.EventBytes)))
+	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result, UseParts: true, CountsUsage: true, KeepsEvent: keepsEvent}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 

@@ -42,13 +42,13 @@ type Environment interface {
 	// FindResult passes nil to done if the invocation has no result.
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))
 
-	// GetSpaceShortage returns why the stores have no room for more results, or "" if they have.
-	GetSpaceShortage() string
+	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
+	GetSpaceShortage(function string) string
+	// HasRoomForAnonymousEvent reports whether to keep the event of a failed call of a public URL.
+	HasRoomForAnonymousEvent(function string, eventBytes int) bool
 	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
 	// what the coordinator has not.
 	ReserveBytes(function string, eventBytes int, isNested bool) (release func(isCommitted bool))
-	// GetOverloadFactor is that of the store's byte budget.
-	GetOverloadFactor() float64
 
 	// Place passes nil to done if no scheduler answered.
 	Place(request *wire.PlaceRequest, done func(*wire.PlaceResponse))

@@ -25,7 +25,7 @@ func TestCapHoldsAfterARestore(t *testing.T) {
 				original.submitAndDecide(10, smallEvent)
 				copied = maps.Clone(shard.committed.state)
 			}
-			require.NoError(t, ledger.AmendRestored(copied, nil))
+			require.NoError(t, ledger.AmendRestored(copied, copied, nil))
 			restored.restoreShard(restored.shards[index], copied)
 			original.advanceTime(2 * time.Second)
 		}

@@ -10,7 +10,7 @@ import (
 
 // An asynchronous invocation whose handler fails runs again, because no caller is there to repeat it.
 //
-//	running --Retry commits--> waiting --due--> needs a token --> needs a slot --Move commits--> running
+//	running --Move commits--> waiting --due--> needs a token --> needs a slot --Move commits--> running
 //
 // Invariants:
 //   - Only the last run's result is saved, and until then the invocation is unfinished for every caller.
@@ -30,8 +30,8 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, result *wire.Result)
 	}
 	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
 	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
-	retry := &wire.LedgerCommand_Retry{Run: c.buildRunID(record), DueUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs}
-	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Retry_{Retry: retry}}
+	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs}
+	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }
 
 // resumeWhenDue continues an invocation whose record needs a token. That of a restored one is due at once.

@@ -198,9 +198,9 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.schedule(l.world.drawLatency(), func() { done(result) })
 }
 
-func (*simLeader) GetSpaceShortage() string { return "" }
+func (*simLeader) GetSpaceShortage(string) string { return "" }
 
-func (l *simLeader) GetOverloadFactor() float64 { return l.byteBudget.GetOverloadFactor() }
+func (*simLeader) HasRoomForAnonymousEvent(string, int) bool { return true }
 
 func (l *simLeader) ReserveBytes(function string, eventBytes int, isNested bool) func(bool) {
 	if l.world.linkBitsPerSecond == 0 {

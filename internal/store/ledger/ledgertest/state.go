@@ -3,8 +3,12 @@ package ledgertest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
 )
 
 // State is a kv.ReadWriter. It is not safe for concurrent use.
@@ -19,7 +23,7 @@ func (s State) Get(key []byte) ([]byte, bool) {
 // Scan visits the keys in [start, end) in order, until visit returns false.
 func (s State) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if isInRange(key, start, end) && !visit([]byte(key), s[key]) {
+		if key >= string(start) && (end == nil || key < string(end)) && !visit([]byte(key), s[key]) {
 			return
 		}
 	}
@@ -31,11 +35,8 @@ func (s State) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
 // Delete removes key.
 func (s State) Delete(key []byte) { delete(s, string(key)) }
 
-// DeleteRange removes the keys in [start, end).
-func (s State) DeleteRange(start, end []byte) {
-	maps.DeleteFunc(s, func(key string, _ []byte) bool { return isInRange(key, start, end) })
-}
-
-func isInRange(key string, start, end []byte) bool {
-	return key >= string(start) && (end == nil || key < string(end))
+// DeleteBucket removes the keys of a bucket.
+func (s State) DeleteBucket(id uint64) {
+	prefix := string(binary.BigEndian.AppendUint64([]byte{kv.BucketTable}, id))
+	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
 }

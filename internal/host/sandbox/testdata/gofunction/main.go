@@ -2,7 +2,9 @@
 package main
 
 import (
+	"context"
 	cryptorand "crypto/rand"
+	"encoding/json"
 	"fmt"
 	legacyrand "math/rand"
 	"math/rand/v2"
@@ -33,7 +35,35 @@ func main() {
 	if os.Getenv("INIT") != "" {
 		_ = post()
 	}
-	lambda.Start(handle)
+	switch os.Getenv("HANDLER") {
+	case "slow-decoder":
+		lambda.Start(func(event slowEvent) ([]time.Time, error) { return reportTimes(event.decodedAt), nil })
+	case "interface":
+		lambda.Start(rawHandler{})
+	default:
+		lambda.Start(handle)
+	}
+}
+
+// slowEvent delays the client between its read of an event and its call of the handler, as page faults do.
+type slowEvent struct{ decodedAt time.Time }
+
+func (e *slowEvent) UnmarshalJSON([]byte) error {
+	time.Sleep(50 * time.Millisecond)
+	e.decodedAt = time.Now()
+	return nil
+}
+
+type rawHandler struct{}
+
+func (rawHandler) Invoke(context.Context, []byte) ([]byte, error) {
+	return json.Marshal(reportTimes(time.Time{}))
+}
+
+// reportTimes returns the bounds of the handler's entry.
+func reportTimes(earliest time.Time) []time.Time {
+	defer time.Sleep(50 * time.Millisecond)
+	return []time.Time{earliest, time.Now()}
 }
 
 func handle(operation string) (any, error) {

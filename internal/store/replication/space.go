@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -27,6 +29,25 @@ func (n *Node) CountTableBytes() (byteCount int64) {
 		})
 	}
 	return byteCount
+}
+
+// ExchangeSpace sends own with this store's reports from now on, and returns the last space of each member, by name.
+// It leaves out a store that has exited, or has been silent for longer than a busy one is.
+func (n *Node) ExchangeSpace(own *wire.StoreSpace) map[string]*wire.StoreSpace {
+	spaces := map[string]*wire.StoreSpace{n.config.Endpoint.Name(): own}
+	if n.callEngine(func(e *engine) error {
+		e.space = own
+		for _, p := range e.peers {
+			if isMember(findEntry(e.directory, p.id)) && p.getSilentTicks() < stableTicks {
+				spaces[p.name] = p.report.GetSpace()
+			}
+		}
+		return nil
+	}) != nil {
+		return nil
+	}
+	maps.DeleteFunc(spaces, func(_ string, space *wire.StoreSpace) bool { return space == nil })
+	return spaces
 }
 
 // reclaimDeletedRanges compacts the keys before each group's oldest bucket, and before an idle group's oldest

@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/burst-runtime/burst/internal/store/kv"
+)
+
+// usageKey selects the size of one function's results in one bucket.
+type usageKey struct {
+	bucketID uint64
+	function string
+}
+
+func (k usageKey) encode() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{tableUsages}, k.bucketID), k.function...)
+}
+
+func (l *Ledger) readUsages(state kv.Reader) {
+	state.Scan([]byte{tableUsages}, []byte{tableUsages + 1}, func(key, value []byte) bool {
+		l.usages[usageKey{binary.BigEndian.Uint64(key[1:]), string(key[kv.BucketPrefixBytes:])}] = int64(binary.BigEndian.Uint64(value))
+		return true
+	})
+}
+
+func (l *Ledger) addUsage(state kv.ReadWriter, key usageKey, byteCount int) {
+	sum := l.usages[key] + int64(byteCount)
+	state.Set(key.encode(), binary.BigEndian.AppendUint64(nil, uint64(sum)))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.usages[key] = sum
+}
+
+func (l *Ledger) deleteUsages(state kv.ReadWriter, bucketID uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key := range l.usages {
+		if key.bucketID == bucketID {
+			state.Delete(key.encode())
+			delete(l.usages, key)
+		}
+	}
+}
+
+// CountFunctionBytes returns a function's part of CountResultBytes.
+func (l *Ledger) CountFunctionBytes(function string) (byteCount int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, bucket := range l.metadata.Buckets {
+		byteCount += l.usages[usageKey{bucket.Id, function}]
+	}
+	return byteCount
+}
+
+// AddFunctionBytes adds CountFunctionBytes of every function to byteCounts.
+func (l *Ledger) AddFunctionBytes(byteCounts map[string]int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for key, byteCount := range l.usages {
+		byteCounts[key.function] += byteCount
+	}
+}

@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/localcluster"
+)
+
+func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-quota", "8MiB"}})
+	deployment := newPythonDeployment(t, "padding", paddingSource)
+	deployment.URL = api.URLPublic
+	c.deploy(t, deployment)
+	c.deployPython(t, "other", paddingSource)
+	requireOtherRuns := func() {
+		for index := range 20 {
+			response, body := c.sendRequest(t, http.MethodPost, "/v1/functions/other/invocations", nil, `{"bytes": 4}`)
+			require.NotContains(t, body, "--result-quota", "request %d has status %d", index, response.StatusCode)
+		}
+	}
+
+	// These events lack "bytes", so the handler raises. Together they are twice the quota.
+	for range 64 {
+		urlRequest{method: http.MethodPost, url: c.ClientConfig().Endpoints[0] + api.URLPathPrefix + "padding", body: strings.Repeat("x", 256<<10)}.expect(t, http.StatusBadGateway)
+	}
+	require.Empty(t, c.waitForStatus(t, func(status api.Status) bool { return status.FullyReplicated }).Problems)
+	requireOtherRuns()
+
+	// The last results are small, because those of one poll interval must fit into what the function leaves.
+	for range 7 {
+		c.invoke(t, "padding", "", `{"bytes": 1000000}`)
+	}
+	c.fillResultSpace(t, `{"bytes": 10000}`, "--result-quota")
+	c.waitForStatus(t, hasProblem("padding"))
+	requireOtherRuns()
+}
