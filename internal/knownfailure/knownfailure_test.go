@@ -1,0 +1,25 @@
+package knownfailure
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type outcome string
+
+func (*outcome) Helper()                 {}
+func (o *outcome) Fatalf(string, ...any) { *o = "failed" }
+func (o *outcome) Skipf(string, ...any)  { *o = "skipped" }
+
+func TestKnownFailureNeverPasses(t *testing.T) {
+	getOutcome := func(expect func(Test, string, func(require.TestingT)), isFixed bool) (result outcome) {
+		expect(&result, "issue", func(t require.TestingT) { require.True(t, isFixed) })
+		return result
+	}
+	assert.EqualValues(t, "skipped", getOutcome(Expect, false))
+	assert.EqualValues(t, "failed", getOutcome(Expect, true))
+	assert.EqualValues(t, "skipped", getOutcome(ExpectIntermittent, false))
+	assert.EqualValues(t, "skipped", getOutcome(ExpectIntermittent, true))
+}
