@@ -143,7 +143,9 @@ func (n *node) addClusterView() (err error) {
 		seeds = append(seeds, n.endpoint.Address())
 	}
 	isHostOnly := len(n.config.Roles) == 1 && n.config.HasRole(api.RoleHost)
-	if n.router, err = router.New(router.Config{Endpoint: n.endpoint, Seeds: seeds, ListsSeveralStores: len(n.stores) > 1, IsDeferrable: isHostOnly, Logger: n.logger}); err != nil {
+	if n.router, err = router.New(router.Config{
+		Endpoint: n.endpoint, Seeds: seeds, ListsSeveralStores: len(n.stores) > 1, HasOwnStore: n.config.HasRole(api.RoleStore), IsDeferrable: isHostOnly, Logger: n.logger,
+	}); err != nil {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})

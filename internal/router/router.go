@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -45,6 +46,8 @@ type Config struct {
 	Seeds []string
 	// ListsSeveralStores shows that the cluster has more than one store.
 	ListsSeveralStores bool
+	// HasOwnStore leaves it to a store in this process to bind Endpoint to a cluster.
+	HasOwnStore bool
 	// IsDeferrable lets stores announce a new leader to other nodes first. Hosts set it.
 	IsDeferrable bool
 	Logger       *slog.Logger
@@ -58,6 +61,9 @@ type Router struct {
 	mutex sync.Mutex
 	// announcements holds the last message of each open stream, by address. Guarded by mutex.
 	announcements map[string]*wire.LeaderAnnouncement
+	// clusterID is that of the announcements in the table. Guarded by mutex.
+	clusterID  uint64
+	foreignLog rate.Sometimes
 }
 
 // New returns a Router, which knows no store until Run is called.
@@ -69,6 +75,7 @@ func New(config Config) (*Router, error) {
 		config.Logger = slog.Default()
 	}
 	r := &Router{config: config, announcements: map[string]*wire.LeaderAnnouncement{}}
+	r.foreignLog.Interval = 10 * time.Second
 	r.table.Store(&table{replaced: make(chan struct{})})
 	return r, nil
 }

@@ -61,3 +61,11 @@ func (t *table) merge(announcements map[string]*wire.LeaderAnnouncement) *table 
 	}
 	return next
 }
+
+// clear ends the routes of t, and returns a table without them.
+func (t *table) clear() *table {
+	for _, route := range t.routes {
+		route.supersede()
+	}
+	return &table{stores: t.stores, shardCount: t.shardCount}
+}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -61,7 +63,8 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 }
 
-// listWatchAddresses returns the members' addresses, the seeds while no member answers, and a detour to
+// listWatchAddresses returns the members' addresses, the seeds while no member answers or the cluster is undecided,
+// and a detour to
 // each silent member through each that answers. The value tells whether an address is a detour.
 func (r *Router) listWatchAddresses() map[string]bool {
 	r.mutex.Lock()
@@ -70,7 +73,7 @@ func (r *Router) listWatchAddresses() map[string]bool {
 	isConnected := false
 	for _, store := range r.Stores() {
 		addresses[store.Address] = false
-		if r.announcements[store.Address] == nil {
+		if !r.isAnswering(store.Address) {
 			continue
 		}
 		isConnected = true
@@ -81,7 +84,7 @@ func (r *Router) listWatchAddresses() map[string]bool {
 			}
 		}
 	}
-	if !isConnected {
+	if !isConnected || r.config.Endpoint.GetClusterID() == 0 {
 		for _, seed := range r.config.Seeds {
 			addresses[seed] = false
 		}
@@ -138,6 +141,12 @@ func (r *Router) receiveAnnouncements(ctx context.Context, address string) error
 			return err
 		}
 		timeout.Reset(streamTimeout)
+		if previous == nil && r.isUnfamiliar(announcement) && !clock.Sleep(ctx, unfamiliarDelay) {
+			return ctx.Err()
+		}
+		if err := r.checkCluster(address, announcement); err != nil {
+			return err
+		}
 		r.setAnnouncement(address, announcement)
 		for peerAddress, count := range announcement.ConnectionCounts {
 			if previous != nil && count > previous.ConnectionCounts[peerAddress] {
@@ -168,10 +177,8 @@ func (r *Router) setAnnouncement(address string, announcement *wire.LeaderAnnoun
 	if isOutdated {
 		announcement = outdatedAnnouncement
 	}
-	if proto.Equal(r.announcements[address], announcement) {
-		return
-	}
-	if isOutdated {
+	isChanged := !proto.Equal(r.announcements[address], announcement)
+	if isOutdated && isChanged {
 		r.config.Logger.Warn("not using a store that knows no other store, because its disk may be outdated: start the others, "+
 			"or remove them from --stores if they never joined", "address", address)
 	}
@@ -180,7 +187,20 @@ func (r *Router) setAnnouncement(address string, announcement *wire.LeaderAnnoun
 	} else {
 		r.announcements[address] = announcement
 	}
+	clusterID := r.selectCluster()
+	if !isChanged && clusterID == r.clusterID {
+		return
+	}
 	previous := r.table.Load()
-	r.table.Store(previous.merge(r.announcements))
+	base := previous
+	if clusterID != r.clusterID && r.clusterID != 0 {
+		base = previous.clear()
+	}
+	r.clusterID = clusterID
+	announcements := maps.Clone(r.announcements)
+	maps.DeleteFunc(announcements, func(_ string, other *wire.LeaderAnnouncement) bool {
+		return other != outdatedAnnouncement && other.ClusterId != clusterID
+	})
+	r.table.Store(base.merge(announcements))
 	close(previous.replaced)
 }

@@ -85,6 +85,7 @@ type Endpoint struct {
 	server      *grpc.Server
 	dialOptions []grpc.DialOption
 	isolation   link.Gate
+	cluster     clusterBinding
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
 
@@ -123,6 +124,9 @@ func Listen(config Config) (*Endpoint, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	e.frameServices, e.frameTLSConfig = map[string]func(*FrameConn){}, newTLSConfig(config.Credentials, logger, frameProtocol)
 	serverTLSConfig := newTLSConfig(config.Credentials, logger, frameProtocol, grpcProtocol)
+	clientTLSConfig := newTLSConfig(config.Credentials, logger, grpcProtocol)
+	e.cluster.bound = make(chan struct{})
+	e.refuseOtherClusters(serverTLSConfig, logger)
 
 	// The read buffer size is zero because the TLS layer below already buffers.
 	e.server = grpc.NewServer(
@@ -135,7 +139,7 @@ func Listen(config Config) (*Endpoint, error) {
 		grpc.NumStreamWorkers(streamWorkerCount),
 	)
 	e.dialOptions = []grpc.DialOption{
-		grpc.WithTransportCredentials(coalescingCredentials{credentials.NewTLS(newTLSConfig(config.Credentials, logger, grpcProtocol))}),
+		grpc.WithTransportCredentials(coalescingCredentials{clusterCredentials{credentials.NewTLS(clientTLSConfig), e, clientTLSConfig}}),
 		grpc.WithConnectParams(connectParameters),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),

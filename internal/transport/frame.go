@@ -47,6 +47,15 @@ func (e *Endpoint) RegisterFrames(service string, serve func(*FrameConn)) {
 
 // DialFrames opens a new connection to a service at address.
 func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*FrameConn, error) {
+	return e.dialFrames(ctx, address, service, e.addClusterID(e.frameTLSConfig))
+}
+
+// DialFramesOfAnyCluster is DialFrames for a service that compares the two clusters itself.
+func (e *Endpoint) DialFramesOfAnyCluster(ctx context.Context, address, service string) (*FrameConn, error) {
+	return e.dialFrames(ctx, address, service, e.frameTLSConfig)
+}
+
+func (e *Endpoint) dialFrames(ctx context.Context, address, service string, config *tls.Config) (*FrameConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectParameters.MinConnectTimeout)
 	defer cancel()
 	raw, err := e.dial(ctx, address)
@@ -54,7 +63,7 @@ func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*Fr
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, err := e.openFrames(raw, service)
+	conn, err := e.openFrames(raw, service, config)
 	if err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
@@ -62,9 +71,9 @@ func (e *Endpoint) DialFrames(ctx context.Context, address, service string) (*Fr
 	return conn, nil
 }
 
-func (e *Endpoint) openFrames(raw net.Conn, service string) (*FrameConn, error) {
+func (e *Endpoint) openFrames(raw net.Conn, service string, config *tls.Config) (*FrameConn, error) {
 	records := &recordConn{Conn: raw}
-	secure := tls.Client(records, e.frameTLSConfig)
+	secure := tls.Client(records, config)
 	if err := secure.Handshake(); err != nil {
 		return nil, err
 	}

@@ -135,8 +135,10 @@ type LeaderAnnouncement struct {
 	// By address, how often another store has connected to the announcing one. A higher count means
 	// that it has returned.
 	ConnectionCounts map[string]uint32 `protobuf:"bytes,5,rep,name=connection_counts,json=connectionCounts,proto3" json:"connection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Zero until an upgraded cluster has committed one.
+	ClusterId     uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderAnnouncement) Reset() {
@@ -204,6 +206,13 @@ func (x *LeaderAnnouncement) GetConnectionCounts() map[string]uint32 {
 	return nil
 }
 
+func (x *LeaderAnnouncement) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // StoreDirectory lists the stores and the intended placement of every group.
 type StoreDirectory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -213,9 +222,11 @@ type StoreDirectory struct {
 	Entries    []*StoreEntry              `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	Placements map[uint32]*GroupPlacement `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The latest request to remove each store, by name. Cluster version 2.
-	Removals      map[string]*StoreRemoval `protobuf:"bytes,5,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removals map[string]*StoreRemoval `protobuf:"bytes,5,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The random ID of a cluster whose identity has no nonce. Its first leader of cluster version 4 commits it.
+	AssignedClusterId uint64 `protobuf:"fixed64,6,opt,name=assigned_cluster_id,json=assignedClusterId,proto3" json:"assigned_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreDirectory) Reset() {
@@ -283,6 +294,13 @@ func (x *StoreDirectory) GetRemovals() map[string]*StoreRemoval {
 	return nil
 }
 
+func (x *StoreDirectory) GetAssignedClusterId() uint64 {
+	if x != nil {
+		return x.AssignedClusterId
+	}
+	return 0
+}
+
 // StoreRemoval is the outcome of an administrative change that drains a store.
 type StoreRemoval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,13 +362,16 @@ type ClusterIdentity struct {
 	InitialStores []string `protobuf:"bytes,2,rep,name=initial_stores,json=initialStores,proto3" json:"initial_stores,omitempty"`
 	// Identifies the backup from which the groups start. Zero when they start empty.
 	BackupId uint64 `protobuf:"fixed64,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// Random when one store bootstrapped the cluster alone, so that a repeated bootstrap is a new cluster.
+	// The cluster's ID, drawn at each bootstrap and restore. Below cluster version 4, only a sole store drew it.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// A random ID for each start of the first store while it was the only one, oldest first. Two histories that
 	// continue one copy of its disk therefore belong to different clusters.
-	SoleStartIds  []uint64 `protobuf:"fixed64,5,rep,packed,name=sole_start_ids,json=soleStartIds,proto3" json:"sole_start_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SoleStartIds []uint64 `protobuf:"fixed64,5,rep,packed,name=sole_start_ids,json=soleStartIds,proto3" json:"sole_start_ids,omitempty"`
+	// A random ID for each restored disk from which the cluster started. Until the first start, a restored disk
+	// has only its own, and no nonce.
+	RestoredDiskIds []uint64 `protobuf:"fixed64,6,rep,packed,name=restored_disk_ids,json=restoredDiskIds,proto3" json:"restored_disk_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterIdentity) Reset() {
@@ -414,6 +435,13 @@ func (x *ClusterIdentity) GetNonce() uint64 {
 func (x *ClusterIdentity) GetSoleStartIds() []uint64 {
 	if x != nil {
 		return x.SoleStartIds
+	}
+	return nil
+}
+
+func (x *ClusterIdentity) GetRestoredDiskIds() []uint64 {
+	if x != nil {
+		return x.RestoredDiskIds
 	}
 	return nil
 }
@@ -1185,8 +1213,10 @@ type StoreReport struct {
 	// The store keeps a damaged database, which may hold records that its present one lacks.
 	HasDamagedDatabase bool        `protobuf:"varint,2,opt,name=has_damaged_database,json=hasDamagedDatabase,proto3" json:"has_damaged_database,omitempty"`
 	Space              *StoreSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// What needs an operator and is known only to this store, with the remedy.
+	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1236,6 +1266,13 @@ func (x *StoreReport) GetHasDamagedDatabase() bool {
 func (x *StoreReport) GetSpace() *StoreSpace {
 	if x != nil {
 		return x.Space
+	}
+	return nil
+}
+
+func (x *StoreReport) GetProblems() []string {
+	if x != nil {
+		return x.Problems
 	}
 	return nil
 }
@@ -2035,21 +2072,23 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\bburst.v1\x1a\fcommon.proto\x1a\fledger.proto\":\n" +
 	"\x13WatchLeadersRequest\x12#\n" +
-	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xaa\x03\n" +
+	"\ris_deferrable\x18\x01 \x01(\bR\fisDeferrable\"\xc9\x03\n" +
 	"\x12LeaderAnnouncement\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0f.burst.v1.StoreR\x06stores\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12=\n" +
 	"\x05terms\x18\x04 \x03(\v2'.burst.v1.LeaderAnnouncement.TermsEntryR\x05terms\x12_\n" +
-	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x1a8\n" +
+	"\x11connection_counts\x18\x05 \x03(\v22.burst.v1.LeaderAnnouncement.ConnectionCountsEntryR\x10connectionCounts\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfd\x03\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2057,7 +2096,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\x04 \x03(\v2(.burst.v1.StoreDirectory.PlacementsEntryR\n" +
 	"placements\x12B\n" +
-	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x1aW\n" +
+	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x12.\n" +
+	"\x13assigned_cluster_id\x18\x06 \x01(\x06R\x11assignedClusterId\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
@@ -2067,14 +2107,15 @@ const file_replication_proto_rawDesc = "" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xb2\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xde\x01\n" +
 	"\x0fClusterIdentity\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0einitial_stores\x18\x02 \x03(\tR\rinitialStores\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\"f\n" +
+	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
+	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"f\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2143,11 +2184,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xa0\x01\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xbc\x01\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
-	"\x05space\x18\x03 \x01(\v2\x14.burst.v1.StoreSpaceR\x05space\"\xb5\x02\n" +
+	"\x05space\x18\x03 \x01(\v2\x14.burst.v1.StoreSpaceR\x05space\x12\x1a\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\"\xb5\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

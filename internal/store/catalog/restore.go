@@ -16,7 +16,8 @@ type AccessFilter interface {
 }
 
 // AmendRestored changes a catalog restored from a backup so that its first leader writes every function
-// into the shards again. It ends the intents, whose chunks the backup lacks, and the removals of the old stores.
+// into the shards again. It ends the intents, whose chunks the backup lacks, the removals of the old stores,
+// and the epochs of the old nodes, which may still run.
 // It removes the tokens and URLs that filter does not keep.
 // A URL is removed from every version, so that no rollback reopens it.
 func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter) error {
@@ -43,6 +44,9 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 	for name := range s.storeRemovals.rows {
 		s.storeRemovals.delete(store, name)
 	}
+	epochs := slices.Sorted(maps.Keys(s.members.rows))
+	s.recordLastMembers(store, epochs, 0)
+	s.endEpochs(store, epochs)
 	for id := range s.intents.rows {
 		s.intents.delete(store, id)
 	}

@@ -75,6 +75,7 @@ func (a *announcer) WatchLeaders(request *wire.WatchLeadersRequest, stream wire.
 func (e *engine) makeAnnouncement() *wire.LeaderAnnouncement {
 	announcement := &wire.LeaderAnnouncement{
 		DirectoryVersion: e.directory.Version,
+		ClusterId:        getClusterID(e.directory),
 		ShardCount:       e.directory.Identity.ShardCount,
 		Terms:            map[uint32]uint64{},
 		ConnectionCounts: map[string]uint32{},

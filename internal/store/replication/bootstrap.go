@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,8 +25,6 @@ const (
 	// callerRoundCount is the number of discovery intervals for which a store that knows no other store waits
 	// for a call. Counting rounds leaves out the time for which the process was starved.
 	callerRoundCount = 25
-	// maxSoleStartCount bounds ClusterIdentity.SoleStartIds. An older disk is treated as another cluster's.
-	maxSoleStartCount = 1024
 )
 
 // discovery finds the directory with which a store starts.
@@ -41,8 +37,8 @@ type discovery struct {
 	directory  *wire.StoreDirectory
 	isEmpty    bool
 	roundCount int
-	// silentNames holds the stores that the last round waited for.
-	silentNames []string
+	// silentNames holds the stores that the last round waited for, and foreignNames those of other clusters.
+	silentNames, foreignNames []string
 }
 
 // startDiscovery publishes the saved directory at once, because stores that wait for each other must all answer.
@@ -61,7 +57,12 @@ func (d *discovery) run(ctx context.Context) error {
 		}
 		if time.Since(logTime) > discoveryLogInterval {
 			logTime = time.Now()
-			if d.isEmpty {
+			if len(d.foreignNames) > 0 && (d.isEmpty || isAwaitingID(d.directory)) {
+				config.Logger.Warn("this store waits because the listed stores hold data of different clusters or restores: "+
+					"restore the same backup with the same flags on each, or empty the data directory of the one that is wrong", "stores", d.foreignNames)
+			} else if isAwaitingID(d.directory) {
+				config.Logger.Warn("this restored store waits for the first start of all stores in --stores", "silent", d.silentNames)
+			} else if d.isEmpty {
 				config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
 					"to bootstrap one, all listed stores must run", "silent", d.silentNames)
 			} else {
@@ -78,29 +79,40 @@ func (d *discovery) run(ctx context.Context) error {
 // evaluateRound takes the answer of each target, or nil, and reports whether the store may start with directory.
 func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool, err error) {
 	config, name := d.node.config, d.node.config.Endpoint.Name()
+	d.roundCount++
+	d.silentNames, d.foreignNames = nil, nil
+	if isAwaitingID(d.directory) {
+		return d.evaluateRestoredRound(targets, answers), nil
+	}
+	if d.isEmpty {
+		d.directory = d.selectCluster(targets, answers)
+	}
 	for _, answer := range answers {
-		if isContinuation(d.directory, answer) {
+		if d.directory.Version > 0 && isContinuation(d.directory, answer) {
 			d.directory = answer
-		} else if len(answer.GetEntries()) > 1 && !areCompatible(d.directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
+		} else if isFork(d.directory, answer) && isExpected(findEntry(answer, getStoreID(name))) {
 			return false, newForkError(name, answer.Entries)
 		}
 	}
-	d.silentNames = nil
 	for i, target := range targets {
-		if answers[i] == nil && findEntry(d.directory, getStoreID(target.Name)) == nil {
+		if answers[i] == nil && findEntry(d.directory, getStoreID(target.Name)) == nil && (d.isListed(target) || len(d.directory.Entries) <= 1) {
 			d.silentNames = append(d.silentNames, target.Name)
 		}
 	}
-	d.roundCount++
 	hasWaited := d.roundCount > callerRoundCount
 	isConfirmed := len(d.silentNames) == 0 && (len(d.directory.Entries) > 1 || len(targets) > 0 || hasWaited)
+	hasData := func(answer *wire.StoreDirectory) bool { return answer.GetVersion() > 0 }
 	switch {
 	case d.isEmpty && d.directory.Version > 0:
-		return true, nil // Any directory is safe with replicas that have nothing to offer.
-	case d.isEmpty && isConfirmed && slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }):
+		return true, nil // Any directory of the cluster is safe with replicas that have nothing to offer.
+	case d.isEmpty && isConfirmed && !slices.ContainsFunc(answers, hasData) && d.listsItself():
 		if hasDamagedDatabase(config) {
 			return false, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
 				"restore a backup, or delete that directory to bootstrap an empty cluster", getDamagedPath(config))
+		}
+		// One store draws the cluster's ID, and the others join it.
+		if slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name < name }) {
+			return false, nil
 		}
 		d.directory = makeFirstDirectory(config.Stores, uint32(config.ShardCount), 0)
 	case d.isEmpty || !isConfirmed && (!config.TrustDisk || !hasWaited):
@@ -108,6 +120,80 @@ func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDi
 	}
 	d.directory = recordSoleStart(d.directory, name)
 	return true, nil
+}
+
+func (d *discovery) listsItself() bool {
+	return slices.ContainsFunc(d.node.config.Stores, func(store *wire.Store) bool { return store.Name == d.node.config.Endpoint.Name() })
+}
+
+func (d *discovery) isListed(target *wire.Store) bool {
+	return slices.ContainsFunc(d.node.config.Stores, func(store *wire.Store) bool { return store.Address == target.Address })
+}
+
+// selectCluster returns the directory with which an empty store joins, or the empty one. It is that of the cluster
+// to which most of the listed stores belong. If the list includes this store, it describes the expected cluster,
+// and a caller's directory counts only if it knows all of the list.
+func (d *discovery) selectCluster(targets []*wire.Store, answers []*wire.StoreDirectory) *wire.StoreDirectory {
+	var listed, callers []*wire.StoreDirectory
+	for i, answer := range answers {
+		isUnknown := func(store *wire.Store) bool { return findEntry(answer, getStoreID(store.Name)) == nil }
+		if answer.GetVersion() == 0 {
+			continue
+		}
+		if !isAwaitingID(answer) {
+			d.foreignNames = append(d.foreignNames, targets[i].Name)
+		}
+		if d.isListed(targets[i]) {
+			listed = append(listed, answer)
+		} else if !d.listsItself() || !slices.ContainsFunc(d.node.config.Stores, isUnknown) {
+			callers = append(callers, answer)
+		}
+	}
+	if len(listed) == 0 {
+		listed = callers
+	}
+	for _, candidate := range listed {
+		matches := slices.DeleteFunc(slices.Clone(listed), func(other *wire.StoreDirectory) bool { return !areCompatible(candidate, other) })
+		if 2*len(matches) > len(listed) && !isAwaitingID(candidate) {
+			return candidate
+		}
+	}
+	return d.directory
+}
+
+// evaluateRestoredRound is evaluateRound for a restored disk whose cluster has no ID yet. Once all listed stores have
+// answered, the restored one with the lowest name draws the ID, and records the disks from which the cluster starts.
+// The others accept an ID only with their own disk, so a store of an earlier restore cannot pass on its history.
+func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool) {
+	name, diskID := d.node.config.Endpoint.Name(), d.directory.Identity.RestoredDiskIds[0]
+	first, isFounder := proto.CloneOf(d.directory), true
+	var running []*wire.StoreDirectory
+	for i, answer := range answers {
+		switch {
+		case !d.isListed(targets[i]):
+		case answer == nil:
+			d.silentNames = append(d.silentNames, targets[i].Name)
+		case answer.Version == 0:
+		case !haveSameOrigin(d.directory, answer):
+			d.foreignNames = append(d.foreignNames, targets[i].Name)
+		case isAwaitingID(answer):
+			first.Identity.RestoredDiskIds = append(first.Identity.RestoredDiskIds, answer.Identity.RestoredDiskIds...)
+			isFounder = isFounder && name < targets[i].Name
+		// To two stores of one cluster, this is a third one with a rolled-back disk.
+		case slices.Contains(answer.Identity.RestoredDiskIds, diskID) ||
+			slices.ContainsFunc(running, func(other *wire.StoreDirectory) bool { return areCompatible(answer, other) }):
+			d.directory = answer
+			return true
+		default:
+			running, d.foreignNames = append(running, answer), append(d.foreignNames, targets[i].Name)
+		}
+	}
+	if !isFounder || len(d.silentNames)+len(d.foreignNames) > 0 {
+		return false
+	}
+	first.Identity.Nonce = drawID()
+	d.directory = first
+	return true
 }
 
 // finish saves the directory and returns the engine that runs under it.
@@ -118,6 +204,7 @@ func (d *discovery) finish(ctx context.Context, db *database) *engine {
 		db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, d.directory) })
 	}
 	d.node.directory.Store(d.directory)
+	d.node.config.Endpoint.SetClusterID(getClusterID(d.directory))
 	return newEngine(ctx, d.node, db, d.isEmpty)
 }
 
@@ -131,13 +218,14 @@ func (n *Node) listQueryTargets(directory *wire.StoreDirectory) []*wire.Store {
 		}
 	}
 	stores = slices.DeleteFunc(stores, func(store *wire.Store) bool { return store.Name == n.config.Endpoint.Name() })
-	if !slices.ContainsFunc(stores, func(store *wire.Store) bool { return findEntry(directory, getStoreID(store.Name)) == nil }) {
+	if !isAwaitingID(directory) && !slices.ContainsFunc(stores, func(store *wire.Store) bool { return findEntry(directory, getStoreID(store.Name)) == nil }) {
 		return nil
 	}
 	return stores
 }
 
-// queryDirectories returns the answer of each store, or nil. It returns early with a continuation of known.
+// queryDirectories returns the answer of each store, or nil. It returns early with a continuation of known,
+// unless that is empty.
 func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store, known *wire.StoreDirectory) []*wire.StoreDirectory {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
@@ -147,57 +235,13 @@ func queryDirectories(ctx context.Context, endpoint *transport.Endpoint, stores 
 		queries.Go(func() {
 			conn := endpoint.Conn(store.Address, transport.ClassControl)
 			conn.ResetConnectBackoff()
-			if answers[i], _ = wire.NewStorePeerClient(conn).GetDirectory(ctx, &wire.Empty{}); isContinuation(known, answers[i]) {
+			if answers[i], _ = wire.NewStorePeerClient(conn).GetDirectory(ctx, &wire.Empty{}); known.Version > 0 && isContinuation(known, answers[i]) {
 				cancel()
 			}
 		})
 	}
 	queries.Wait()
 	return answers
-}
-
-// isSameCluster reports whether later belongs to the history that includes earlier. Every history includes the
-// empty directory.
-func isSameCluster(earlier, later *wire.StoreDirectory) bool {
-	if earlier.Version == 0 {
-		return true
-	}
-	identity, startIDs := proto.CloneOf(earlier.Identity), earlier.Identity.SoleStartIds
-	if len(earlier.Entries) == 1 && (len(startIDs) == 0 || slices.Contains(later.Identity.SoleStartIds, startIDs[len(startIDs)-1])) {
-		identity.SoleStartIds = later.Identity.SoleStartIds
-	}
-	return proto.Equal(identity, later.Identity)
-}
-
-// areCompatible reports whether two stores belong to one history. They can differ in their identities: a new store
-// keeps the directory of a sole store until that has admitted it, and the sole store may restart meanwhile.
-func areCompatible(a, b *wire.StoreDirectory) bool { return isSameCluster(a, b) || isSameCluster(b, a) }
-
-func isContinuation(earlier, later *wire.StoreDirectory) bool {
-	return later.GetVersion() > earlier.Version && isSameCluster(earlier, later)
-}
-
-// recordSoleStart returns directory with a new identity if the named store is its only one, and else unchanged.
-func recordSoleStart(directory *wire.StoreDirectory, name string) *wire.StoreDirectory {
-	if len(directory.Entries) > 1 || directory.Entries[0].Name != name {
-		return directory
-	}
-	directory = proto.CloneOf(directory)
-	startIDs := append(directory.Identity.SoleStartIds, rand.Uint64())
-	directory.Identity.SoleStartIds = startIDs[max(len(startIDs)-maxSoleStartCount, 0):]
-	return directory
-}
-
-// newForkError describes a store whose data has a history apart from that of the cluster with entries.
-func newForkError(name string, entries []*wire.StoreEntry) error {
-	var others []string
-	for _, entry := range entries {
-		if entry.Name != name && isExpected(entry) {
-			others = append(others, entry.Name+"="+entry.Address)
-		}
-	}
-	return fmt.Errorf("store %s has run as a cluster of its own, but is a member of another, and both keep their data; to rejoin that one, "+
-		"move or empty its data directory, and start it with --stores %s", name, strings.Join(others, ","))
 }
 
 // readDirectory returns the directory on the disk, or one of version zero. A sole store has committed every
@@ -229,8 +273,10 @@ func makeFirstDirectory(stores []*wire.Store, shardCount uint32, backupID uint64
 		entries = append(entries, &wire.StoreEntry{Name: store.Name, Address: store.Address, State: wire.StoreState_STORE_STATE_ACTIVE})
 	}
 	slices.Sort(identity.InitialStores)
-	if len(stores) == 1 {
-		identity.Nonce = rand.Uint64()
+	if backupID == 0 || len(stores) == 1 {
+		identity.Nonce = drawID()
+	} else {
+		identity.RestoredDiskIds = []uint64{drawID()}
 	}
 	return makeNextDirectory(&wire.StoreDirectory{Identity: identity}, entries...)
 }

@@ -60,8 +60,10 @@ func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 	if isAddressed && areCompatible(directory, hello.Directory) {
 		return e, nil
 	}
-	if isAddressed && len(directory.Entries) == 1 && len(hello.Directory.Entries) > 1 {
+	if isAddressed && isFork(directory, hello.Directory) {
 		e.postEvent(func() { e.fail(newForkError(name, hello.Directory.Entries)) })
+	} else if isAddressed {
+		e.postEvent(func() { e.foreignCallerTicks[hello.Sender.Name] = e.tickCount })
 	}
 	err := status.Errorf(codes.FailedPrecondition, "store %q expects store %q of cluster {%v}, but this is store %q of cluster {%v}",
 		hello.GetSender().GetName(), hello.GetReceiverName(), hello.GetDirectory().GetIdentity(), name, directory.Identity)
@@ -130,7 +132,7 @@ func (s *peerService) serveStream(stream *transport.Stream, hasDialed bool) {
 func (s *peerService) dial(ctx context.Context, e *engine, p *peer, address string) {
 	endpoint, delays := e.config.Endpoint, retry.NewBackoff(minRedialDelay, maxRedialDelay)
 	for {
-		conn, err := endpoint.DialFrames(ctx, address, peerStreamService)
+		conn, err := endpoint.DialFramesOfAnyCluster(ctx, address, peerStreamService)
 		if err == nil {
 			endpoint.RunStream(e.ctx, conn, transport.StreamOptions{}, func(stream *transport.Stream) {
 				stream.Send(&wire.PeerFrame{Hello: e.makeHello(p.name)})

@@ -59,7 +59,7 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 // makeNextDirectory returns the successor of directory in which entries are added or replaced.
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
-	next.Removals = maps.Clone(directory.Removals)
+	next.Removals, next.AssignedClusterId = maps.Clone(directory.Removals), directory.AssignedClusterId
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
 	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))
@@ -111,6 +111,7 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 	}
 	e.directory = directory
 	e.published.Store(directory)
+	e.config.Endpoint.SetClusterID(getClusterID(directory))
 	for _, p := range e.peers {
 		if p.link != nil && !areCompatible(directory, p.link.hello.Directory) {
 			p.link.stream.Close()
@@ -149,6 +150,12 @@ func (e *engine) endJoiningIfActive() {
 func (e *engine) reconcileDirectory() {
 	l := e.replicas[router.DirectoryGroup].leadership
 	if l == nil || len(l.proposed) > 0 || l.transferTarget != 0 {
+		return
+	}
+	if getClusterID(e.directory) == 0 {
+		next := makeNextDirectory(e.directory)
+		next.AssignedClusterId = drawID()
+		l.group.Submit(mustMarshal(next))
 		return
 	}
 	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.isJoining, e.report)

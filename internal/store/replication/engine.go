@@ -59,6 +59,8 @@ type engine struct {
 	report    *wire.StoreReport
 	space     *wire.StoreSpace
 	rounds    roundPacer
+	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
+	foreignCallerTicks map[string]int
 	// isJoining is set from a start with an empty disk until the directory lists the store as active.
 	isJoining          bool
 	hasDamagedDatabase bool
@@ -92,6 +94,7 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 		random:              rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		directory:           directory,
 		peers:               map[uint64]*peer{},
+		foreignCallerTicks:  map[string]int{},
 		report:              &wire.StoreReport{},
 		lastShutdown:        &wire.ShutdownRecord{},
 		needsAnnouncement:   true,
@@ -216,7 +219,7 @@ func (e *engine) tick() {
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
-	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space}
+	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space, Problems: e.describeForeignCallers()}
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
 			r.resolveConflicts()

@@ -86,3 +86,15 @@ func (n *Node) checkDirectoryReplica(predicate func(*replica) bool) bool {
 	err := n.callEngine(func(e *engine) error { result = predicate(e.replicas[router.DirectoryGroup]); return nil })
 	return err == nil && result
 }
+
+// RemoveClusterID makes the directory on a stopped store's disk that of a cluster below version 4. It must have version 1.
+func RemoveClusterID(disk vfs.FS) error {
+	db, err := openDatabase(context.Background(), makeOfflineConfig(disk))
+	if err != nil {
+		return err
+	}
+	directory := readDirectory(db)
+	directory.Identity.Nonce = 0
+	db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
+	return db.close()
+}

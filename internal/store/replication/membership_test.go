@@ -152,6 +152,7 @@ func TestClusterRestartsFromBackup(t *testing.T) {
 	for index := range 3 {
 		c.Restart(index)
 	}
+	c.reconnect()
 	c.WaitFullyReplicated()
 	c.Kill(0)
 	c.requireAll(1, large)

@@ -15,6 +15,11 @@ func (e *engine) listProblems() (problems []string) {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
 		problems = append(problems, e.describeWaits(entry.Name, report)...)
+		for _, problem := range report.GetProblems() {
+			if !slices.Contains(problems, problem) {
+				problems = append(problems, problem)
+			}
+		}
 		if report.GetHasDamagedDatabase() {
 			problems = append(problems, fmt.Sprintf("%s keeps its damaged database in %s, because the stores with intact disks may lack some of its records. "+
 				"Start any store that is down; if several were damaged, move the directory off the disk and restart %[1]s", entry.Name, damagedDatabaseName))

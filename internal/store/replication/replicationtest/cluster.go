@@ -109,7 +109,7 @@ func (c *Cluster) listen(name string, index int, address string) *Store {
 }
 
 func (c *Cluster) start(store *Store) {
-	store.Router = c.newRouter(store.Endpoint)
+	store.Router = c.newRouter(store.Endpoint, true)
 	store.Router.ServeDetours()
 	store.Config = replication.Config{
 		Endpoint:       store.Endpoint,
@@ -139,8 +139,8 @@ func (c *Cluster) start(store *Store) {
 	store.stop = transporttest.Start(c.t, append(store.functions, store.Endpoint.Serve, store.Router.Run, runNode)...)
 }
 
-func (c *Cluster) newRouter(endpoint *transport.Endpoint) *router.Router {
-	routes, err := router.New(router.Config{Endpoint: endpoint, Seeds: c.Addresses()})
+func (c *Cluster) newRouter(endpoint *transport.Endpoint, hasOwnStore bool) *router.Router {
+	routes, err := router.New(router.Config{Endpoint: endpoint, Seeds: c.Addresses(), HasOwnStore: hasOwnStore})
 	require.NoError(c.t, err)
 	return routes
 }
@@ -148,13 +148,16 @@ func (c *Cluster) newRouter(endpoint *transport.Endpoint) *router.Router {
 // NewClient returns an endpoint that does not serve yet, and a router on it that is ready.
 func (c *Cluster) NewClient(name string) (*transport.Endpoint, *router.Router) {
 	endpoint := transporttest.NewEndpoint(c.t, name)
-	routes := c.newRouter(endpoint)
+	routes := c.newRouter(endpoint, false)
 	transporttest.Start(c.t, routes.Run)
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	require.NoError(c.t, routes.WaitReady(ctx))
 	return endpoint, routes
 }
+
+// Reconnect replaces the cluster's own client, which follows only the first cluster that it has seen.
+func (c *Cluster) Reconnect() { c.endpoint, c.router = c.NewClient("test") }
 
 // Addresses returns the addresses of all stores, by index.
 func (c *Cluster) Addresses() []string {

@@ -1,0 +1,82 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A process follows one cluster for its whole life: that of its own store, or else the first that has a leader and
+// more of the seeds than any other. Until then it follows the cluster with the most seeds.
+
+// unfamiliarDelay is the head start of the other seeds over a store that lists few of them.
+const unfamiliarDelay = time.Second
+
+var errForeignStore = errors.New("the store belongs to another cluster")
+
+// isUnfamiliar reports whether the cluster is undecided, and announcement lists fewer than half of several seeds.
+func (r *Router) isUnfamiliar(announcement *wire.LeaderAnnouncement) bool {
+	listedCount := 0
+	for _, store := range announcement.Stores {
+		if slices.Contains(r.config.Seeds, store.Address) {
+			listedCount++
+		}
+	}
+	return r.config.Endpoint.GetClusterID() == 0 && len(r.config.Seeds) > 1 && 2*listedCount < len(r.config.Seeds)
+}
+
+// checkCluster closes the connections to a store of another cluster. They were opened before one side knew its
+// cluster, and new ones fail.
+func (r *Router) checkCluster(address string, announcement *wire.LeaderAnnouncement) error {
+	ownID := r.config.Endpoint.GetClusterID()
+	if ownID == 0 || announcement.ClusterId == 0 || announcement.ClusterId == ownID {
+		return nil
+	}
+	r.foreignLog.Do(func() {
+		r.config.Logger.Error("not using a store of another cluster; if that cluster has replaced this node's, restart this node",
+			"address", address, "cluster", fmt.Sprintf("%016x", announcement.ClusterId), "expected", fmt.Sprintf("%016x", ownID))
+	})
+	r.config.Endpoint.Disconnect(address)
+	return errForeignStore
+}
+
+// isAnswering reports whether a store of the followed cluster answers at address. The caller holds mutex.
+func (r *Router) isAnswering(address string) bool {
+	announcement := r.announcements[address]
+	return announcement == outdatedAnnouncement || announcement != nil && announcement.ClusterId == r.clusterID
+}
+
+// selectCluster returns the ID of the cluster to follow, and binds the process to it if that is due. The caller
+// holds mutex.
+func (r *Router) selectCluster() uint64 {
+	if id := r.config.Endpoint.GetClusterID(); id != 0 {
+		return id
+	}
+	seedCounts, hasLeader := map[uint64]int{}, map[uint64]bool{}
+	for address, announcement := range r.announcements {
+		id := announcement.ClusterId
+		if id == 0 {
+			continue
+		}
+		hasLeader[id] = hasLeader[id] || len(announcement.Terms) > 0
+		if slices.Contains(r.config.Seeds, address) {
+			seedCounts[id]++
+		}
+	}
+	bestID, isTied := r.clusterID, false
+	for id := range hasLeader {
+		if bestID == 0 || seedCounts[id] > seedCounts[bestID] || seedCounts[id] == seedCounts[bestID] && hasLeader[id] && !hasLeader[bestID] {
+			bestID = id
+		}
+	}
+	for id := range hasLeader {
+		isTied = isTied || id != bestID && hasLeader[id] && seedCounts[id] == seedCounts[bestID]
+	}
+	if hasLeader[bestID] && !isTied && !r.config.HasOwnStore {
+		r.config.Endpoint.SetClusterID(bestID)
+	}
+	return bestID
+}
