@@ -32,18 +32,8 @@ func (c *Client) GetVersion(ctx context.Context, function, versionID string) (ve
 	return version, err
 }
 
-// Rollback makes a retained version current. An empty versionID means the previous one.
+// Rollback makes a retained version current. An empty versionID undoes the last deploy, update or rollback.
 func (c *Client) Rollback(ctx context.Context, function, versionID string) (version api.Version, err error) {
-	if versionID == "" {
-		// Naming the version makes the request safe to repeat on a cluster that issues no change IDs.
-		versions, err := c.ListVersions(ctx, function)
-		if err != nil {
-			return version, err
-		}
-		if len(versions) > 1 {
-			versionID = versions[1].Version
-		}
-	}
 	err = c.callJSON(ctx, http.MethodPost, formatFunctionPath(function)+"/rollback", api.RollbackRequest{Version: versionID}, &version)
 	return version, err
 }

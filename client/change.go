@@ -13,8 +13,9 @@ import (
 // change sends the tries of one administrative change under one ID. The ID is issued before the first try
 // is sent, so no delay of a try can order it after a later change.
 type change struct {
-	client *Client
-	id     uint64
+	// issuer requests the ID, and sender sends the tries.
+	issuer, sender *Client
+	id             uint64
 }
 
 func (c *change) send(ctx context.Context, method, endpoint, path string, header http.Header, body io.Reader) (*http.Response, error) {
@@ -26,11 +27,18 @@ func (c *change) send(ctx context.Context, method, endpoint, path string, header
 	fullHeader := http.Header{}
 	maps.Copy(fullHeader, header)
 	fullHeader.Set(api.HeaderChangeID, strconv.FormatUint(c.id, 10))
-	return c.client.send(ctx, method, endpoint, path, fullHeader, body)
+	response, err := c.sender.send(ctx, method, endpoint, path, fullHeader, body)
+	if err == nil && response.StatusCode < http.StatusMultipleChoices {
+		if err = checkHeader(response, api.HeaderChangeID, fullHeader.Get(api.HeaderChangeID)); err != nil {
+			response.Body.Close()
+			return nil, err
+		}
+	}
+	return response, err
 }
 
 func (c *change) requestID(ctx context.Context, endpoint string) error {
-	response, err := c.client.send(ctx, http.MethodPost, endpoint, "/v1/changes", nil, nil)
+	response, err := c.issuer.send(ctx, http.MethodPost, endpoint, "/v1/changes", nil, nil)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,12 +27,11 @@ import (
 )
 
 const (
-	// maxProblemBytes bounds how much of an error response is read.
-	maxProblemBytes = 1 << 20
-
 	// A quiet connection is pinged, and a gateway that stays silent counts as failed.
 	pingInterval   = time.Second
 	silenceTimeout = 2 * time.Second
+	// uploadSilenceTimeout replaces silenceTimeout where a ping waits behind the 1 MiB that an upload has in flight.
+	uploadSilenceTimeout = 30 * time.Second
 )
 
 // Config configures a Client.
@@ -38,8 +39,10 @@ type Config struct {
 	// Endpoints are gateway URLs. Requests rotate over them.
 	Endpoints []string
 	Token     string
-	// HTTPClient defaults to NewHTTPClient().
+	// HTTPClient defaults to NewHTTPClient(). Its CheckRedirect is ignored: a redirect is always an error.
 	HTTPClient *http.Client
+	// ReportOutage, if set, receives the last error every 10 s while Invoke or Enqueue retries without any answer.
+	ReportOutage func(error)
 }
 
 // Client is a connection to a cluster.
@@ -48,6 +51,7 @@ type Client struct {
 	endpoints     []string
 	authorization string
 	httpClient    *http.Client
+	reportOutage  func(error)
 	callCount     atomic.Uint64
 }
 
@@ -56,7 +60,7 @@ func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no gateway endpoint is configured")
 	}
-	c := &Client{authorization: "Bearer " + strings.TrimSpace(config.Token), httpClient: config.HTTPClient}
+	c := &Client{authorization: "Bearer " + strings.TrimSpace(config.Token), reportOutage: config.ReportOutage}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(strings.TrimSpace(endpoint))
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
@@ -64,9 +68,9 @@ func New(config Config) (*Client, error) {
 		}
 		c.endpoints = append(c.endpoints, strings.TrimSuffix(parsed.String(), "/"))
 	}
-	if c.httpClient == nil {
-		c.httpClient = NewHTTPClient()
-	}
+	c.httpClient = new(*cmp.Or(config.HTTPClient, NewHTTPClient()))
+	// After 301, 302 and 303, net/http repeats a request as a GET, whose 200 acknowledges nothing.
+	c.httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return c, nil
 }
 
@@ -99,6 +103,26 @@ func (c *Client) newRotation() (next func() string) {
 	}
 }
 
+// sizedBody is a request body whose length net/http cannot infer.
+type sizedBody struct {
+	io.Reader
+	byteCount int64
+}
+
+// withOwnConnection returns a client for uploads. It shares no connection between requests, and waits longer for a ping.
+func (c *Client) withOwnConnection() *Client {
+	httpClient := *c.httpClient
+	if shared, ok := httpClient.Transport.(*http.Transport); ok {
+		transport := shared.Clone()
+		transport.DisableKeepAlives = true
+		if transport.HTTP2 != nil {
+			transport.HTTP2.PingTimeout = max(transport.HTTP2.PingTimeout, uploadSilenceTimeout)
+		}
+		httpClient.Transport = transport
+	}
+	return &Client{authorization: c.authorization, httpClient: &httpClient}
+}
+
 func (c *Client) send(ctx context.Context, method, endpoint, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, endpoint+path, body)
 	if err != nil {
@@ -106,6 +130,9 @@ func (c *Client) send(ctx context.Context, method, endpoint, path string, header
 	}
 	if header != nil {
 		request.Header = header
+	}
+	if sized, isSized := body.(sizedBody); isSized {
+		request.ContentLength = sized.byteCount
 	}
 	request.Header.Set("Authorization", c.authorization)
 	return c.httpClient.Do(request)
@@ -116,7 +143,7 @@ func (c *Client) send(ctx context.Context, method, endpoint, path string, header
 func (c *Client) sendIdempotent(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
 	send := c.send
 	if method != http.MethodGet {
-		send = (&change{client: c}).send
+		send = (&change{issuer: c, sender: c}).send
 	}
 	nextEndpoint := c.newRotation()
 	for range c.endpoints {
@@ -135,6 +162,14 @@ func (c *Client) sendIdempotent(ctx context.Context, method, path string, body [
 func isNetworkError(err error) bool {
 	_, ok := errors.AsType[*url.Error](err)
 	return ok
+}
+
+// isConnectError reports whether a request failed before any of it was sent.
+func isConnectError(err error) bool {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
+	return isOperation && operation.Op == "dial" || isUntrusted || isNotTLS || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // isTemporaryStatus reports whether another try may succeed. A gateway that is cut off from the
@@ -163,29 +198,6 @@ func (c *Client) callJSON(ctx context.Context, method, path string, input, outpu
 		return err
 	}
 	return decodeResponse(response, output)
-}
-
-// decodeResponse closes the response's body.
-func decodeResponse(response *http.Response, output any) error {
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return readProblem(response)
-	}
-	if output == nil {
-		return nil
-	}
-	if err := json.NewDecoder(response.Body).Decode(output); err != nil {
-		return fmt.Errorf("decode response of %s: %w", response.Request.URL.Path, err)
-	}
-	return nil
-}
-
-func readProblem(response *http.Response) *api.Problem {
-	problem := &api.Problem{Detail: http.StatusText(response.StatusCode)}
-	// A proxy's error page is not JSON; the status then stands alone.
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
-	problem.Status = response.StatusCode
-	return problem
 }
 
 func formatFunctionPath(function string) string { return "/v1/functions/" + url.PathEscape(function) }

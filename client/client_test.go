@@ -43,6 +43,8 @@ func TestInvokeRetriesUnderOneID(t *testing.T) {
 	statuses := []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusAccepted, http.StatusOK}
 	ids := make(chan string, len(statuses))
 	c := newClient(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.HeaderInvocationID, r.Header.Get(api.HeaderIdempotencyKey))
+		w.Header().Set(api.HeaderVersion, "v1")
 		w.WriteHeader(statuses[len(ids)])
 		ids <- r.Header.Get(api.HeaderIdempotencyKey)
 	})

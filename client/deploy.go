@@ -20,6 +20,7 @@ const (
 	deployAttemptCount = 3
 	// fullQueueDelay is the mean wait after a gateway has refused a deploy because its queue is full.
 	fullQueueDelay = 5 * time.Second
+	reconnectDelay = 250 * time.Millisecond
 )
 
 // Deployment is a function to deploy.
@@ -48,31 +49,33 @@ func (c *Client) Deploy(ctx context.Context, deployment Deployment) (version api
 
 // retryDeploy calls try with successive endpoints, as one change.
 func (c *Client) retryDeploy(ctx context.Context, try func(tries *change, endpoint string) (api.Version, error)) (version api.Version, err error) {
-	nextEndpoint, tries := c.newRotation(), &change{client: c.withOwnConnection()}
-	for remainingCount := max(deployAttemptCount, len(c.endpoints)); ; {
+	nextEndpoint, tries := c.newRotation(), &change{issuer: c, sender: c.withOwnConnection()}
+	maxFailureCount, failureCount, lastReachedAt := max(deployAttemptCount, len(c.endpoints)), 0, time.Now()
+	for unreachedCount := 0; ; {
 		version, err = try(tries, nextEndpoint())
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		if isProblem && problem.Status == http.StatusTooManyRequests {
+		switch problem, isProblem := errors.AsType[*api.Problem](err); {
+		case isProblem && problem.Status == http.StatusTooManyRequests:
 			clock.Sleep(ctx, fullQueueDelay/2+rand.N(fullQueueDelay))
-		} else if remainingCount--; remainingCount == 0 || !isTemporaryError(err) {
+			unreachedCount, lastReachedAt = 0, time.Now()
+		case !isTemporaryError(err):
 			return version, err
+		case isConnectError(err) || tries.id == 0: // No build has started, so the try does not count.
+			if unreachedCount++; unreachedCount >= len(c.endpoints) {
+				if time.Since(lastReachedAt) > networkRetryWindow {
+					return version, err
+				}
+				clock.Sleep(ctx, reconnectDelay)
+			}
+		default:
+			if failureCount++; failureCount == maxFailureCount {
+				return version, err
+			}
+			unreachedCount, lastReachedAt = 0, time.Now()
 		}
 		if ctx.Err() != nil {
 			return version, err
 		}
 	}
-}
-
-// withOwnConnection returns a client that shares no connection between requests. On a shared HTTP/2 connection, the unread bundles of
-// waiting deploys would fill the flow control window and stop every other request.
-func (c *Client) withOwnConnection() *Client {
-	httpClient := *c.httpClient
-	if shared, ok := httpClient.Transport.(*http.Transport); ok {
-		transport := shared.Clone()
-		transport.DisableKeepAlives = true
-		httpClient.Transport = transport
-	}
-	return &Client{authorization: c.authorization, httpClient: &httpClient}
 }
 
 func (c *Client) deployOnce(ctx context.Context, tries *change, endpoint string, deployment Deployment) (version api.Version, err error) {

@@ -4,29 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/clock"
-)
-
-const (
-	// pollWait is how long one request of Invoke waits for the result, and pollSlack how much longer
-	// a gateway may stay silent before Invoke tries another.
-	pollWait  = 20 * time.Second
-	pollSlack = 10 * time.Second
-
-	networkRetryDelay = 50 * time.Millisecond
-	// networkRetryWindow is how long Invoke and Enqueue go on while no gateway answers at all.
-	networkRetryWindow = 10 * time.Second
 )
 
 // Request is an invocation to submit.
@@ -72,34 +56,22 @@ func (e *RefusedError) Unwrap() error { return e.Problem }
 
 // Submit sends request once, and waits up to wait for its result.
 func (c *Client) Submit(ctx context.Context, request Request, wait time.Duration) (*Invocation, error) {
-	return readInvocation(c.sendSubmit(ctx, c.newRotation()(), request, wait))
-}
-
-// submitUntilSilent fails when the gateway stays silent, but lets a large result take any time to arrive.
-func (c *Client) submitUntilSilent(ctx context.Context, endpoint string, request Request, wait time.Duration) (*Invocation, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(wait+pollSlack, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
-	response, err := c.sendSubmit(ctx, endpoint, request, wait) //nolint:bodyclose // readInvocation closes it
-	if err == nil {
-		response.Body = timerResettingBody{response.Body, timer}
+	response, err := c.sendSubmit(ctx, c.newRotation()(), request, wait, bytes.NewReader(request.Event)) //nolint:bodyclose // readInvocation closes it
+	if err != nil {
+		return nil, err
 	}
-	return readInvocation(response, err)
+	return readInvocation(response, request.getExpectedID())
 }
 
-// timerResettingBody gives each Read pollSlack on timer.
-type timerResettingBody struct {
-	io.ReadCloser
-	timer *time.Timer
+// getExpectedID returns "" if the gateway chooses the ID.
+func (r Request) getExpectedID() string {
+	if r.isReplay {
+		return ""
+	}
+	return r.ID
 }
 
-func (b timerResettingBody) Read(buffer []byte) (int, error) {
-	b.timer.Reset(pollSlack)
-	return b.ReadCloser.Read(buffer)
-}
-
-func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Request, wait time.Duration) (*http.Response, error) {
+func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Request, wait time.Duration, event io.Reader) (*http.Response, error) {
 	header := http.Header{}
 	if request.ID != "" {
 		if err := api.ValidateInvocationID(request.ID); err != nil {
@@ -111,12 +83,16 @@ func (c *Client) sendSubmit(ctx context.Context, endpoint string, request Reques
 	if request.isReplay {
 		path += "/" + url.PathEscape(request.ID) + "/replay"
 	}
-	return c.send(ctx, http.MethodPost, endpoint, path+formatWait(wait), header, bytes.NewReader(request.Event))
+	return c.send(ctx, http.MethodPost, endpoint, path+formatWait(wait), header, event)
 }
 
 // Get reads an invocation's state, and waits up to wait for its result.
 func (c *Client) Get(ctx context.Context, function, id string, wait time.Duration) (*Invocation, error) {
-	return readInvocation(c.getInvocation(ctx, function, id, formatWait(wait)))
+	response, err := c.getInvocation(ctx, function, id, formatWait(wait)) //nolint:bodyclose // readInvocation closes it
+	if err != nil {
+		return nil, err
+	}
+	return readInvocation(response, id)
 }
 
 // GetLogs returns the end of what a completed invocation wrote to standard output and error.
@@ -133,50 +109,10 @@ func (c *Client) readInvocationPart(ctx context.Context, function, id, suffix st
 	if response.StatusCode != http.StatusOK {
 		return nil, readProblem(response)
 	}
+	if err := checkHeader(response, api.HeaderInvocationID, id); err != nil {
+		return nil, err
+	}
 	return io.ReadAll(response.Body)
-}
-
-// Invoke submits request and returns its result. It retries refusals and lost connections under
-// one ID until ctx ends, so the invocation completes at most once.
-func (c *Client) Invoke(ctx context.Context, request Request) (*Invocation, error) {
-	return c.submitWithRetries(ctx, request, pollWait)
-}
-
-// Enqueue is like Invoke but returns as soon as the invocation is accepted.
-func (c *Client) Enqueue(ctx context.Context, request Request) (*Invocation, error) {
-	return c.submitWithRetries(ctx, request, 0)
-}
-
-func (c *Client) submitWithRetries(ctx context.Context, request Request, wait time.Duration) (*Invocation, error) {
-	if request.ID == "" {
-		request.ID = uuid.NewString()
-	}
-	nextEndpoint := c.newRotation()
-	var unreachableSince time.Time
-	for {
-		invocation, err := c.submitUntilSilent(ctx, nextEndpoint(), request, wait)
-		var delay time.Duration
-		switch refused, isRefused := errors.AsType[*RefusedError](err); {
-		case err == nil && (invocation.Completed || wait == 0):
-			return invocation, nil
-		case err == nil:
-			unreachableSince = time.Time{}
-			continue
-		case isRefused:
-			unreachableSince, delay = time.Time{}, refused.RetryAfter
-		case !isTemporaryError(err):
-			return nil, err
-		case unreachableSince.IsZero():
-			unreachableSince = time.Now()
-		case time.Since(unreachableSince) > networkRetryWindow:
-			return nil, fmt.Errorf("invocation %s: %w", request.ID, err)
-		default:
-			delay = networkRetryDelay
-		}
-		if !clock.Sleep(ctx, delay) {
-			return nil, fmt.Errorf("invocation %s: %w; last error: %w", request.ID, ctx.Err(), err)
-		}
-	}
 }
 
 // getInvocation requests an invocation's URL followed by suffix.
@@ -195,10 +131,7 @@ func formatWait(wait time.Duration) string {
 	return "?wait=" + url.QueryEscape(wait.String())
 }
 
-func readInvocation(response *http.Response, err error) (*Invocation, error) {
-	if err != nil {
-		return nil, err
-	}
+func readInvocation(response *http.Response, expectedID string) (*Invocation, error) {
 	defer response.Body.Close()
 	header := response.Header
 	invocation := &Invocation{
@@ -208,10 +141,13 @@ func readInvocation(response *http.Response, err error) (*Invocation, error) {
 	}
 	switch response.StatusCode {
 	case http.StatusOK, http.StatusAccepted:
+		if err := cmp.Or(checkHeader(response, api.HeaderInvocationID, expectedID), checkHeader(response, api.HeaderVersion, "")); err != nil {
+			return nil, err
+		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		// A load balancer's own refusal names no delay in milliseconds.
 		retryAfter := cmp.Or(parseMilliseconds(header.Get(api.HeaderRetryAfterMs)), networkRetryDelay)
-		return nil, &RefusedError{Problem: readProblem(response), ID: invocation.ID, RetryAfter: retryAfter}
+		return nil, &RefusedError{Problem: readProblem(response), ID: cmp.Or(invocation.ID, expectedID), RetryAfter: retryAfter}
 	default:
 		return nil, readProblem(response)
 	}

@@ -34,7 +34,7 @@ func (g *slowGateway) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		}
 	}()
-	return &http.Response{StatusCode: http.StatusOK, Body: body, Request: request}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: newAcknowledgement(request), Body: body, Request: request}, nil
 }
 
 func TestInvokeRepeatsAStalledResultButNotASlowOne(t *testing.T) {

@@ -70,6 +70,7 @@ func connect() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.ReportOutage = func(err error) { printNotice("No gateway answers; still retrying %v", err) }
 	return client.New(config)
 }
 

@@ -41,7 +41,8 @@ func TestDeployGoesOnWhileAPassMakesProgress(t *testing.T) {
 					w.WriteHeader(http.StatusInternalServerError)
 					return
 				}
-				deployed = append(deployed, api.Version{Function: r.PathValue("function")})
+				deployed = append(deployed, api.Version{Function: r.PathValue("function"), Version: "v1"})
+				w.Header().Set(api.HeaderChangeID, r.Header.Get(api.HeaderChangeID))
 				_ = json.NewEncoder(w).Encode(deployed[len(deployed)-1])
 			})
 			server := httptest.NewUnstartedServer(routes)

@@ -33,6 +33,7 @@ func newFakeGenerator(t *testing.T, statuses []int, changeAnswer func(*workload.
 			w.Header().Set("Burst-Time-Ns", fmt.Sprint(clusterTime.UnixNano()))
 			return
 		}
+		w.Header().Set("Burst-Invocation-Id", r.Header.Get("Idempotency-Key"))
 		w.Header().Set("Burst-Version", "v1")
 		w.Header().Set("Burst-Host-Clock-Offset-Ns", fmt.Sprint(hostClockOffset.Nanoseconds()))
 		w.Header().Set("Retry-After", "1")

@@ -76,8 +76,8 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
 		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, respond(http.StatusOK, g.listInvocations)},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
-		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, g.getLogs},
-		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, g.getFailedEvent},
+		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, withInvocationID(g.getLogs)},
+		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, withInvocationID(g.getFailedEvent)},
 		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, g.replayInvocation},
 		{"GET /v1/functions", auth.Administer, respond(http.StatusOK, g.listVersions)},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
@@ -119,6 +119,16 @@ func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
 			if err := api.ValidateFunctionName(name); err != nil {
 				return problem.New(http.StatusBadRequest, "%v", err)
 			}
+		}
+		return next(w, r)
+	}
+}
+
+// withInvocationID names the invocation in the response, by which a client tells it from another server's.
+func withInvocationID(next problem.HandlerFunc) problem.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if id := r.PathValue("id"); api.ValidateInvocationID(id) == nil {
+			w.Header().Set(api.HeaderInvocationID, id)
 		}
 		return next(w, r)
 	}
