@@ -53,6 +53,9 @@ type FileSystem struct {
 	notifier                       *notifier
 	readaheadSlots, installerSlots *semaphore.Weighted
 	installerClock                 installerClock
+	// prefetchers are the notifier's threads and the installers. Every read by another thread is a fault, whatever
+	// its flags and user: overlayfs reads for a sandbox with O_NOATIME and the credentials of its mount.
+	prefetchers threadSet
 	// device is the descriptor that connection owns.
 	device     int
 	connection *connection
@@ -85,7 +88,7 @@ func Mount(config Config) (*FileSystem, error) {
 	}
 	f.device = device
 	f.connection = startConnection(device, f, f.logger)
-	if f.notifier, err = startNotifier(device); err != nil {
+	if f.notifier, err = startNotifier(device, &f.prefetchers); err != nil {
 		return nil, errors.Join(err, unmount(directory), f.connection.close())
 	}
 	return f, nil

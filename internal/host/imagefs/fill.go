@@ -42,6 +42,7 @@ func (v *Volume) Fill(ctx context.Context, ranges []manifest.Range) error {
 		if err != nil {
 			return fmt.Errorf("start page installer: %w", err)
 		}
+		defer v.fileSystem.prefetchers.add(command.Process.Pid)()
 		// On this locked thread, every wake-up would cost a thread switch.
 		sent := make(chan error, 1)
 		go func() { sent <- cmp.Or(v.sendRanges(ctx, input, ranges), input.Close()) }()

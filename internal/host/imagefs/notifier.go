@@ -40,12 +40,16 @@ type notifier struct {
 // notifyDevice is a descriptor that is valid only on the notifier thread that opened it.
 type notifyDevice int
 
-func startNotifier(serverDevice int) (*notifier, error) {
+func startNotifier(serverDevice int, prefetchers *threadSet) (*notifier, error) {
 	n := &notifier{jobs: make(chan func(notifyDevice), maxQueuedJobs), stopped: make(chan struct{})}
 	for range notifierThreadCount {
 		started := make(chan error)
 		n.threads.Go(func() {
-			_ = osthread.RunDisposable(func() error { n.serveJobs(serverDevice, started); return nil })
+			_ = osthread.RunDisposable(func() error {
+				defer prefetchers.add(unix.Gettid())()
+				n.serveJobs(serverDevice, started)
+				return nil
+			})
 		})
 		if err := <-started; err != nil {
 			n.stop()
@@ -164,11 +168,8 @@ func (d notifyDevice) storePages(path string, inode uint64, offset int64, data [
 	return err
 }
 
-// prefetchFlag tells the server that a read is not a fault. A sandbox does not own its files, so it cannot set it.
-const prefetchFlag = unix.O_NOATIME
-
 func prefetchPage(path string, offset int64) error {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|prefetchFlag, 0)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.R
 	}
 	var byteCount int
 	var err error
-	if in.Flags&prefetchFlag != 0 {
+	if s.fileSystem.prefetchers.contains(in.Pid) {
 		byteCount, err = volume.readFile(id, buffer[:in.Size], int64(in.Offset), false)
 	} else {
 		byteCount, err = volume.serveFault(id, buffer[:in.Size], int64(in.Offset))
