@@ -20,10 +20,18 @@ func Path(id int, elements ...string) string {
 	return filepath.Join(append([]string{"/proc", strconv.Itoa(id)}, elements...)...)
 }
 
+// openFile repeats a call that a signal has interrupted. Files of /proc and of cgroups return EINTR even with SA_RESTART.
+func openFile(path string, accessMode int) (descriptor int, err error) {
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		descriptor, err = unix.Open(path, accessMode|unix.O_CLOEXEC, 0)
+	}
+	return descriptor, err
+}
+
 // readAll calls read, which has the signature of read(2), until it returns no data.
 func readAll(path string, read func(descriptor int, buffer []byte) (int, error)) (content []byte, err error) {
 	const minReadBytes = 512
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := openFile(path, unix.O_RDONLY)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
@@ -31,7 +39,9 @@ func readAll(path string, read func(descriptor int, buffer []byte) (int, error))
 	for {
 		content = slices.Grow(content, minReadBytes)
 		byteCount, err := read(descriptor, content[len(content):cap(content)])
-		if err != nil {
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
 			return nil, &fs.PathError{Op: "read", Path: path, Err: err}
 		} else if byteCount == 0 {
 			return content, nil
@@ -48,7 +58,7 @@ func Read(path string) (string, error) {
 
 // Write passes text to an existing file in one system call.
 func Write(path, text string) error {
-	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := openFile(path, unix.O_WRONLY)
 	if err == nil {
 		// A write to a cgroup's memory limit fails while a signal is pending, even one with SA_RESTART.
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
