@@ -51,6 +51,8 @@ const (
 	DefaultChunkSize = 16 << 10
 
 	maintenanceInterval = 250 * time.Millisecond
+	// egressFlushTimeout bounds the wait of a stopping host for a valid lease, with which it forwards what its sandboxes had sent.
+	egressFlushTimeout = 5 * time.Second
 )
 
 // Config configures a Host.
@@ -218,21 +220,26 @@ func (h *Host) closeMachineResources() error {
 // Run serves until ctx ends, then kills every sandbox and unmounts the image file system.
 func (h *Host) Run(ctx context.Context) error {
 	defer h.logs.Start()()
+	// Egress needs the lease, which therefore outlasts the sandboxes.
+	leaseCtx, endLease := context.WithCancel(context.WithoutCancel(ctx))
+	var lease errgroup.Group
+	lease.Go(func() error { return h.lease.Run(leaseCtx) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.swarm.Run(ctx) })
-	group.Go(func() error { return h.lease.Run(ctx) })
 	group.Go(func() error { return h.sessions.Run(ctx) })
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
 	group.Go(func() error { h.memory.Run(ctx); return nil })
 	group.Go(func() error { h.selfTest.Run(ctx); return nil })
-	group.Go(func() error { h.runs.Run(ctx); return nil })
+	group.Go(func() error { h.runs.Run(ctx); h.runs.Close(); return nil })
 	group.Go(func() error { h.calls.Run(ctx); return nil })
 	err := group.Wait()
-	h.runs.Close()
+	defer time.AfterFunc(egressFlushTimeout, endLease).Stop()
 	h.slots.Close()
 	h.versions.Close()
-	return errors.Join(err, h.builder.Close(), h.closeMachineResources())
+	err = errors.Join(err, h.builder.Close(), h.closeMachineResources())
+	endLease()
+	return errors.Join(err, lease.Wait())
 }
 
 // CheckReady returns an error unless the host holds a valid lease and can start sandboxes.

@@ -16,6 +16,9 @@ const (
 	// maxDatagramFlows bounds the UDP sockets that one sandbox can hold in the host.
 	maxDatagramFlows = 64
 	maxDatagramBytes = 64 << 10
+	// datagramBufferBytes is divided among a sandbox's allowed addresses. Loopback never slows a sender down, so
+	// it must hold a whole burst. The kernel doubles the value, and charges a small datagram about 1 KiB.
+	datagramBufferBytes = 16 << 20
 )
 
 // flowKey names the datagrams between one socket of the sandbox and one allowed address.
@@ -39,9 +42,11 @@ func newDatagramRelay(forwarder *forwarder) *datagramRelay {
 }
 
 // listen must run inside the namespace.
-func (r *datagramRelay) listen(allowed rule) error {
+func (r *datagramRelay) listen(allowed rule, bufferBytes int) error {
 	// A child between fork and exec may still hold the socket of the namespace's previous sandbox.
-	config := net.ListenConfig{Control: controlSocket(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) })}
+	config := net.ListenConfig{Control: controlSocket(func(fd int) error {
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, bufferBytes))
+	})}
 	conn, err := config.ListenPacket(context.Background(), "udp", allowed.listenAddress.String())
 	if err == nil {
 		inner := conn.(*net.UDPConn)
@@ -79,8 +84,7 @@ func (r *datagramRelay) relayRequests(inner *net.UDPConn, allowed rule) {
 }
 
 func hasDatagram(conn *net.UDPConn) (isReady bool) {
-	raw, _ := conn.SyscallConn() // fails only for a nil conn
-	_ = raw.Control(func(fd uintptr) {
+	_ = getRawConn(conn).Control(func(fd uintptr) {
 		_, _, err := unix.Recvfrom(int(fd), nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		isReady = err == nil
 	})
@@ -92,8 +96,8 @@ func (r *datagramRelay) send(inner *net.UDPConn, client netip.AddrPort, allowed 
 	outer, isOpen := r.flows.Get(key)
 	if !isOpen {
 		// No handshake shows which of a name's addresses has a server, so IPv4 comes first.
-		if outer, err = forwarder.pool.dial(forwarder.ctx, "udp4", allowed.destination); err != nil {
-			if outer, err = forwarder.pool.dial(forwarder.ctx, "udp6", allowed.destination); err != nil {
+		if outer, err = forwarder.pool.dial(context.Background(), "udp4", allowed.destination); err != nil {
+			if outer, err = forwarder.pool.dial(context.Background(), "udp6", allowed.destination); err != nil {
 				return err
 			}
 		}

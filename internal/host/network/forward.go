@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -13,67 +14,118 @@ const (
 	// maxEgressConnections bounds the descriptors that one sandbox can hold in the host.
 	maxEgressConnections = 256
 	dialTimeout          = 10 * time.Second
-	drainTimeout         = time.Second
-	leasePollInterval    = 10 * time.Millisecond
-	forwardBufferBytes   = 16 << 10
+	// drainTimeout ends an orphaned connection whose bytes the kernel has no memory for, or has lost. It does not depend on the server.
+	drainTimeout       = 5 * time.Minute
+	leasePollInterval  = 10 * time.Millisecond
+	forwardBufferBytes = 16 << 10
 )
 
 var errEpochEnded = errors.New("the host's epoch has ended")
 
 // forwarder carries one sandbox's egress.
 type forwarder struct {
-	// ctx ends drainTimeout after the sandbox.
-	ctx   context.Context
-	stop  func()
-	pool  *Pool
-	slots chan struct{}
+	pool      *Pool
+	namespace *namespace
+	// dialCtx ends with the sandbox.
+	dialCtx     context.Context
+	cancelDials context.CancelFunc
+	slots       chan struct{}
+	running     sync.WaitGroup
+
+	mu          sync.Mutex
+	connections map[*connection]struct{}
 }
 
-func newForwarder(pool *Pool) *forwarder {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &forwarder{ctx: ctx, stop: func() { time.AfterFunc(drainTimeout, cancel) }, pool: pool, slots: make(chan struct{}, maxEgressConnections)}
+func newForwarder(pool *Pool, private *namespace) *forwarder {
+	f := &forwarder{pool: pool, namespace: private, slots: make(chan struct{}, maxEgressConnections), connections: map[*connection]struct{}{}}
+	f.dialCtx, f.cancelDials = context.WithCancel(context.Background())
+	return f
+}
+
+// start calls forward in a new goroutine, unless the sandbox has ended or has maxEgressConnections.
+func (f *forwarder) start(destination string, acceptInner func(dialErr error) *net.TCPConn) (isStarted bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.dialCtx.Err() != nil {
+		return false
+	}
+	if len(f.slots) == cap(f.slots) {
+		f.orphanClosedConnectionsLocked()
+	}
+	select {
+	case f.slots <- struct{}{}:
+	default:
+		return false
+	}
+	f.running.Go(func() {
+		releaseSlot := sync.OnceFunc(func() { <-f.slots })
+		defer releaseSlot()
+		f.forward(destination, acceptInner, releaseSlot)
+	})
+	return true
+}
+
+func (f *forwarder) orphanClosedConnectionsLocked() {
+	err := f.namespace.run(func() error {
+		for c := range f.connections {
+			if c.isClosedBySandbox() {
+				c.orphan()
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		f.pool.logger.Warn("cannot search for closed egress connections", "error", err)
+	}
+}
+
+// stop follows the sandbox's exit. It returns when the kernel has all that the sandbox had sent.
+func (f *forwarder) stop() {
+	f.mu.Lock()
+	f.cancelDials()
+	for c := range f.connections {
+		c.orphan()
+	}
+	f.mu.Unlock()
+	f.running.Wait()
 }
 
 // forward dials destination, and relays between that connection and the one that acceptInner returns,
 // unless that is nil.
-func (f *forwarder) forward(destination string, acceptInner func(dialErr error) *net.TCPConn) {
+func (f *forwarder) forward(destination string, acceptInner func(dialErr error) *net.TCPConn, releaseSlot func()) {
 	epoch, _ := f.pool.getLease()
-	waitForLease := func() error { return f.waitForLease(epoch) }
-
-	var conn net.Conn
-	err := waitForLease()
+	var outer net.Conn
+	err := f.waitForLease(epoch)
 	if err == nil {
-		conn, err = f.pool.dial(f.ctx, "tcp", destination)
+		outer, err = f.pool.dial(f.dialCtx, "tcp", destination)
 	}
-	inner := acceptInner(err)
-	if err != nil {
+	switch inner := acceptInner(err); {
+	case err != nil:
 		f.pool.logger.Debug("egress connection failed", "destination", destination, "error", err)
 		if inner != nil {
 			reset(inner)
 		}
-		return
+	case inner == nil:
+		outer.Close()
+	default:
+		c := &connection{inner: inner, outer: outer.(*net.TCPConn), releaseSlot: releaseSlot, isOrphaned: make(chan struct{})}
+		defer f.addConnection(c)()
+		c.relay(func() error { return f.waitForLease(epoch) })
 	}
-	outer := conn.(*net.TCPConn)
-	defer outer.Close()
-	if inner == nil {
-		return
-	}
-	defer inner.Close()
-	abort := func() {
-		reset(inner)
-		reset(outer)
-	}
-	defer context.AfterFunc(f.ctx, abort)()
+}
 
-	relay := func(destination, source *net.TCPConn) {
-		if copyStream(destination, source, waitForLease) != nil {
-			abort() // a truncated stream must not look complete
-		}
+func (f *forwarder) addConnection(c *connection) (remove func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.connections[c] = struct{}{}
+	if f.dialCtx.Err() != nil {
+		c.orphan()
 	}
-	var directions sync.WaitGroup
-	directions.Go(func() { relay(inner, outer) })
-	relay(outer, inner)
-	directions.Wait()
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.connections, c)
+	}
 }
 
 // waitForLease reads the lease itself. Stopping the sandboxes is not enough: after
@@ -86,11 +138,7 @@ func (f *forwarder) waitForLease(expectedEpoch uint64) error {
 		case isValid:
 			return nil
 		}
-		select {
-		case <-time.After(leasePollInterval):
-		case <-f.ctx.Done():
-			return f.ctx.Err()
-		}
+		time.Sleep(leasePollInterval)
 	}
 }
 
@@ -109,7 +157,9 @@ func copyStream(destination, source *net.TCPConn, waitToSend func() error) error
 			_ = destination.CloseWrite() // fails only if destination is gone
 			return nil
 		}
-		if _, err := destination.Write(buffer[:byteCount]); err != nil {
+		if _, err := destination.Write(buffer[:byteCount]); errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		} else if err != nil {
 			// The other direction still delivers what destination had sent.
 			return nil
 		}

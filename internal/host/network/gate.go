@@ -126,15 +126,10 @@ func (g *gate) handleSYN(syn synSegment) {
 		pending.syn = syn
 		return
 	}
-	select {
-	case g.forwarder.slots <- struct{}{}:
-		pending := &handshake{syn: syn, accepted: make(chan *net.TCPConn, 1)}
+	pending := &handshake{syn: syn, accepted: make(chan *net.TCPConn, 1)}
+	if g.forwarder.start(g.rule.destination, func(dialErr error) *net.TCPConn { return g.finishHandshake(pending, dialErr) }) {
 		g.handshakes[syn.client] = pending
-		go func() {
-			g.forwarder.forward(g.rule.destination, func(dialErr error) *net.TCPConn { return g.finishHandshake(pending, dialErr) })
-			<-g.forwarder.slots
-		}()
-	default:
+	} else {
 		g.send(syn.client, syn.encodeReset())
 	}
 }

@@ -163,7 +163,7 @@ func (n *Network) openDatagramsLocked() error {
 	errs := []error{n.namespace.denyDatagrams()}
 	for _, rule := range n.allowlist.rules {
 		port := rule.listenAddress.Port()
-		errs = append(errs, n.datagrams.listen(rule), n.namespace.allowDatagrams(rule.listenAddress.Addr(), netlink.RulePortRange{Start: port, End: port}))
+		errs = append(errs, n.datagrams.listen(rule, datagramBufferBytes/len(n.allowlist.rules)), n.namespace.allowDatagrams(rule.listenAddress.Addr(), netlink.RulePortRange{Start: port, End: port}))
 	}
 	return errors.Join(errs...)
 }
@@ -201,8 +201,8 @@ func checkSocket(domain, socketType, protocol int) error {
 }
 
 // Close returns the namespace for another sandbox to use, so every process of
-// this sandbox must have exited. What they had sent is still forwarded, for at
-// most drainTimeout.
+// this sandbox must have exited. It first forwards what they had sent, for which it
+// waits for the lease, but not for a server.
 func (n *Network) Close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -225,7 +225,7 @@ func (n *Network) openLocked() error {
 	if err != nil {
 		return err
 	}
-	n.forwarder = newForwarder(n.pool)
+	n.forwarder = newForwarder(n.pool, private)
 	err = private.run(func() error {
 		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}
 		for _, rule := range n.allowlist.rules {
@@ -278,15 +278,14 @@ func (n *Network) listenLocked(address netip.AddrPort, control func(string, stri
 }
 
 func (n *Network) closeListenersLocked() {
+	n.forwarder.stop() // a listener may still hold a connection that the sandbox has used
 	for _, listener := range n.listeners {
 		// Closing alone leaves the port in use while a child between fork and exec has the descriptor too.
 		if stream, isStream := listener.(*net.TCPListener); isStream {
-			raw, _ := stream.SyscallConn() // fails only for a nil listener
-			_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
+			_ = getRawConn(stream).Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
 		}
 		listener.Close()
 	}
-	n.forwarder.stop()
 	if n.datagrams != nil {
 		n.datagrams.close()
 	}

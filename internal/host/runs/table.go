@@ -81,8 +81,9 @@ type Table[S Sandbox] struct {
 	ticker *time.Ticker
 
 	// mutex is taken before the locks of the slot pool.
-	mutex sync.Mutex
-	epoch uint64
+	mutex    sync.Mutex
+	epoch    uint64
+	isClosed bool
 	// ctx ends with the epoch.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -124,12 +125,15 @@ func (t *Table[S]) SetLease(state membership.State) {
 	t.suspension.setSuspended(!state.Valid)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if state.Epoch == t.epoch {
-		return
+	if state.Epoch != t.epoch && !t.isClosed {
+		t.startEpochLocked(state.Epoch)
 	}
+}
+
+func (t *Table[S]) startEpochLocked(epoch uint64) {
 	t.cancel(errEpochEnded)
 	t.config.Slots.Reset()
-	t.epoch = state.Epoch
+	t.epoch = epoch
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	clear(t.claims)
 	clear(t.unacknowledged)
@@ -170,9 +174,12 @@ func (t *Table[S]) setTickIntervalLocked(interval time.Duration) {
 	}
 }
 
-// Close ends the epoch and waits for its runs to return.
+// Close ends the epoch and waits for its runs to return. No later lease starts another.
 func (t *Table[S]) Close() {
-	t.SetLease(membership.State{})
+	t.mutex.Lock()
+	t.isClosed = true
+	t.startEpochLocked(0)
+	t.mutex.Unlock()
 	t.goroutines.Wait()
 }
 

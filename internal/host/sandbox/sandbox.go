@@ -149,9 +149,9 @@ func (s *Sandbox) waitAndRelease(entry *launcher.Entry) {
 	s.process.RuntimeAPI.Close() // unless the session has had it
 	s.manager.unregister(s)
 	s.process.WaitGone()
-	s.network.Close()
 	s.releaseCgroup()
 	close(s.done)
+	s.network.Close()
 }
 
 func (s *Sandbox) describeExit(status unix.WaitStatus, cause cgroup.OOMCause) error {
@@ -225,7 +225,7 @@ func (s *Sandbox) GetCPUTime() time.Duration {
 // Kill ends the sandbox and does not wait. An invocation in progress returns an error.
 func (s *Sandbox) Kill() { s.fail(errKilled) }
 
-// Done is closed when the sandbox's processes are gone and its resources are free.
+// Done is closed when the sandbox's processes are gone and its memory is free.
 func (s *Sandbox) Done() <-chan struct{} { return s.done }
 
 // fail ends the session before the process, so that its death is not taken for

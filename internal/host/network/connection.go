@@ -1,0 +1,116 @@
+package network
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// orphanSendBufferBytes exceeds all that a sandbox's socket and the host's two can have queued.
+const orphanSendBufferBytes = 64 << 20
+
+// connection joins a socket of the sandbox, which is the peer of inner, to the server, which is the peer of outer.
+type connection struct {
+	inner, outer *net.TCPConn
+	releaseSlot  func()
+
+	orphanOnce sync.Once
+	isOrphaned chan struct{} // closed by orphan
+}
+
+// orphan is for a connection whose socket the sandbox has closed. The remaining bytes move to the send
+// buffer of outer, which is then closed. The kernel delivers them at the server's pace, as it does
+// after the exit of a process, and needs neither the namespace nor this process for that.
+func (c *connection) orphan() {
+	c.orphanOnce.Do(func() {
+		_ = setSocketOption(c.outer, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, orphanSendBufferBytes) // fails only once it is closed
+		_ = c.inner.SetReadDeadline(time.Now().Add(drainTimeout))
+		_ = c.outer.SetWriteDeadline(time.Now().Add(drainTimeout))
+		c.releaseSlot()
+		close(c.isOrphaned)
+	})
+}
+
+// relay returns when both streams have ended, or the sandbox's has and the connection is orphaned.
+func (c *connection) relay(waitForLease func() error) {
+	copyOrAbort := func(destination, source *net.TCPConn) {
+		if err := copyStream(destination, source, waitForLease); err != nil && !errors.Is(err, net.ErrClosed) {
+			reset(c.inner) // a truncated stream must not look complete
+			reset(c.outer)
+		}
+	}
+	replied := make(chan struct{})
+	go func() {
+		defer close(replied)
+		copyOrAbort(c.inner, c.outer)
+	}()
+	copyOrAbort(c.outer, c.inner)
+	select {
+	case <-replied:
+	case <-c.isOrphaned:
+	}
+	c.inner.Close()
+	c.outer.Close()
+	<-replied
+}
+
+// isClosedBySandbox tells a closed socket from one that is only shut down for writing, although both send
+// the same FIN. It must run inside the namespace.
+func (c *connection) isClosedBySandbox() bool {
+	var info *unix.TCPInfo
+	_ = getRawConn(c.inner).Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO) })
+	if info == nil || info.State == unix.BPF_TCP_CLOSE {
+		return true
+	}
+	host, client := c.inner.LocalAddr().(*net.TCPAddr), c.inner.RemoteAddr().(*net.TCPAddr)
+	inode, err := findSocketInode(client, host)
+	if errors.Is(err, unix.ENOENT) {
+		// A kernel without tcp_diag gives this error for every socket.
+		_, err = findSocketInode(host, client)
+	}
+	return inode == 0 && err == nil
+}
+
+// socketQuery is struct inet_diag_req_v2.
+type socketQuery []byte
+
+func (q socketQuery) Len() int          { return len(q) }
+func (q socketQuery) Serialize() []byte { return q }
+
+// findSocketInode returns 0 for a TCP socket that no descriptor refers to. netlink.SocketGet would visit every socket of the machine.
+func findSocketInode(local, remote *net.TCPAddr) (uint32, error) {
+	const queryBytes, inodeOffset = 56, 68 // the offset is in struct inet_diag_msg
+	query := make(socketQuery, queryBytes)
+	query[0], query[1] = byte(nl.GetIPFamily(local.IP)), unix.IPPROTO_TCP
+	for index, address := range []*net.TCPAddr{local, remote} {
+		binary.BigEndian.PutUint16(query[8+2*index:], uint16(address.Port))
+		copy(query[12+16*index:], address.AddrPort().Addr().Unmap().AsSlice())
+	}
+	binary.NativeEndian.PutUint64(query[48:], 1<<64-1) // INET_DIAG_NOCOOKIE
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
+	request.AddData(query)
+	replies, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	if err != nil {
+		return 0, err
+	} else if len(replies) != 1 || len(replies[0]) < inodeOffset+4 {
+		return 0, errors.New("malformed reply from sock_diag")
+	}
+	return binary.NativeEndian.Uint32(replies[0][inodeOffset:]), nil
+}
+
+func getRawConn(conn syscall.Conn) syscall.RawConn {
+	raw, _ := conn.SyscallConn() // fails only for a nil conn
+	return raw
+}
+
+func setSocketOption(conn syscall.Conn, level, name, value int) (err error) {
+	controlErr := getRawConn(conn).Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, name, value) })
+	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))
+}
