@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/burst-runtime/burst/client"
 	"github.com/burst-runtime/burst/internal/backup"
+	"github.com/burst-runtime/burst/internal/durable"
 	"github.com/burst-runtime/burst/internal/node"
 )
 
@@ -40,6 +42,9 @@ func newBackupCommand() *cobra.Command {
 				return err
 			}
 			if err := file.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+			if err := durable.SyncDirectory(filepath.Dir(path)); err != nil {
 				return err
 			}
 			return printOutput(map[string]any{"path": path, "bytes": byteCount}, func(w io.Writer) {

@@ -1,7 +1,7 @@
 // Package backup saves a running cluster to one stream, and fills a store's data directory from it.
 //
 // A backup holds the replicated state (functions, accepted invocations, results) and the chunks of
-// every retained version. It is a signature line followed by length-prefixed wire.BackupFrame messages.
+// every retained version. Package backupfile has its framing.
 package backup
 
 import (
@@ -12,8 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/backup/backupfile"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
@@ -26,8 +27,6 @@ import (
 )
 
 const (
-	signature = "burst backup, format 1\n"
-
 	// A frame holds frameChunkCount chunks, of which readConcurrency are read at once. More would
 	// queue on the stores' links, ahead of commits.
 	frameChunkCount = 32
@@ -39,7 +38,7 @@ const (
 
 // writer writes the frames of one backup.
 type writer struct {
-	output io.Writer
+	output *backupfile.Writer
 	source chunk.Source
 	saved  manifest.ChunkSet
 }
@@ -64,8 +63,8 @@ func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Rou
 		}
 	}()
 
-	w := &writer{output: output, source: origin.NewReplicaSource(endpoint, routes)}
-	if _, err := io.WriteString(output, signature); err != nil {
+	w := &writer{source: origin.NewReplicaSource(endpoint, routes)}
+	if w.output, err = backupfile.NewWriter(output); err != nil {
 		return err
 	}
 	// Most chunks are copied first, so that the state is as new as possible.
@@ -82,7 +81,7 @@ func Write(ctx context.Context, endpoint *transport.Endpoint, routes *router.Rou
 	if err := intent.Renew(ctx); err != nil {
 		return err
 	}
-	return w.writeFrame(&wire.BackupFrame{IsLast: true})
+	return w.output.WriteLastFrame()
 }
 
 // Write implements io.Writer for the replicated state.
@@ -94,8 +93,11 @@ func (w *writer) Write(state []byte) (int, error) {
 }
 
 func (w *writer) writeFrame(frame *wire.BackupFrame) error {
-	_, err := protodelim.MarshalTo(w.output, frame)
-	return err
+	encoded, err := proto.Marshal(frame)
+	if err != nil {
+		return err
+	}
+	return w.output.WriteFrame(encoded)
 }
 
 func (w *writer) writeRoots(ctx context.Context, routes *router.Router) error {

@@ -1,22 +1,23 @@
 package backup
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/burst-runtime/burst/internal/backup/backupfile"
 	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/durable"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/store/catalog"
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/store/replication"
-	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -31,20 +32,29 @@ type Target struct {
 	KeptAccess []string
 }
 
-// Restore fills the data directory of a store that has never run. After a failure, it may be repeated.
-// It returns the backup's tokens and function URLs.
+// Restore fills the data directory of a store that has never run, and returns the backup's tokens and function URLs.
+// A failure leaves the directory as it was. After a crash, it may be repeated.
 func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, err error) {
-	frames := &reader{ctx: ctx, input: bufio.NewReader(input), target: target}
-	if actual, _ := frames.input.Peek(len(signature)); string(actual) != signature {
-		return nil, fmt.Errorf("not a backup: the file starts with %q, expected %q", actual, signature)
+	frames := &reader{ctx: ctx, target: target}
+	if frames.input, err = backupfile.NewReader(input); err != nil {
+		return nil, err
 	}
-	_, _ = frames.input.Discard(len(signature)) // The bytes are buffered.
 	if err := os.MkdirAll(target.DataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDirectory(filepath.Join(target.DataDirectory, "..")); err != nil {
+		return nil, err
+	}
+	previousEntries, err := os.ReadDir(target.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if frames.importer != nil {
 			err = errors.Join(err, frames.importer.Close())
+		}
+		if err != nil && frames.isStarted {
+			err = errors.Join(err, removeNewEntries(target.DataDirectory, previousEntries))
 		}
 	}()
 	config := replication.Config{DataDirectory: target.DataDirectory, Stores: target.Stores}
@@ -62,22 +72,31 @@ func Restore(ctx context.Context, target Target, input io.Reader) (_ []Access, e
 	return filter.decisions, err
 }
 
+func removeNewEntries(directory string, previousEntries []os.DirEntry) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !slices.ContainsFunc(previousEntries, func(previous os.DirEntry) bool { return previous.Name() == entry.Name() }) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
 // reader yields the replicated state of a backup, and imports the chunks that it passes. The state ends
-// only with the last frame, so a store becomes usable only after all chunks are durable.
+// only with the last frame, so a store becomes usable only after the checksum has matched and all chunks are durable.
 type reader struct {
 	ctx    context.Context
-	input  *bufio.Reader
+	input  *backupfile.Reader
 	target Target
-	// importer is opened by the first read, when the directory is known to hold no running store.
-	importer *origin.Importer
-	frame    wire.BackupFrame
+	// isStarted is set by the first read, when the directory is known to hold no store. importer is opened after it.
+	isStarted bool
+	importer  *origin.Importer
+	frame     wire.BackupFrame
 }
 
 func (r *reader) Read(buffer []byte) (int, error) {
+	r.isStarted = true
 	for len(r.frame.State) == 0 {
-		if r.frame.IsLast {
-			return 0, io.EOF
-		}
 		if err := r.readFrame(); err != nil {
 			return 0, err
 		}
@@ -87,15 +106,15 @@ func (r *reader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (r *reader) readFrame() (err error) {
+func (r *reader) readFrame() error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	err = protodelim.UnmarshalOptions{MaxSize: transport.MaxMessageSize}.UnmarshalFrom(r.input, &r.frame)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("the file ends before its last frame")
+	encoded, err := r.input.ReadFrame()
+	if err != nil {
+		return err
 	}
-	if err != nil || r.frame.Chunks == nil {
+	if err := proto.Unmarshal(encoded, &r.frame); err != nil || r.frame.Chunks == nil {
 		return err
 	}
 	if r.importer == nil {

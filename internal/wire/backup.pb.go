@@ -25,9 +25,11 @@ const (
 type BackupFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the replicated state, in the format of replication.Backup.
-	State         []byte      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Chunks        *ChunkBatch `protobuf:"bytes,2,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	IsLast        bool        `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	State  []byte      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Chunks *ChunkBatch `protobuf:"bytes,2,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	IsLast bool        `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// In the last frame, the SHA-256 of all bytes before that frame. Backups before cluster version 4 have none.
+	Checksum      []byte `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,15 +85,23 @@ func (x *BackupFrame) GetIsLast() bool {
 	return false
 }
 
+func (x *BackupFrame) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\bburst.v1\x1a\x0edelivery.proto\"j\n" +
+	"\fbackup.proto\x12\bburst.v1\x1a\x0edelivery.proto\"\x86\x01\n" +
 	"\vBackupFrame\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12,\n" +
 	"\x06chunks\x18\x02 \x01(\v2\x14.burst.v1.ChunkBatchR\x06chunks\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLastB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\fR\bchecksumB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

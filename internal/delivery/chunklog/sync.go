@@ -1,12 +1,11 @@
 package chunklog
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/durable"
 )
 
 // Sync makes every chunk in the index durable, including those that an earlier process appended.
@@ -60,17 +59,9 @@ func (l *Log) IsDurable(hash chunk.Hash) bool {
 // syncDirectories syncs the log's directory and, the first time, the parent in which Open created it.
 func (l *Log) syncDirectories() error {
 	if l.syncedSegmentID == 0 {
-		if err := syncDirectory(filepath.Dir(l.directory)); err != nil {
+		if err := durable.SyncDirectory(filepath.Dir(l.directory)); err != nil {
 			return err
 		}
 	}
-	return syncDirectory(l.directory)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(l.directory)
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -82,14 +84,17 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	if !slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name == name }) {
 		return fmt.Errorf("restore store %q: it is not among the stores %v", name, config.Stores)
 	}
+	// openDatabase upgrades the database, so one that holds a store is refused before it.
+	if exists, err := hasStore(config); err != nil {
+		return fmt.Errorf("restore store %q: check that %s holds no store: %w", name, config.DataDirectory, err)
+	} else if exists {
+		return fmt.Errorf("restore store %q: %s already holds a store", name, config.DataDirectory)
+	}
 	db, err := openDatabase(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.close()) }()
-	if _, exists := readValue(db, directoryKey); exists {
-		return fmt.Errorf("restore store %q: %s already holds a store", name, config.DataDirectory)
-	}
 	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
@@ -111,6 +116,27 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
 	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), getStoreID(name), states)
 	return nil
+}
+
+// hasStore opens the database read-only, and reports whether a store has been initialized in it.
+func hasStore(config Config) (exists bool, err error) {
+	defer recoverError(&err)
+	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
+	if _, err := config.FileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	options := makePebbleOptions(config.FileSystem, config.Logger)
+	options.ReadOnly = true
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // The read fails too.
+	db, err := pebble.Open(path, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer db.Close()
+	_, exists = readValue(db, directoryKey)
+	return exists, nil
 }
 
 // importBackup stores the records of a backup and returns the state of each group.

@@ -18,7 +18,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/burst-runtime/burst/internal/durable"
 )
 
 const (
@@ -69,7 +69,7 @@ func (a *Authority) Issue(directory, name string, validity time.Duration) error 
 	if err := writeKeyFile(filepath.Join(directory, nodeKeyFile), template, &a.pair); err != nil {
 		return fmt.Errorf("issue certificate for %s: %w", name, err)
 	}
-	return renameio.WriteFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(a.pair.Leaf.Raw), 0o644)
+	return durable.WriteFile(filepath.Join(directory, authorityCertificateFile), encodeCertificate(a.pair.Leaf.Raw), 0o644)
 }
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
@@ -101,7 +101,7 @@ func writeKeyFile(path string, template *x509.Certificate, issuer *tls.Certifica
 		return err
 	}
 	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
-	return renameio.WriteFile(path, append(encodeCertificate(certificateDER), keyPEM...), 0o600)
+	return durable.WriteFile(path, append(encodeCertificate(certificateDER), keyPEM...), 0o600)
 }
 
 func encodeCertificate(der []byte) []byte {
