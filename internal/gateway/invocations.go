@@ -27,16 +27,25 @@ func (g *Gateway) submitRequest(w http.ResponseWriter, r *http.Request, request 
 	if request.Wait, err = parseInvocationRequest(r, request.ID); err != nil {
 		return err
 	}
+	state, err := g.decideRequest(w, r, request)
+	if err != nil {
+		return err
+	}
+	return g.writeState(w, r, request.Function, request.ID, state)
+}
+
+// decideRequest submits the body of r, and writes only headers.
+func (g *Gateway) decideRequest(w http.ResponseWriter, r *http.Request, request invoker.Request) (_ *wire.InvocationState, err error) {
 	if request.Event, err = g.invoker.ReadEvent(w, r, invoker.EventOptions{Account: request.Function}); err != nil {
-		return invoker.DescribeUnconfirmed(w, request.ID, err)
+		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	defer request.Event.Release()
 	outcome, err := g.invoker.Submit(r.Context(), request)
 	if err != nil {
-		return invoker.DescribeUnconfirmed(w, request.ID, err)
+		return nil, invoker.DescribeUnconfirmed(w, request.ID, err)
 	}
 	w.Header().Set(api.HeaderAcceptLatencyMs, invoker.FormatMilliseconds(outcome.AcceptLatency))
-	return g.writeState(w, r, request.Function, request.ID, outcome.InvocationState)
+	return outcome.InvocationState, nil
 }
 
 func (g *Gateway) getInvocation(w http.ResponseWriter, r *http.Request) error {

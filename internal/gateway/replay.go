@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -22,7 +23,8 @@ func (g *Gateway) getFailedEvent(w http.ResponseWriter, r *http.Request) error {
 }
 
 // replayInvocation derives the new ID from the failed invocation, so a repeat of the request joins the first
-// replay. If that one fails too, it is the next to replay.
+// replay. If that one fails too, it is the next to replay. The event can outlast its replay's result, so it is
+// marked before the replay is acknowledged, and is never submitted again.
 func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error {
 	failed, err := g.readFailedEvent(r)
 	if err != nil {
@@ -34,9 +36,37 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 	if strings.HasPrefix(r.PathValue("id"), urlresponse.IDPrefix) { // The prefix makes a 5xx response a failure.
 		id = urlresponse.IDPrefix + id
 	}
-	submit := r.WithContext(r.Context())
+	function := r.PathValue("function")
+	if !failed.GetIsReplayed() {
+		if err := g.submitReplay(w, r, failed, id); err != nil {
+			return err
+		}
+	}
+	wait, _ := parseInvocationRequest(r, id) // readFailedEvent has checked it
+	state, err := g.invoker.Get(r.Context(), function, id, wait)
+	if err != nil {
+		return invoker.DescribeUnconfirmed(w, id, err)
+	} else if state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION {
+		return problem.New(http.StatusNotFound, "invocation %q has been replayed as %q, whose result has expired", r.PathValue("id"), id)
+	}
+	return g.writeState(w, r, function, id, state)
+}
+
+// submitReplay returns nil once the replay is accepted under id, and the event is marked.
+func (g *Gateway) submitReplay(w http.ResponseWriter, r *http.Request, failed *wire.FailedEvent, id string) error {
+	function, submit := r.PathValue("function"), r.WithContext(r.Context())
 	submit.Body, submit.ContentLength = io.NopCloser(bytes.NewReader(failed.Event)), int64(len(failed.Event))
-	return g.submitRequest(w, submit, invoker.Request{Function: r.PathValue("function"), ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync})
+	state, err := g.decideRequest(w, submit, invoker.Request{Function: function, ID: id, ClientContext: failed.ClientContext, IsAsync: failed.IsAsync})
+	if err != nil {
+		return err
+	}
+	if err := invoker.CheckAccepted(w, function, id, state); err != nil {
+		return err
+	}
+	mark := &wire.MarkReplayedRequest{Function: function, InvocationId: r.PathValue("id"), ArrivalUnixNs: failed.ArrivalUnixNs}
+	mark.Shard = g.Router.ShardFor(function, mark.InvocationId)
+	_, err = g.newShardClient(mark.Shard).MarkReplayed(r.Context(), mark)
+	return err
 }
 
 func (g *Gateway) readFailedEvent(r *http.Request) (*wire.FailedEvent, error) {

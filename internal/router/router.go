@@ -64,6 +64,8 @@ type Router struct {
 	// clusterID is that of the announcements in the table. Guarded by mutex.
 	clusterID  uint64
 	foreignLog rate.Sometimes
+	// hasDetours is set by EnableDetours. Guarded by mutex.
+	hasDetours bool
 }
 
 // New returns a Router, which knows no store until Run is called.

@@ -78,8 +78,8 @@ func (r *Router) listWatchAddresses() map[string]bool {
 		}
 		isConnected = true
 		for _, target := range r.Stores() {
-			// Hosts are too many to probe a dead store through the live ones. Their calls have the schedulers' relay.
-			if r.announcements[target.Address] == nil && !r.config.IsDeferrable {
+			// Hosts are too many to probe a dead store through the live ones, unless they run callers.
+			if r.announcements[target.Address] == nil && (!r.config.IsDeferrable || r.hasDetours) {
 				addresses[transport.FormatDetour(store.Address, target.Address)] = true
 			}
 		}
@@ -90,6 +90,14 @@ func (r *Router) listWatchAddresses() map[string]bool {
 		}
 	}
 	return addresses
+}
+
+// EnableDetours makes a router with IsDeferrable take detours too.
+func (r *Router) EnableDetours() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasDetours = true
+	r.publishTableLocked(r.clusterID)
 }
 
 // ServeDetours lets other nodes reach the stores through this one. It must precede the endpoint's Serve.
@@ -191,6 +199,10 @@ func (r *Router) setAnnouncement(address string, announcement *wire.LeaderAnnoun
 	if !isChanged && clusterID == r.clusterID {
 		return
 	}
+	r.publishTableLocked(clusterID)
+}
+
+func (r *Router) publishTableLocked(clusterID uint64) {
 	previous := r.table.Load()
 	base := previous
 	if clusterID != r.clusterID && r.clusterID != 0 {

@@ -703,7 +703,9 @@ type Result struct {
 	HostClockOffsetNs int64  `protobuf:"varint,7,opt,name=host_clock_offset_ns,json=hostClockOffsetNs,proto3" json:"host_clock_offset_ns,omitempty"`
 	LogTail           []byte `protobuf:"bytes,8,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
 	// Error type when the handler returned a server error to a function URL. It counts as a failure.
-	HttpError     string `protobuf:"bytes,15,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
+	HttpError string `protobuf:"bytes,15,opt,name=http_error,json=httpError,proto3" json:"http_error,omitempty"`
+	// Set for a call between functions: the time that has counted against the handler's timeout.
+	HandlerTimeNs int64 `protobuf:"varint,16,opt,name=handler_time_ns,json=handlerTimeNs,proto3" json:"handler_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *Result) GetHttpError() string {
 	return ""
 }
 
+func (x *Result) GetHandlerTimeNs() int64 {
+	if x != nil {
+		return x.HandlerTimeNs
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -863,7 +872,7 @@ const file_common_proto_rawDesc = "" +
 	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x04 \x01(\rR\n" +
-	"assignment\"\x9c\x02\n" +
+	"assignment\"\xc4\x02\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12%\n" +
 	"\x0efunction_error\x18\x02 \x01(\tR\rfunctionError\x12\x12\n" +
@@ -874,7 +883,8 @@ const file_common_proto_rawDesc = "" +
 	"\x14host_clock_offset_ns\x18\a \x01(\x03R\x11hostClockOffsetNs\x12\x19\n" +
 	"\blog_tail\x18\b \x01(\fR\alogTail\x12\x1d\n" +
 	"\n" +
-	"http_error\x18\x0f \x01(\tR\thttpError*Q\n" +
+	"http_error\x18\x0f \x01(\tR\thttpError\x12&\n" +
+	"\x0fhandler_time_ns\x18\x10 \x01(\x03R\rhandlerTimeNs*Q\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_HOST\x10\x01\x12\x12\n" +

@@ -21,6 +21,112 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HandlerTimeRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Function     string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId string                 `protobuf:"bytes,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	// The host measures the run's own calls only if the run is deeper than this, so that requests form no cycle.
+	CallerDepth   uint32 `protobuf:"varint,3,opt,name=caller_depth,json=callerDepth,proto3" json:"caller_depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandlerTimeRequest) Reset() {
+	*x = HandlerTimeRequest{}
+	mi := &file_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandlerTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandlerTimeRequest) ProtoMessage() {}
+
+func (x *HandlerTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandlerTimeRequest.ProtoReflect.Descriptor instead.
+func (*HandlerTimeRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *HandlerTimeRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *HandlerTimeRequest) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *HandlerTimeRequest) GetCallerDepth() uint32 {
+	if x != nil {
+		return x.CallerDepth
+	}
+	return 0
+}
+
+type HandlerTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time that has counted against the timeout of the invocation's run on this host. It is zero without a run.
+	DurationNs    int64 `protobuf:"varint,1,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandlerTime) Reset() {
+	*x = HandlerTime{}
+	mi := &file_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandlerTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandlerTime) ProtoMessage() {}
+
+func (x *HandlerTime) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandlerTime.ProtoReflect.Descriptor instead.
+func (*HandlerTime) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HandlerTime) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
 type FaultSampleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
@@ -30,7 +136,7 @@ type FaultSampleRequest struct {
 
 func (x *FaultSampleRequest) Reset() {
 	*x = FaultSampleRequest{}
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +148,7 @@ func (x *FaultSampleRequest) String() string {
 func (*FaultSampleRequest) ProtoMessage() {}
 
 func (x *FaultSampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +161,7 @@ func (x *FaultSampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultSampleRequest.ProtoReflect.Descriptor instead.
 func (*FaultSampleRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{0}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FaultSampleRequest) GetManifest() []byte {
@@ -76,7 +182,7 @@ type FaultSample struct {
 
 func (x *FaultSample) Reset() {
 	*x = FaultSample{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +194,7 @@ func (x *FaultSample) String() string {
 func (*FaultSample) ProtoMessage() {}
 
 func (x *FaultSample) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +207,7 @@ func (x *FaultSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultSample.ProtoReflect.Descriptor instead.
 func (*FaultSample) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FaultSample) GetNodes() []uint32 {
@@ -134,7 +240,7 @@ type BuildSpec struct {
 
 func (x *BuildSpec) Reset() {
 	*x = BuildSpec{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +252,7 @@ func (x *BuildSpec) String() string {
 func (*BuildSpec) ProtoMessage() {}
 
 func (x *BuildSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +265,7 @@ func (x *BuildSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSpec.ProtoReflect.Descriptor instead.
 func (*BuildSpec) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSpec) GetFunction() string {
@@ -217,7 +323,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +335,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +348,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildRequest) GetPart() isBuildRequest_Part {
@@ -299,7 +405,7 @@ type BuildResponse struct {
 
 func (x *BuildResponse) Reset() {
 	*x = BuildResponse{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +417,7 @@ func (x *BuildResponse) String() string {
 func (*BuildResponse) ProtoMessage() {}
 
 func (x *BuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +430,7 @@ func (x *BuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResponse.ProtoReflect.Descriptor instead.
 func (*BuildResponse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildResponse) GetVersion() *Version {
@@ -364,7 +470,7 @@ type BuildReport struct {
 
 func (x *BuildReport) Reset() {
 	*x = BuildReport{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +482,7 @@ func (x *BuildReport) String() string {
 func (*BuildReport) ProtoMessage() {}
 
 func (x *BuildReport) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +495,7 @@ func (x *BuildReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildReport.ProtoReflect.Descriptor instead.
 func (*BuildReport) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildReport) GetOutput() []byte {
@@ -434,7 +540,7 @@ type WarmupFailure struct {
 
 func (x *WarmupFailure) Reset() {
 	*x = WarmupFailure{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +552,7 @@ func (x *WarmupFailure) String() string {
 func (*WarmupFailure) ProtoMessage() {}
 
 func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +565,7 @@ func (x *WarmupFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmupFailure.ProtoReflect.Descriptor instead.
 func (*WarmupFailure) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WarmupFailure) GetEventNumber() uint32 {
@@ -495,7 +601,14 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"0\n" +
+	"host.proto\x12\bburst.v1\x1a\fcommon.proto\"x\n" +
+	"\x12HandlerTimeRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12!\n" +
+	"\fcaller_depth\x18\x03 \x01(\rR\vcallerDepth\".\n" +
+	"\vHandlerTime\x12\x1f\n" +
+	"\vduration_ns\x18\x01 \x01(\x03R\n" +
+	"durationNs\"0\n" +
 	"\x12FaultSampleRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"F\n" +
 	"\vFaultSample\x12\x14\n" +
@@ -529,10 +642,11 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"error_type\x18\x02 \x01(\tR\terrorType\x12!\n" +
 	"\ferror_object\x18\x03 \x01(\fR\verrorObject\x12\x16\n" +
-	"\x06output\x18\x04 \x01(\fR\x06output2\x89\x01\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output2\xd0\x01\n" +
 	"\x04Host\x12:\n" +
 	"\x05Build\x12\x16.burst.v1.BuildRequest\x1a\x17.burst.v1.BuildResponse(\x01\x12E\n" +
-	"\x0eGetFaultSample\x12\x1c.burst.v1.FaultSampleRequest\x1a\x15.burst.v1.FaultSampleB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x0eGetFaultSample\x12\x1c.burst.v1.FaultSampleRequest\x1a\x15.burst.v1.FaultSample\x12E\n" +
+	"\x0eGetHandlerTime\x12\x1c.burst.v1.HandlerTimeRequest\x1a\x15.burst.v1.HandlerTimeB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -546,35 +660,39 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_host_proto_goTypes = []any{
-	(*FaultSampleRequest)(nil), // 0: burst.v1.FaultSampleRequest
-	(*FaultSample)(nil),        // 1: burst.v1.FaultSample
-	(*BuildSpec)(nil),          // 2: burst.v1.BuildSpec
-	(*BuildRequest)(nil),       // 3: burst.v1.BuildRequest
-	(*BuildResponse)(nil),      // 4: burst.v1.BuildResponse
-	(*BuildReport)(nil),        // 5: burst.v1.BuildReport
-	(*WarmupFailure)(nil),      // 6: burst.v1.WarmupFailure
-	nil,                        // 7: burst.v1.BuildSpec.EnvEntry
-	(*FunctionConfig)(nil),     // 8: burst.v1.FunctionConfig
-	(*Version)(nil),            // 9: burst.v1.Version
+	(*HandlerTimeRequest)(nil), // 0: burst.v1.HandlerTimeRequest
+	(*HandlerTime)(nil),        // 1: burst.v1.HandlerTime
+	(*FaultSampleRequest)(nil), // 2: burst.v1.FaultSampleRequest
+	(*FaultSample)(nil),        // 3: burst.v1.FaultSample
+	(*BuildSpec)(nil),          // 4: burst.v1.BuildSpec
+	(*BuildRequest)(nil),       // 5: burst.v1.BuildRequest
+	(*BuildResponse)(nil),      // 6: burst.v1.BuildResponse
+	(*BuildReport)(nil),        // 7: burst.v1.BuildReport
+	(*WarmupFailure)(nil),      // 8: burst.v1.WarmupFailure
+	nil,                        // 9: burst.v1.BuildSpec.EnvEntry
+	(*FunctionConfig)(nil),     // 10: burst.v1.FunctionConfig
+	(*Version)(nil),            // 11: burst.v1.Version
 }
 var file_host_proto_depIdxs = []int32{
-	8, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
-	7, // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
-	2, // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
-	9, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
-	5, // 4: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
-	6, // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
-	3, // 6: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
-	0, // 7: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
-	4, // 8: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
-	1, // 9: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: burst.v1.BuildSpec.config:type_name -> burst.v1.FunctionConfig
+	9,  // 1: burst.v1.BuildSpec.env:type_name -> burst.v1.BuildSpec.EnvEntry
+	4,  // 2: burst.v1.BuildRequest.spec:type_name -> burst.v1.BuildSpec
+	11, // 3: burst.v1.BuildResponse.version:type_name -> burst.v1.Version
+	7,  // 4: burst.v1.BuildResponse.report:type_name -> burst.v1.BuildReport
+	8,  // 5: burst.v1.BuildReport.warmup_failures:type_name -> burst.v1.WarmupFailure
+	5,  // 6: burst.v1.Host.Build:input_type -> burst.v1.BuildRequest
+	2,  // 7: burst.v1.Host.GetFaultSample:input_type -> burst.v1.FaultSampleRequest
+	0,  // 8: burst.v1.Host.GetHandlerTime:input_type -> burst.v1.HandlerTimeRequest
+	6,  // 9: burst.v1.Host.Build:output_type -> burst.v1.BuildResponse
+	3,  // 10: burst.v1.Host.GetFaultSample:output_type -> burst.v1.FaultSample
+	1,  // 11: burst.v1.Host.GetHandlerTime:output_type -> burst.v1.HandlerTime
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -583,7 +701,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_host_proto_msgTypes[3].OneofWrappers = []any{
+	file_host_proto_msgTypes[5].OneofWrappers = []any{
 		(*BuildRequest_Spec)(nil),
 		(*BuildRequest_Bundle)(nil),
 	}
@@ -593,7 +711,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

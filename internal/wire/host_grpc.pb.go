@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Host_Build_FullMethodName          = "/burst.v1.Host/Build"
 	Host_GetFaultSample_FullMethodName = "/burst.v1.Host/GetFaultSample"
+	Host_GetHandlerTime_FullMethodName = "/burst.v1.Host/GetHandlerTime"
 )
 
 // HostClient is the client API for Host service.
@@ -35,6 +36,8 @@ type HostClient interface {
 	Build(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[BuildRequest, BuildResponse], error)
 	// GetFaultSample returns the pages of a version on which this host or its peers have faulted, earliest first.
 	GetFaultSample(ctx context.Context, in *FaultSampleRequest, opts ...grpc.CallOption) (*FaultSample, error)
+	// GetHandlerTime lets a caller's host tell a slow callee from one that waits for the platform.
+	GetHandlerTime(ctx context.Context, in *HandlerTimeRequest, opts ...grpc.CallOption) (*HandlerTime, error)
 }
 
 type hostClient struct {
@@ -68,6 +71,16 @@ func (c *hostClient) GetFaultSample(ctx context.Context, in *FaultSampleRequest,
 	return out, nil
 }
 
+func (c *hostClient) GetHandlerTime(ctx context.Context, in *HandlerTimeRequest, opts ...grpc.CallOption) (*HandlerTime, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HandlerTime)
+	err := c.cc.Invoke(ctx, Host_GetHandlerTime_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // HostServer is the server API for Host service.
 // All implementations must embed UnimplementedHostServer
 // for forward compatibility.
@@ -80,6 +93,8 @@ type HostServer interface {
 	Build(grpc.ClientStreamingServer[BuildRequest, BuildResponse]) error
 	// GetFaultSample returns the pages of a version on which this host or its peers have faulted, earliest first.
 	GetFaultSample(context.Context, *FaultSampleRequest) (*FaultSample, error)
+	// GetHandlerTime lets a caller's host tell a slow callee from one that waits for the platform.
+	GetHandlerTime(context.Context, *HandlerTimeRequest) (*HandlerTime, error)
 	mustEmbedUnimplementedHostServer()
 }
 
@@ -95,6 +110,9 @@ func (UnimplementedHostServer) Build(grpc.ClientStreamingServer[BuildRequest, Bu
 }
 func (UnimplementedHostServer) GetFaultSample(context.Context, *FaultSampleRequest) (*FaultSample, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFaultSample not implemented")
+}
+func (UnimplementedHostServer) GetHandlerTime(context.Context, *HandlerTimeRequest) (*HandlerTime, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHandlerTime not implemented")
 }
 func (UnimplementedHostServer) mustEmbedUnimplementedHostServer() {}
 func (UnimplementedHostServer) testEmbeddedByValue()              {}
@@ -142,6 +160,24 @@ func _Host_GetFaultSample_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Host_GetHandlerTime_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HandlerTimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServer).GetHandlerTime(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Host_GetHandlerTime_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServer).GetHandlerTime(ctx, req.(*HandlerTimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Host_ServiceDesc is the grpc.ServiceDesc for Host service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -152,6 +188,10 @@ var Host_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetFaultSample",
 			Handler:    _Host_GetFaultSample_Handler,
+		},
+		{
+			MethodName: "GetHandlerTime",
+			Handler:    _Host_GetHandlerTime_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

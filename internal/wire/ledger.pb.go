@@ -149,6 +149,58 @@ func (InvocationStatus) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
+type WaitCause int32
+
+const (
+	// The platform lacks capacity, or has a fault.
+	WaitCause_WAIT_CAUSE_UNSPECIFIED WaitCause = 0
+	// The function's concurrency cap or retry delay.
+	WaitCause_WAIT_CAUSE_SETTINGS WaitCause = 1
+	// A store has no room for results.
+	WaitCause_WAIT_CAUSE_SPACE WaitCause = 2
+)
+
+// Enum value maps for WaitCause.
+var (
+	WaitCause_name = map[int32]string{
+		0: "WAIT_CAUSE_UNSPECIFIED",
+		1: "WAIT_CAUSE_SETTINGS",
+		2: "WAIT_CAUSE_SPACE",
+	}
+	WaitCause_value = map[string]int32{
+		"WAIT_CAUSE_UNSPECIFIED": 0,
+		"WAIT_CAUSE_SETTINGS":    1,
+		"WAIT_CAUSE_SPACE":       2,
+	}
+)
+
+func (x WaitCause) Enum() *WaitCause {
+	p := new(WaitCause)
+	*p = x
+	return p
+}
+
+func (x WaitCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_proto_enumTypes[2].Descriptor()
+}
+
+func (WaitCause) Type() protoreflect.EnumType {
+	return &file_ledger_proto_enumTypes[2]
+}
+
+func (x WaitCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitCause.Descriptor instead.
+func (WaitCause) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
 // LedgerCalls is what a gateway sends on a stream of the service "ledger", and LedgerReplies is what it receives.
 // The end of the stream cancels all of its calls.
 type LedgerCalls struct {
@@ -1368,6 +1420,10 @@ type InvocationState struct {
 	Generation     uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set in place of result.body.
 	BodyReference *BodyReference `protobuf:"bytes,8,opt,name=body_reference,json=bodyReference,proto3" json:"body_reference,omitempty"`
+	// Why the invocation is refused, or is accepted and has no slot.
+	WaitCause WaitCause `protobuf:"varint,20,opt,name=wait_cause,json=waitCause,proto3,enum=burst.v1.WaitCause" json:"wait_cause,omitempty"`
+	// The host of an unfinished invocation that has a slot. It is absent from the answer that accepts it.
+	HostAddress   string `protobuf:"bytes,21,opt,name=host_address,json=hostAddress,proto3" json:"host_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1512,20 @@ func (x *InvocationState) GetBodyReference() *BodyReference {
 		return x.BodyReference
 	}
 	return nil
+}
+
+func (x *InvocationState) GetWaitCause() WaitCause {
+	if x != nil {
+		return x.WaitCause
+	}
+	return WaitCause_WAIT_CAUSE_UNSPECIFIED
+}
+
+func (x *InvocationState) GetHostAddress() string {
+	if x != nil {
+		return x.HostAddress
+	}
+	return ""
 }
 
 type SetFunctionRequest struct {
@@ -1744,7 +1814,9 @@ type AcquireTokensRequest struct {
 	// What the requester keeps even if it is granted nothing.
 	Holding *TokenHolding `protobuf:"bytes,4,opt,name=holding,proto3" json:"holding,omitempty"`
 	// A total, not an increment.
-	NeededCount   uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
+	NeededCount uint32 `protobuf:"varint,5,opt,name=needed_count,json=neededCount,proto3" json:"needed_count,omitempty"`
+	// An accepted invocation or a call between functions waits, which goes ahead of every shard's arrivals.
+	IsUrgent      bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1814,6 +1886,13 @@ func (x *AcquireTokensRequest) GetNeededCount() uint32 {
 	return 0
 }
 
+func (x *AcquireTokensRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
 type TokenGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The total that the requester may use. A count below its holding changes nothing.
@@ -1859,17 +1938,88 @@ func (x *TokenGrant) GetCount() uint32 {
 	return 0
 }
 
+type MarkReplayedRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function     string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	InvocationId string                 `protobuf:"bytes,3,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	// From FailedEvent. It tells apart two uses of the ID.
+	ArrivalUnixNs int64 `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkReplayedRequest) Reset() {
+	*x = MarkReplayedRequest{}
+	mi := &file_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkReplayedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkReplayedRequest) ProtoMessage() {}
+
+func (x *MarkReplayedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkReplayedRequest.ProtoReflect.Descriptor instead.
+func (*MarkReplayedRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MarkReplayedRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MarkReplayedRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *MarkReplayedRequest) GetInvocationId() string {
+	if x != nil {
+		return x.InvocationId
+	}
+	return ""
+}
+
+func (x *MarkReplayedRequest) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
+}
+
 type RecallTokensRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Function      string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	// The shard also gives up each token in use when its invocation ends.
+	IncludesUsed  bool `protobuf:"varint,3,opt,name=includes_used,json=includesUsed,proto3" json:"includes_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecallTokensRequest) Reset() {
 	*x = RecallTokensRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2031,7 @@ func (x *RecallTokensRequest) String() string {
 func (*RecallTokensRequest) ProtoMessage() {}
 
 func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2044,7 @@ func (x *RecallTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallTokensRequest.ProtoReflect.Descriptor instead.
 func (*RecallTokensRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecallTokensRequest) GetShard() uint32 {
@@ -1911,6 +2061,13 @@ func (x *RecallTokensRequest) GetFunction() string {
 	return ""
 }
 
+func (x *RecallTokensRequest) GetIncludesUsed() bool {
+	if x != nil {
+		return x.IncludesUsed
+	}
+	return false
+}
+
 // LedgerSlot is a reservation on a host.
 type LedgerSlot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1923,7 +2080,7 @@ type LedgerSlot struct {
 
 func (x *LedgerSlot) Reset() {
 	*x = LedgerSlot{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2092,7 @@ func (x *LedgerSlot) String() string {
 func (*LedgerSlot) ProtoMessage() {}
 
 func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2105,7 @@ func (x *LedgerSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSlot.ProtoReflect.Descriptor instead.
 func (*LedgerSlot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerSlot) GetAddress() string {
@@ -1999,6 +2156,8 @@ type LedgerRecord struct {
 	RetryUnixNs int64  `protobuf:"varint,22,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
 	// The number of invocations in the chain of calls that has led to this one.
 	CallDepth uint32 `protobuf:"varint,23,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	// CompleteRequest.call_ids of the run that caused the last retry. Since cluster version 4.
+	CallIds []string `protobuf:"bytes,24,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// The caller used a public function URL.
 	IsAnonymous   bool `protobuf:"varint,30,opt,name=is_anonymous,json=isAnonymous,proto3" json:"is_anonymous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2007,7 +2166,7 @@ type LedgerRecord struct {
 
 func (x *LedgerRecord) Reset() {
 	*x = LedgerRecord{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2178,7 @@ func (x *LedgerRecord) String() string {
 func (*LedgerRecord) ProtoMessage() {}
 
 func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2191,7 @@ func (x *LedgerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRecord.ProtoReflect.Descriptor instead.
 func (*LedgerRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerRecord) GetFunction() string {
@@ -2154,6 +2313,13 @@ func (x *LedgerRecord) GetCallDepth() uint32 {
 	return 0
 }
 
+func (x *LedgerRecord) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 func (x *LedgerRecord) GetIsAnonymous() bool {
 	if x != nil {
 		return x.IsAnonymous
@@ -2168,13 +2334,15 @@ type FailedEvent struct {
 	ClientContext string                 `protobuf:"bytes,2,opt,name=client_context,json=clientContext,proto3" json:"client_context,omitempty"`
 	IsAsync       bool                   `protobuf:"varint,3,opt,name=is_async,json=isAsync,proto3" json:"is_async,omitempty"`
 	ArrivalUnixNs int64                  `protobuf:"varint,4,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	// A replay has been accepted. It is unset if the event was saved before cluster version 4, which marked none.
+	IsReplayed    *bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3,oneof" json:"is_replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailedEvent) Reset() {
 	*x = FailedEvent{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2354,7 @@ func (x *FailedEvent) String() string {
 func (*FailedEvent) ProtoMessage() {}
 
 func (x *FailedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2367,7 @@ func (x *FailedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedEvent.ProtoReflect.Descriptor instead.
 func (*FailedEvent) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailedEvent) GetEvent() []byte {
@@ -2230,6 +2398,13 @@ func (x *FailedEvent) GetArrivalUnixNs() int64 {
 	return 0
 }
 
+func (x *FailedEvent) GetIsReplayed() bool {
+	if x != nil && x.IsReplayed != nil {
+		return *x.IsReplayed
+	}
+	return false
+}
+
 // LedgerResult is a completed invocation.
 type LedgerResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2241,7 +2416,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2428,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2441,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerResult) GetEventHash() []byte {
@@ -2294,7 +2469,7 @@ type LedgerMetadata struct {
 
 func (x *LedgerMetadata) Reset() {
 	*x = LedgerMetadata{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2481,7 @@ func (x *LedgerMetadata) String() string {
 func (*LedgerMetadata) ProtoMessage() {}
 
 func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2494,7 @@ func (x *LedgerMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerMetadata) GetFormatVersion() uint32 {
@@ -2346,7 +2521,7 @@ type LedgerTokenAccount struct {
 
 func (x *LedgerTokenAccount) Reset() {
 	*x = LedgerTokenAccount{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2533,7 @@ func (x *LedgerTokenAccount) String() string {
 func (*LedgerTokenAccount) ProtoMessage() {}
 
 func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2546,7 @@ func (x *LedgerTokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTokenAccount.ProtoReflect.Descriptor instead.
 func (*LedgerTokenAccount) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerTokenAccount) GetHoldings() []*TokenHolding {
@@ -2393,6 +2568,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_GrantTokens_
 	//	*LedgerCommand_AdvanceTime_
 	//	*LedgerCommand_SplitResult_
+	//	*LedgerCommand_MarkReplayed
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2400,7 +2576,7 @@ type LedgerCommand struct {
 
 func (x *LedgerCommand) Reset() {
 	*x = LedgerCommand{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2588,7 @@ func (x *LedgerCommand) String() string {
 func (*LedgerCommand) ProtoMessage() {}
 
 func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2601,7 @@ func (x *LedgerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand.ProtoReflect.Descriptor instead.
 func (*LedgerCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -2498,6 +2674,15 @@ func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
 	return nil
 }
 
+func (x *LedgerCommand) GetMarkReplayed() *MarkReplayedRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_MarkReplayed); ok {
+			return x.MarkReplayed
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -2530,6 +2715,11 @@ type LedgerCommand_SplitResult_ struct {
 	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
 }
 
+type LedgerCommand_MarkReplayed struct {
+	// Since cluster version 4.
+	MarkReplayed *MarkReplayedRequest `protobuf:"bytes,8,opt,name=mark_replayed,json=markReplayed,proto3,oneof"`
+}
+
 func (*LedgerCommand_Accept_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Move_) isLedgerCommand_Kind() {}
@@ -2543,6 +2733,8 @@ func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
 
 type LedgerMetadata_Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2558,7 +2750,7 @@ type LedgerMetadata_Bucket struct {
 
 func (x *LedgerMetadata_Bucket) Reset() {
 	*x = LedgerMetadata_Bucket{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2762,7 @@ func (x *LedgerMetadata_Bucket) String() string {
 func (*LedgerMetadata_Bucket) ProtoMessage() {}
 
 func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2775,7 @@ func (x *LedgerMetadata_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMetadata_Bucket.ProtoReflect.Descriptor instead.
 func (*LedgerMetadata_Bucket) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *LedgerMetadata_Bucket) GetId() uint64 {
@@ -2629,7 +2821,7 @@ type LedgerCommand_Accept struct {
 
 func (x *LedgerCommand_Accept) Reset() {
 	*x = LedgerCommand_Accept{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2833,7 @@ func (x *LedgerCommand_Accept) String() string {
 func (*LedgerCommand_Accept) ProtoMessage() {}
 
 func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2846,7 @@ func (x *LedgerCommand_Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Accept.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Accept) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 0}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *LedgerCommand_Accept) GetRecord() *LedgerRecord {
@@ -2694,14 +2886,16 @@ type LedgerCommand_Move struct {
 	Rerun         bool  `protobuf:"varint,3,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	StartedUnixNs int64 `protobuf:"varint,4,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
 	// Set for a rerun whose handler has failed: the invocation gives up its token, and runs again at this time.
-	RetryUnixNs   int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
+	RetryUnixNs int64 `protobuf:"varint,5,opt,name=retry_unix_ns,json=retryUnixNs,proto3" json:"retry_unix_ns,omitempty"`
+	// Replaces those of the record if retry_unix_ns is set. Since cluster version 4.
+	CallIds       []string `protobuf:"bytes,6,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Move) Reset() {
 	*x = LedgerCommand_Move{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2907,7 @@ func (x *LedgerCommand_Move) String() string {
 func (*LedgerCommand_Move) ProtoMessage() {}
 
 func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2920,7 @@ func (x *LedgerCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Move.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 1}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 1}
 }
 
 func (x *LedgerCommand_Move) GetRun() *RunID {
@@ -2764,6 +2958,13 @@ func (x *LedgerCommand_Move) GetRetryUnixNs() int64 {
 	return 0
 }
 
+func (x *LedgerCommand_Move) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 type LedgerCommand_Complete struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -2773,14 +2974,16 @@ type LedgerCommand_Complete struct {
 	// Save the event with the result. Logs of earlier releases lack it.
 	KeepsEvent bool `protobuf:"varint,4,opt,name=keeps_event,json=keepsEvent,proto3" json:"keeps_event,omitempty"`
 	// Count the bytes for the function too. Logs of earlier releases lack it.
-	CountsUsage   bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
+	CountsUsage bool `protobuf:"varint,5,opt,name=counts_usage,json=countsUsage,proto3" json:"counts_usage,omitempty"`
+	// Set is_replayed in the saved event. Since cluster version 4.
+	TracksReplay  bool `protobuf:"varint,6,opt,name=tracks_replay,json=tracksReplay,proto3" json:"tracks_replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerCommand_Complete) Reset() {
 	*x = LedgerCommand_Complete{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2995,7 @@ func (x *LedgerCommand_Complete) String() string {
 func (*LedgerCommand_Complete) ProtoMessage() {}
 
 func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3008,7 @@ func (x *LedgerCommand_Complete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_Complete.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_Complete) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 2}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 2}
 }
 
 func (x *LedgerCommand_Complete) GetRun() *RunID {
@@ -2843,6 +3046,13 @@ func (x *LedgerCommand_Complete) GetCountsUsage() bool {
 	return false
 }
 
+func (x *LedgerCommand_Complete) GetTracksReplay() bool {
+	if x != nil {
+		return x.TracksReplay
+	}
+	return false
+}
+
 // SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
 type LedgerCommand_SplitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2854,7 +3064,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3076,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3089,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -2906,7 +3116,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3128,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3141,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -2959,7 +3169,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3181,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3194,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3110,7 +3320,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\rfailure_count\x18\x03 \x01(\x04R\ffailureCount\x12'\n" +
 	"\x0fduration_counts\x18\x04 \x03(\x04R\x0edurationCounts\x12&\n" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
-	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\"\xe2\x02\n" +
+	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\"\xb9\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3121,7 +3331,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12>\n" +
-	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\"q\n" +
+	"\x0ebody_reference\x18\b \x01(\v2\x17.burst.v1.BodyReferenceR\rbodyReference\x122\n" +
+	"\n" +
+	"wait_cause\x18\x14 \x01(\x0e2\x13.burst.v1.WaitCauseR\twaitCause\x12!\n" +
+	"\fhost_address\x18\x15 \x01(\tR\vhostAddress\"q\n" +
 	"\x12SetFunctionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
@@ -3144,26 +3357,33 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xd1\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xee\x01\n" +
 	"\x14AcquireTokensRequest\x12\x1f\n" +
 	"\vowner_shard\x18\x01 \x01(\rR\n" +
 	"ownerShard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
-	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\"\"\n" +
+	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1b\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"\"\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"G\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\"\x94\x01\n" +
+	"\x13MarkReplayedRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
+	"\rinvocation_id\x18\x03 \x01(\tR\finvocationId\x12&\n" +
+	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"l\n" +
 	"\x13RecallTokensRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bfunction\x18\x02 \x01(\tR\bfunction\"l\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +
+	"\rincludes_used\x18\x03 \x01(\bR\fincludesUsed\"l\n" +
 	"\n" +
 	"LedgerSlot\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"host_epoch\x18\x02 \x01(\x04R\thostEpoch\x12%\n" +
-	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x80\x05\n" +
+	"\x0ereservation_id\x18\x03 \x01(\x06R\rreservationId\"\x9b\x05\n" +
 	"\fLedgerRecord\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x12\x1d\n" +
@@ -3189,13 +3409,17 @@ const file_ledger_proto_rawDesc = "" +
 	"retryCount\x12\"\n" +
 	"\rretry_unix_ns\x18\x16 \x01(\x03R\vretryUnixNs\x12\x1d\n" +
 	"\n" +
-	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12!\n" +
-	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\"\x8d\x01\n" +
+	"call_depth\x18\x17 \x01(\rR\tcallDepth\x12\x19\n" +
+	"\bcall_ids\x18\x18 \x03(\tR\acallIds\x12!\n" +
+	"\fis_anonymous\x18\x1e \x01(\bR\visAnonymous\"\xc3\x01\n" +
 	"\vFailedEvent\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\fR\x05event\x12%\n" +
 	"\x0eclient_context\x18\x02 \x01(\tR\rclientContext\x12\x19\n" +
 	"\bis_async\x18\x03 \x01(\bR\aisAsync\x12&\n" +
-	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\"^\n" +
+	"\x0farrival_unix_ns\x18\x04 \x01(\x03R\rarrivalUnixNs\x12$\n" +
+	"\vis_replayed\x18\x05 \x01(\bH\x00R\n" +
+	"isReplayed\x88\x01\x01B\x0e\n" +
+	"\f_is_replayed\"^\n" +
 	"\fLedgerResult\x12\x1d\n" +
 	"\n" +
 	"event_hash\x18\x01 \x01(\fR\teventHash\x12/\n" +
@@ -3211,8 +3435,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xa8\n" +
-	"\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xae\v\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3220,26 +3443,29 @@ const file_ledger_proto_rawDesc = "" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x1a\xae\x01\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x12D\n" +
+	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
 	"\x05event\x18\x02 \x01(\fR\x05event\x12'\n" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x125\n" +
 	"\vcaller_kind\x18\b \x01(\x0e2\x14.burst.v1.CallerKindR\n" +
-	"callerKind\x1a\xb5\x01\n" +
+	"callerKind\x1a\xd0\x01\n" +
 	"\x04Move\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x04slot\x18\x02 \x01(\v2\x14.burst.v1.LedgerSlotR\x04slot\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x04 \x01(\x03R\rstartedUnixNs\x12\"\n" +
-	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x1a\xb8\x01\n" +
+	"\rretry_unix_ns\x18\x05 \x01(\x03R\vretryUnixNs\x12\x19\n" +
+	"\bcall_ids\x18\x06 \x03(\tR\acallIds\x1a\xdd\x01\n" +
 	"\bComplete\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12(\n" +
 	"\x06result\x18\x02 \x01(\v2\x10.burst.v1.ResultR\x06result\x12\x1b\n" +
 	"\tuse_parts\x18\x03 \x01(\bR\buseParts\x12\x1f\n" +
 	"\vkeeps_event\x18\x04 \x01(\bR\n" +
 	"keepsEvent\x12!\n" +
-	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x1aN\n" +
+	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
+	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
@@ -3268,17 +3494,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\x1cINVOCATION_STATUS_NOT_LEADER\x10\b\x12 \n" +
 	"\x1cINVOCATION_STATUS_TERM_ENDED\x10\t\x12\x1a\n" +
 	"\x16INVOCATION_STATUS_SHED\x10\n" +
-	"2\xf6\x04\n" +
+	"*V\n" +
+	"\tWaitCause\x12\x1a\n" +
+	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13WAIT_CAUSE_SETTINGS\x10\x01\x12\x14\n" +
+	"\x10WAIT_CAUSE_SPACE\x10\x022\xf8\x05\n" +
 	"\x06Ledger\x12M\n" +
 	"\x0fListInvocations\x12 .burst.v1.ListInvocationsRequest\x1a\x18.burst.v1.InvocationList\x12G\n" +
 	"\x0eReadResultPart\x12\x1f.burst.v1.ReadResultPartRequest\x1a\x14.burst.v1.ResultPart\x12>\n" +
-	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12G\n" +
+	"\x0fReadFailedEvent\x12\x14.burst.v1.GetRequest\x1a\x15.burst.v1.FailedEvent\x12>\n" +
+	"\fMarkReplayed\x12\x1d.burst.v1.MarkReplayedRequest\x1a\x0f.burst.v1.Empty\x12G\n" +
 	"\x0eGetFunctionURL\x12\x1f.burst.v1.GetFunctionURLRequest\x1a\x14.burst.v1.CurrentURL\x128\n" +
 	"\vGetActivity\x12\x0f.burst.v1.Empty\x1a\x18.burst.v1.ActivityReport\x12<\n" +
 	"\vSetFunction\x12\x1c.burst.v1.SetFunctionRequest\x1a\x0f.burst.v1.Empty\x12E\n" +
 	"\x0eGetShardStatus\x12\x1c.burst.v1.ShardStatusRequest\x1a\x15.burst.v1.ShardStatus\x12E\n" +
 	"\rAcquireTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x14.burst.v1.TokenGrant\x12E\n" +
-	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHoldingB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\fRecallTokens\x12\x1d.burst.v1.RecallTokensRequest\x1a\x16.burst.v1.TokenHolding\x12@\n" +
+	"\rDeclareTokens\x12\x1e.burst.v1.AcquireTokensRequest\x1a\x0f.burst.v1.EmptyB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -3292,119 +3524,127 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
-	(*LedgerCalls)(nil),               // 2: burst.v1.LedgerCalls
-	(*LedgerCall)(nil),                // 3: burst.v1.LedgerCall
-	(*LedgerReplies)(nil),             // 4: burst.v1.LedgerReplies
-	(*LedgerReply)(nil),               // 5: burst.v1.LedgerReply
-	(*SubmitRequest)(nil),             // 6: burst.v1.SubmitRequest
-	(*GetFunctionURLRequest)(nil),     // 7: burst.v1.GetFunctionURLRequest
-	(*CurrentURL)(nil),                // 8: burst.v1.CurrentURL
-	(*GetRequest)(nil),                // 9: burst.v1.GetRequest
-	(*BodyReference)(nil),             // 10: burst.v1.BodyReference
-	(*ReadResultPartRequest)(nil),     // 11: burst.v1.ReadResultPartRequest
-	(*ResultPart)(nil),                // 12: burst.v1.ResultPart
-	(*StoreSpace)(nil),                // 13: burst.v1.StoreSpace
-	(*ListInvocationsRequest)(nil),    // 14: burst.v1.ListInvocationsRequest
-	(*InvocationList)(nil),            // 15: burst.v1.InvocationList
-	(*InvocationSummary)(nil),         // 16: burst.v1.InvocationSummary
-	(*ActivityReport)(nil),            // 17: burst.v1.ActivityReport
-	(*FunctionActivity)(nil),          // 18: burst.v1.FunctionActivity
-	(*InvocationState)(nil),           // 19: burst.v1.InvocationState
-	(*SetFunctionRequest)(nil),        // 20: burst.v1.SetFunctionRequest
-	(*ShardStatusRequest)(nil),        // 21: burst.v1.ShardStatusRequest
-	(*ShardStatus)(nil),               // 22: burst.v1.ShardStatus
-	(*TokenHolding)(nil),              // 23: burst.v1.TokenHolding
-	(*AcquireTokensRequest)(nil),      // 24: burst.v1.AcquireTokensRequest
-	(*TokenGrant)(nil),                // 25: burst.v1.TokenGrant
-	(*RecallTokensRequest)(nil),       // 26: burst.v1.RecallTokensRequest
-	(*LedgerSlot)(nil),                // 27: burst.v1.LedgerSlot
-	(*LedgerRecord)(nil),              // 28: burst.v1.LedgerRecord
-	(*FailedEvent)(nil),               // 29: burst.v1.FailedEvent
-	(*LedgerResult)(nil),              // 30: burst.v1.LedgerResult
-	(*LedgerMetadata)(nil),            // 31: burst.v1.LedgerMetadata
-	(*LedgerTokenAccount)(nil),        // 32: burst.v1.LedgerTokenAccount
-	(*LedgerCommand)(nil),             // 33: burst.v1.LedgerCommand
-	nil,                               // 34: burst.v1.StoreSpace.FunctionBytesEntry
-	nil,                               // 35: burst.v1.ShardStatus.UnfinishedCountsEntry
-	(*LedgerMetadata_Bucket)(nil),     // 36: burst.v1.LedgerMetadata.Bucket
-	(*LedgerCommand_Accept)(nil),      // 37: burst.v1.LedgerCommand.Accept
-	(*LedgerCommand_Move)(nil),        // 38: burst.v1.LedgerCommand.Move
-	(*LedgerCommand_Complete)(nil),    // 39: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 40: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 41: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 42: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 43: burst.v1.FunctionURL
-	(*Result)(nil),                    // 44: burst.v1.Result
-	(*Version)(nil),                   // 45: burst.v1.Version
-	(*RunID)(nil),                     // 46: burst.v1.RunID
-	(*Empty)(nil),                     // 47: burst.v1.Empty
+	(WaitCause)(0),                    // 2: burst.v1.WaitCause
+	(*LedgerCalls)(nil),               // 3: burst.v1.LedgerCalls
+	(*LedgerCall)(nil),                // 4: burst.v1.LedgerCall
+	(*LedgerReplies)(nil),             // 5: burst.v1.LedgerReplies
+	(*LedgerReply)(nil),               // 6: burst.v1.LedgerReply
+	(*SubmitRequest)(nil),             // 7: burst.v1.SubmitRequest
+	(*GetFunctionURLRequest)(nil),     // 8: burst.v1.GetFunctionURLRequest
+	(*CurrentURL)(nil),                // 9: burst.v1.CurrentURL
+	(*GetRequest)(nil),                // 10: burst.v1.GetRequest
+	(*BodyReference)(nil),             // 11: burst.v1.BodyReference
+	(*ReadResultPartRequest)(nil),     // 12: burst.v1.ReadResultPartRequest
+	(*ResultPart)(nil),                // 13: burst.v1.ResultPart
+	(*StoreSpace)(nil),                // 14: burst.v1.StoreSpace
+	(*ListInvocationsRequest)(nil),    // 15: burst.v1.ListInvocationsRequest
+	(*InvocationList)(nil),            // 16: burst.v1.InvocationList
+	(*InvocationSummary)(nil),         // 17: burst.v1.InvocationSummary
+	(*ActivityReport)(nil),            // 18: burst.v1.ActivityReport
+	(*FunctionActivity)(nil),          // 19: burst.v1.FunctionActivity
+	(*InvocationState)(nil),           // 20: burst.v1.InvocationState
+	(*SetFunctionRequest)(nil),        // 21: burst.v1.SetFunctionRequest
+	(*ShardStatusRequest)(nil),        // 22: burst.v1.ShardStatusRequest
+	(*ShardStatus)(nil),               // 23: burst.v1.ShardStatus
+	(*TokenHolding)(nil),              // 24: burst.v1.TokenHolding
+	(*AcquireTokensRequest)(nil),      // 25: burst.v1.AcquireTokensRequest
+	(*TokenGrant)(nil),                // 26: burst.v1.TokenGrant
+	(*MarkReplayedRequest)(nil),       // 27: burst.v1.MarkReplayedRequest
+	(*RecallTokensRequest)(nil),       // 28: burst.v1.RecallTokensRequest
+	(*LedgerSlot)(nil),                // 29: burst.v1.LedgerSlot
+	(*LedgerRecord)(nil),              // 30: burst.v1.LedgerRecord
+	(*FailedEvent)(nil),               // 31: burst.v1.FailedEvent
+	(*LedgerResult)(nil),              // 32: burst.v1.LedgerResult
+	(*LedgerMetadata)(nil),            // 33: burst.v1.LedgerMetadata
+	(*LedgerTokenAccount)(nil),        // 34: burst.v1.LedgerTokenAccount
+	(*LedgerCommand)(nil),             // 35: burst.v1.LedgerCommand
+	nil,                               // 36: burst.v1.StoreSpace.FunctionBytesEntry
+	nil,                               // 37: burst.v1.ShardStatus.UnfinishedCountsEntry
+	(*LedgerMetadata_Bucket)(nil),     // 38: burst.v1.LedgerMetadata.Bucket
+	(*LedgerCommand_Accept)(nil),      // 39: burst.v1.LedgerCommand.Accept
+	(*LedgerCommand_Move)(nil),        // 40: burst.v1.LedgerCommand.Move
+	(*LedgerCommand_Complete)(nil),    // 41: burst.v1.LedgerCommand.Complete
+	(*LedgerCommand_SplitResult)(nil), // 42: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 43: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 44: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 45: burst.v1.FunctionURL
+	(*Result)(nil),                    // 46: burst.v1.Result
+	(*Version)(nil),                   // 47: burst.v1.Version
+	(*RunID)(nil),                     // 48: burst.v1.RunID
+	(*Empty)(nil),                     // 49: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
-	3,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
-	6,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
-	9,  // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
-	5,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
-	19, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
+	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
+	7,  // 1: burst.v1.LedgerCall.submit:type_name -> burst.v1.SubmitRequest
+	10, // 2: burst.v1.LedgerCall.get:type_name -> burst.v1.GetRequest
+	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
+	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	43, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
-	34, // 7: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
-	16, // 8: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
-	16, // 9: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
-	18, // 10: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
+	45, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	36, // 7: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
+	17, // 8: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
+	17, // 9: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
+	19, // 10: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 11: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	44, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
-	10, // 13: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
-	45, // 14: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
-	35, // 15: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
-	23, // 16: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	45, // 17: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
-	27, // 18: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
-	19, // 19: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
-	36, // 20: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
-	23, // 21: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
-	37, // 22: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
-	38, // 23: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
-	39, // 24: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
-	20, // 25: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	41, // 26: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	42, // 27: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	40, // 28: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	28, // 29: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 30: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	46, // 31: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	27, // 32: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	46, // 33: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	44, // 34: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	24, // 35: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	23, // 36: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	14, // 37: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	11, // 38: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	9,  // 39: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	7,  // 40: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	47, // 41: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	20, // 42: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	21, // 43: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	24, // 44: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	26, // 45: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	15, // 46: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	12, // 47: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	29, // 48: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	8,  // 49: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	17, // 50: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	47, // 51: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	22, // 52: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	25, // 53: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	23, // 54: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	46, // [46:55] is the sub-list for method output_type
-	37, // [37:46] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	46, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	11, // 13: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
+	2,  // 14: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
+	47, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	37, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
+	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
+	47, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	29, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
+	20, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
+	38, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
+	24, // 22: burst.v1.LedgerTokenAccount.holdings:type_name -> burst.v1.TokenHolding
+	39, // 23: burst.v1.LedgerCommand.accept:type_name -> burst.v1.LedgerCommand.Accept
+	40, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
+	41, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
+	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
+	43, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	44, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	42, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	27, // 30: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	30, // 31: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 32: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	48, // 33: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	29, // 34: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	48, // 35: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	46, // 36: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	25, // 37: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 38: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	15, // 39: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	12, // 40: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	10, // 41: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 42: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	8,  // 43: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	49, // 44: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 45: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 46: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 47: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	28, // 48: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 49: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	16, // 50: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	13, // 51: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 52: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	49, // 53: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	9,  // 54: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	18, // 55: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	49, // 56: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 57: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 58: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 59: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	49, // 60: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3413,7 +3653,8 @@ func file_ledger_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_ledger_proto_msgTypes[31].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[32].OneofWrappers = []any{
 		(*LedgerCommand_Accept_)(nil),
 		(*LedgerCommand_Move_)(nil),
 		(*LedgerCommand_Complete_)(nil),
@@ -3421,14 +3662,15 @@ func file_ledger_proto_init() {
 		(*LedgerCommand_GrantTokens_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
 		(*LedgerCommand_SplitResult_)(nil),
+		(*LedgerCommand_MarkReplayed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   41,
+			NumEnums:      3,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

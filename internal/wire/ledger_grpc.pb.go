@@ -22,12 +22,14 @@ const (
 	Ledger_ListInvocations_FullMethodName = "/burst.v1.Ledger/ListInvocations"
 	Ledger_ReadResultPart_FullMethodName  = "/burst.v1.Ledger/ReadResultPart"
 	Ledger_ReadFailedEvent_FullMethodName = "/burst.v1.Ledger/ReadFailedEvent"
+	Ledger_MarkReplayed_FullMethodName    = "/burst.v1.Ledger/MarkReplayed"
 	Ledger_GetFunctionURL_FullMethodName  = "/burst.v1.Ledger/GetFunctionURL"
 	Ledger_GetActivity_FullMethodName     = "/burst.v1.Ledger/GetActivity"
 	Ledger_SetFunction_FullMethodName     = "/burst.v1.Ledger/SetFunction"
 	Ledger_GetShardStatus_FullMethodName  = "/burst.v1.Ledger/GetShardStatus"
 	Ledger_AcquireTokens_FullMethodName   = "/burst.v1.Ledger/AcquireTokens"
 	Ledger_RecallTokens_FullMethodName    = "/burst.v1.Ledger/RecallTokens"
+	Ledger_DeclareTokens_FullMethodName   = "/burst.v1.Ledger/DeclareTokens"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -39,8 +41,10 @@ type LedgerClient interface {
 	ListInvocations(ctx context.Context, in *ListInvocationsRequest, opts ...grpc.CallOption) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(ctx context.Context, in *ReadResultPartRequest, opts ...grpc.CallOption) (*ResultPart, error)
-	// ReadFailedEvent returns NotFound unless the invocation has failed within the retention time.
+	// ReadFailedEvent returns NotFound unless the invocation's saved result is a failure.
 	ReadFailedEvent(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*FailedEvent, error)
+	// MarkReplayed commits FailedEvent.is_replayed.
+	MarkReplayed(ctx context.Context, in *MarkReplayedRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(ctx context.Context, in *GetFunctionURLRequest, opts ...grpc.CallOption) (*CurrentURL, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
@@ -53,6 +57,9 @@ type LedgerClient interface {
 	AcquireTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*TokenGrant, error)
 	// RecallTokens makes a shard give up the tokens of a function that it is not using.
 	RecallTokens(ctx context.Context, in *RecallTokensRequest, opts ...grpc.CallOption) (*TokenHolding, error)
+	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
+	// can use an earlier grant for another invocation.
+	DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type ledgerClient struct {
@@ -87,6 +94,16 @@ func (c *ledgerClient) ReadFailedEvent(ctx context.Context, in *GetRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FailedEvent)
 	err := c.cc.Invoke(ctx, Ledger_ReadFailedEvent_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) MarkReplayed(ctx context.Context, in *MarkReplayedRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Ledger_MarkReplayed_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +170,16 @@ func (c *ledgerClient) RecallTokens(ctx context.Context, in *RecallTokensRequest
 	return out, nil
 }
 
+func (c *ledgerClient) DeclareTokens(ctx context.Context, in *AcquireTokensRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Ledger_DeclareTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -162,8 +189,10 @@ type LedgerServer interface {
 	ListInvocations(context.Context, *ListInvocationsRequest) (*InvocationList, error)
 	// ReadResultPart returns one part of a referenced result body, or NotFound once it has expired.
 	ReadResultPart(context.Context, *ReadResultPartRequest) (*ResultPart, error)
-	// ReadFailedEvent returns NotFound unless the invocation has failed within the retention time.
+	// ReadFailedEvent returns NotFound unless the invocation's saved result is a failure.
 	ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error)
+	// MarkReplayed commits FailedEvent.is_replayed.
+	MarkReplayed(context.Context, *MarkReplayedRequest) (*Empty, error)
 	// GetFunctionURL returns the URL settings of a function's current version.
 	GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error)
 	// GetActivity is served by every store, about the results that its leaders committed in the last minute.
@@ -176,6 +205,9 @@ type LedgerServer interface {
 	AcquireTokens(context.Context, *AcquireTokensRequest) (*TokenGrant, error)
 	// RecallTokens makes a shard give up the tokens of a function that it is not using.
 	RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error)
+	// DeclareTokens commits a holding that no grant covers, on the shard that owns the cap. It returns when no shard
+	// can use an earlier grant for another invocation.
+	DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -195,6 +227,9 @@ func (UnimplementedLedgerServer) ReadResultPart(context.Context, *ReadResultPart
 func (UnimplementedLedgerServer) ReadFailedEvent(context.Context, *GetRequest) (*FailedEvent, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadFailedEvent not implemented")
 }
+func (UnimplementedLedgerServer) MarkReplayed(context.Context, *MarkReplayedRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkReplayed not implemented")
+}
 func (UnimplementedLedgerServer) GetFunctionURL(context.Context, *GetFunctionURLRequest) (*CurrentURL, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFunctionURL not implemented")
 }
@@ -212,6 +247,9 @@ func (UnimplementedLedgerServer) AcquireTokens(context.Context, *AcquireTokensRe
 }
 func (UnimplementedLedgerServer) RecallTokens(context.Context, *RecallTokensRequest) (*TokenHolding, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecallTokens not implemented")
+}
+func (UnimplementedLedgerServer) DeclareTokens(context.Context, *AcquireTokensRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareTokens not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -284,6 +322,24 @@ func _Ledger_ReadFailedEvent_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ReadFailedEvent(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_MarkReplayed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkReplayedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).MarkReplayed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_MarkReplayed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).MarkReplayed(ctx, req.(*MarkReplayedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -396,6 +452,24 @@ func _Ledger_RecallTokens_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_DeclareTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcquireTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).DeclareTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_DeclareTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).DeclareTokens(ctx, req.(*AcquireTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -414,6 +488,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadFailedEvent",
 			Handler:    _Ledger_ReadFailedEvent_Handler,
+		},
+		{
+			MethodName: "MarkReplayed",
+			Handler:    _Ledger_MarkReplayed_Handler,
 		},
 		{
 			MethodName: "GetFunctionURL",
@@ -438,6 +516,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecallTokens",
 			Handler:    _Ledger_RecallTokens_Handler,
+		},
+		{
+			MethodName: "DeclareTokens",
+			Handler:    _Ledger_DeclareTokens_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

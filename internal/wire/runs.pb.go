@@ -317,9 +317,10 @@ type ReleaseRequest struct {
 	// The value of Lambda-Runtime-Trace-Id.
 	TraceId string `protobuf:"bytes,12,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	// From the record. The IDs and the depth of the handler's calls to other functions follow from them.
-	CallDepth     uint32 `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
-	RetryCount    uint32 `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
-	ArrivalUnixNs int64  `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	CallDepth     uint32   `protobuf:"varint,20,opt,name=call_depth,json=callDepth,proto3" json:"call_depth,omitempty"`
+	RetryCount    uint32   `protobuf:"varint,21,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	ArrivalUnixNs int64    `protobuf:"varint,22,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
+	CallIds       []string `protobuf:"bytes,23,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +453,13 @@ func (x *ReleaseRequest) GetArrivalUnixNs() int64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 type ReleaseResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status ReleaseStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=burst.v1.ReleaseStatus" json:"status,omitempty"`
@@ -529,8 +537,13 @@ type CompleteRequest struct {
 	Id uint64 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
 	// Set in place of a result whose body is above SmallPayloadBytes, until the store requests it.
 	WithheldBodyBytes uint32 `protobuf:"varint,7,opt,name=withheld_body_bytes,json=withheldBodyBytes,proto3" json:"withheld_body_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From the release. It tells apart the runs of two uses of an invocation ID, whose other fields may be equal.
+	ReservationId uint64 `protobuf:"fixed64,20,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// Set with a function error: the IDs of the invocation's calls that may have been accepted and are not known to have
+	// failed. A retry uses them again, even if their results have expired.
+	CallIds       []string `protobuf:"bytes,21,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteRequest) Reset() {
@@ -612,6 +625,20 @@ func (x *CompleteRequest) GetWithheldBodyBytes() uint32 {
 	return 0
 }
 
+func (x *CompleteRequest) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetCallIds() []string {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 var File_runs_proto protoreflect.FileDescriptor
 
 const file_runs_proto_rawDesc = "" +
@@ -638,7 +665,7 @@ const file_runs_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd7\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x03\n" +
 	"\x0eReleaseRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -657,11 +684,12 @@ const file_runs_proto_rawDesc = "" +
 	"call_depth\x18\x14 \x01(\rR\tcallDepth\x12\x1f\n" +
 	"\vretry_count\x18\x15 \x01(\rR\n" +
 	"retryCount\x12&\n" +
-	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\"\x83\x01\n" +
+	"\x0farrival_unix_ns\x18\x16 \x01(\x03R\rarrivalUnixNs\x12\x19\n" +
+	"\bcall_ids\x18\x17 \x03(\tR\acallIds\"\x83\x01\n" +
 	"\x0fReleaseResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.burst.v1.ReleaseStatusR\x06status\x12&\n" +
 	"\x0fstarted_unix_ns\x18\x02 \x01(\x03R\rstartedUnixNs\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\x88\x02\n" +
+	"\acall_id\x18\x03 \x01(\x04R\x06callId\"\xca\x02\n" +
 	"\x0fCompleteRequest\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1d\n" +
 	"\n" +
@@ -670,7 +698,9 @@ const file_runs_proto_rawDesc = "" +
 	"\x0eplatform_error\x18\x04 \x01(\tR\rplatformError\x12\"\n" +
 	"\ris_host_fault\x18\x05 \x01(\bR\visHostFault\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12.\n" +
-	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes*\xc8\x01\n" +
+	"\x13withheld_body_bytes\x18\a \x01(\rR\x11withheldBodyBytes\x12%\n" +
+	"\x0ereservation_id\x18\x14 \x01(\x06R\rreservationId\x12\x19\n" +
+	"\bcall_ids\x18\x15 \x03(\tR\acallIds*\xc8\x01\n" +
 	"\rReleaseStatus\x12\x1e\n" +
 	"\x1aRELEASE_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RELEASE_STATUS_RUNNING\x10\x01\x12\x1b\n" +

@@ -86,7 +86,7 @@ func checkCallsCompleteOnce(t *testing.T, caller client.Deployment) {
 	require.Empty(t, rerun.FunctionError, "%s", rerun.Body)
 	require.Greater(t, rerun.Attempt, 1)
 	actual := decodeJSON[[]chargeResult](t, string(rerun.Body))
-	require.ElementsMatch(t, expected, actual)
+	require.Equal(t, expected, actual)
 	for index, result := range actual {
 		require.Equal(t, fmt.Sprint(index%orderCount), result.Order)
 		require.Equal(t, 1, charges.get(result.ID))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 // NestedCall is an Invoke request of a running handler. Its host knows the caller, so it needs no credentials,
@@ -52,32 +53,40 @@ func ReadNestedCall(w http.ResponseWriter, r *http.Request, allowedFunctions []s
 	}, validatePayload(payload)
 }
 
-// Submit makes one try under id. It returns nil once it has written the acceptance or the saved result to w.
-func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string) error {
+// Submit makes one try under id, and writes only headers. A state other than an acceptance or a result comes with an error.
+func (c *NestedCall) Submit(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, id string) (*wire.InvocationState, error) {
 	c.request.id = id
 	w.Header().Set(headerRequestID, id)
 	try := c.source.WithContext(ctx)
 	try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(c.Payload)), int64(len(c.Payload))
 	event, err := via.ReadEvent(w, try, invoker.EventOptions{Account: c.Function})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer event.Release()
 	outcome, err := via.Submit(ctx, c.request.buildSubmission(event))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := checkAccepted(c.request, outcome.InvocationState); err != nil {
-		return err
-	}
-	if result := outcome.Result; !c.IsAsync && result.GetFunctionError() != "" {
+	return outcome.InvocationState, checkAccepted(c.request, outcome.InvocationState)
+}
+
+// WriteAnswer sends the acceptance or the saved result that Submit has returned. After an error, w is untouched.
+func (c *NestedCall) WriteAnswer(ctx context.Context, w http.ResponseWriter, via *invoker.Invoker, state *wire.InvocationState) error {
+	if result := state.Result; !c.IsAsync && result.GetFunctionError() != "" {
 		// Some saved results are errors of the API, which another try would only get again.
 		if saved := translateFunctionError(result); saved != nil {
 			writeError(w, saved)
 			return nil
 		}
 	}
-	return (&handler{Config{Invoker: via}}).writeOutcome(ctx, w, c.request, outcome.InvocationState)
+	return (&handler{Config{Invoker: via}}).writeOutcome(ctx, w, c.request, state)
+}
+
+// RejectParallelCall returns the error for a call that was sent while an identical one was unanswered.
+func (c *NestedCall) RejectParallelCall() error {
+	return newError(kindInvalidParameter, "the call of %s has not run, because it has the same Payload as a parallel call and a rerun could not tell "+
+		"their results apart; put an index in each Payload, or give each call its own DurableExecutionName", c.Function)
 }
 
 // GetRetryAfter reports whether another try may succeed after err, and when.

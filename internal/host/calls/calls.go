@@ -1,9 +1,10 @@
 // Package calls serves Lambda's Invoke API to running handlers, so that a call between functions completes once
 // even if its caller runs again.
 //
-// A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go). A rerun
-// that makes the same call therefore joins the first one, or gets its saved result. The host submits the call to
-// the callee's shard as a gateway would, so no gateway's failure concerns it.
+// A call's invocation ID is a function of its caller's invocation and of what it asks for (series.go, rounds.go). A
+// rerun that makes the same call therefore joins the first one, or gets its saved result. The host submits the call
+// to the callee's shard as a gateway would, so no gateway's failure concerns it. The time that a call waits for the
+// platform does not count against the caller's timeout (stall.go).
 package calls
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -46,6 +48,8 @@ type Server struct {
 	router  *router.Router
 	ledger  *ledgerclient.Client
 	invoker *invoker.Invoker
+	// getHandlerTime asks the host at address.
+	getHandlerTime func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error)
 	// isNeeded is closed by connect.
 	isNeeded chan struct{}
 	connect  func()
@@ -55,6 +59,9 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{router: config.Router, ledger: ledgerclient.New(config.Endpoint, config.Router, invoker.DecisionTimeout), isNeeded: make(chan struct{})}
 	s.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: s.ledger, Clock: config.Clock})
+	s.getHandlerTime = func(ctx context.Context, address string, request *wire.HandlerTimeRequest) (*wire.HandlerTime, error) {
+		return wire.NewHostClient(config.Endpoint.Conn(address, transport.ClassControl)).GetHandlerTime(ctx, request)
+	}
 	s.connect = sync.OnceFunc(func() { close(s.isNeeded) })
 	return s
 }
@@ -63,27 +70,49 @@ func New(config Config) *Server {
 func (s *Server) Run(ctx context.Context) {
 	select {
 	case <-s.isNeeded:
+		s.router.EnableDetours()
 		s.ledger.Run(ctx)
 	case <-ctx.Done():
 	}
 }
 
+// Caller serves the calls of one run. It is safe for concurrent use.
+type Caller interface {
+	http.Handler
+	// GetStall returns how long the calls are known to have waited for the platform.
+	GetStall() Stall
+	// MeasureStall is GetStall after asking about the unanswered calls, which may take maxMeasureTime.
+	MeasureStall(ctx context.Context) Stall
+	// HasOpenCall reports whether the sandbox still waits for an answer.
+	HasOpenCall() bool
+	// Close ends the open calls, and returns the value of wire.CompleteRequest.CallIds.
+	Close() (callIDs []string)
+}
+
 // caller is one run of an invocation.
 type caller struct {
 	*Server
+	// ctx ends with the run.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// identity is equal in every run of the invocation. Its arrival time tells apart two uses of an ID that
 	// has expired in between, which the result of a call may have outlasted.
 	identity          string
 	config            *wire.FunctionConfig
 	depth, retryCount uint32
 	payloadBytes      *semaphore.Weighted
+	// getMux builds the routes at the first call, off the start path.
+	getMux    func() *http.ServeMux
+	openCount atomic.Int32
+	usedIDs   *usedIDs
+	stalls    stallMeter
 
 	mu     sync.Mutex
 	series map[fingerprint]*series
 }
 
-// NewHandler returns the handler for the calls of one run, or nil if its function may make none.
-func (s *Server) NewHandler(release *wire.ReleaseRequest) http.Handler {
+// NewCaller returns nil if the run's function may make no calls.
+func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 	if len(release.Version.GetConfig().GetAllowInvoke()) == 0 {
 		return nil
 	}
@@ -91,22 +120,33 @@ func (s *Server) NewHandler(release *wire.ReleaseRequest) http.Handler {
 	c := &caller{
 		Server: s, identity: fmt.Sprintf("%s %q %d", release.Run.Function, release.Run.InvocationId, release.ArrivalUnixNs),
 		config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
-		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), series: map[fingerprint]*series{},
+		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), usedIDs: newUsedIDs(release.CallIds), series: map[fingerprint]*series{},
 	}
-	// The routes are built at the first call, off the start path.
-	getMux := sync.OnceValue(func() *http.ServeMux {
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.getMux = sync.OnceValue(func() *http.ServeMux {
 		mux := http.NewServeMux()
 		lambdaapi.Route(mux, c.serveCall)
 		return mux
 	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { getMux().ServeHTTP(w, r) })
+	return c
 }
 
-func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) (err error) {
-	// A handler that has returned may leave a call open in its frozen sandbox.
-	timeout := time.Duration(c.config.TimeoutMs) * time.Millisecond
-	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+func (c *caller) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.getMux().ServeHTTP(w, r) }
+
+func (c *caller) HasOpenCall() bool { return c.openCount.Load() > 0 }
+
+func (c *caller) Close() []string {
+	c.cancel()
+	return c.usedIDs.list()
+}
+
+func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	c.openCount.Add(1)
+	endCall := sync.OnceFunc(func() { c.openCount.Add(-1) })
+	defer endCall()
 	byteCount := int64(min(uint64(r.ContentLength), api.MaxEventBytes)) // an unknown length is negative
 	if err := c.payloadBytes.Acquire(ctx, byteCount); err != nil {
 		return err
@@ -117,22 +157,60 @@ func (c *caller) serveCall(w http.ResponseWriter, r *http.Request) (err error) {
 	case err != nil:
 		return err
 	case call.IsDryRun:
+		timeout := time.Duration(c.config.TimeoutMs) * time.Millisecond
 		if _, err = membership.CallCatalog(ctx, c.router, timeout, wire.CatalogClient.GetVersion, &wire.VersionKey{Function: call.Function}); err == nil {
 			w.WriteHeader(http.StatusNoContent)
 		}
 		return err
 	case call.IsNamed:
-		return repeatUntilFinal(ctx, func() error { return call.Submit(ctx, w, c.invoker, call.ID) })
+		return c.completeCall(ctx, w, call, call.ID, endCall)
 	}
+	return c.serveUnnamedCall(ctx, w, call, endCall)
+}
+
+func (c *caller) serveUnnamedCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, onAnswer func()) error {
 	identical := c.getSeries(call)
-	position := identical.takePosition(call.ID)
-	defer func() { identical.endTry(position, err == nil && r.Context().Err() == nil) }()
-	return repeatUntilFinal(ctx, func() error {
-		id, err := identical.findID(position, c.retryCount, func(id string) (outcome, error) { return c.readOutcome(ctx, call, id) })
-		if err != nil {
-			return err
+	// The answers to asynchronous calls are all alike, so their order cannot matter.
+	try, isParallel := identical.beginTry(ctx, call.ID, call.IsAsync)
+	if isParallel {
+		return call.RejectParallelCall()
+	} else if try == nil {
+		return ctx.Err()
+	}
+	hasReturned := false
+	// An answer that the host aborts after its first part panics, while the client is still there.
+	defer func() { try.end(!hasReturned && ctx.Err() == nil) }()
+	id, err := identical.findID(try.index, c.retryCount, c.usedIDs, func(id string) (outcome, error) { return c.readOutcome(ctx, call, id) })
+	if err == nil {
+		err = c.completeCall(ctx, w, call, id, func() {
+			try.markAnswered()
+			onAnswer()
+		})
+	}
+	hasReturned = true
+	return err
+}
+
+// completeCall calls onAnswer before the first byte of an answer to a client that still waits. Afterwards the client
+// may have closed its connection, or have sent its next call.
+func (c *caller) completeCall(ctx context.Context, w http.ResponseWriter, call *lambdaapi.NestedCall, id string, onAnswer func()) error {
+	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
+	defer func() { wait.end(ctx.Err() != nil && c.ctx.Err() == nil) }()
+	return repeatUntilFinal(ctx, wait, func() (*wire.InvocationState, error) {
+		isNewID := !call.IsNamed && c.usedIDs.add(id)
+		state, err := call.Submit(ctx, w, c.invoker, id)
+		if isNewID && err != nil && state != nil || !call.IsNamed && !call.IsAsync && state.GetResult().GetFunctionError() != "" {
+			c.usedIDs.remove(id)
 		}
-		return call.Submit(ctx, w, c.invoker, id)
+		if err != nil {
+			return state, err
+		}
+		return state, call.WriteAnswer(ctx, &answerWriter{ResponseWriter: w, onFirstWrite: func() {
+			if ctx.Err() == nil {
+				wait.settle(state.Result)
+				onAnswer()
+			}
+		}}, c.invoker, state)
 	})
 }
 
@@ -149,20 +227,28 @@ func (c *caller) getSeries(call *lambdaapi.NestedCall) *series {
 
 // readOutcome waits for a call that an earlier round has left running.
 func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id string) (outcome, error) {
-	wait := api.MaxWait
+	timeout := api.MaxWait
 	if call.IsAsync {
-		wait = 0
+		timeout = 0
 	}
-	switch state, err := c.invoker.Get(ctx, call.Function, id, wait); {
-	case err != nil:
+	wait := c.stalls.beginWait(call.Function, id, call.IsAsync)
+	defer func() { wait.end(ctx.Err() != nil && c.ctx.Err() == nil) }()
+	var state *wire.InvocationState
+	err := repeatUntilFinal(ctx, wait, func() (_ *wire.InvocationState, err error) {
+		state, err = c.invoker.Get(ctx, call.Function, id, timeout)
+		if !call.IsAsync && state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED {
+			err = problem.New(http.StatusServiceUnavailable, "call %s of an earlier run has not finished", id)
+		}
+		return state, err
+	})
+	if err != nil {
 		return 0, err
+	}
+	wait.settle(state.Result)
+	switch {
 	case state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION:
 		return outcomeUnknown, nil
-	case call.IsAsync: // its acceptance is its success, and it has retries of its own
-		return outcomeSucceeded, nil
-	case state.Result == nil:
-		return 0, problem.New(http.StatusServiceUnavailable, "call %s of an earlier run has not finished", id)
-	case state.Result.FunctionError != "":
+	case !call.IsAsync && state.Result.GetFunctionError() != "": // an asynchronous call has retries of its own
 		return outcomeFailed, nil
 	default:
 		return outcomeSucceeded, nil
@@ -171,14 +257,36 @@ func (c *caller) readOutcome(ctx context.Context, call *lambdaapi.NestedCall, id
 
 // repeatUntilFinal waits out refusals and failovers. The caller is accepted work, which would fail halfway once
 // its SDK had used up its few tries.
-func repeatUntilFinal(ctx context.Context, try func() error) error {
+func repeatUntilFinal(ctx context.Context, wait *wait, try func() (*wire.InvocationState, error)) error {
 	for {
-		err := try()
+		startedAt := time.Now()
+		state, err := try()
 		if err == nil {
 			return nil
 		}
-		if delay, isTemporary := lambdaapi.GetRetryAfter(err); !isTemporary || !clock.Sleep(ctx, max(delay, minRetryDelay)) {
+		delay, isTemporary := lambdaapi.GetRetryAfter(err)
+		if delay = max(delay, minRetryDelay); state.GetStatus() == wire.InvocationStatus_INVOCATION_STATUS_REFUSED {
+			wait.recordRefusal(state.WaitCause, startedAt, time.Now().Add(delay))
+		}
+		if !isTemporary || !clock.Sleep(ctx, delay) {
 			return err
 		}
 	}
+}
+
+// answerWriter calls onFirstWrite before it passes on a status or any part of a body.
+type answerWriter struct {
+	http.ResponseWriter
+	onFirstWrite func()
+	once         sync.Once
+}
+
+func (w *answerWriter) WriteHeader(status int) {
+	w.once.Do(w.onFirstWrite)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *answerWriter) Write(part []byte) (int, error) {
+	w.once.Do(w.onFirstWrite)
+	return w.ResponseWriter.Write(part)
 }

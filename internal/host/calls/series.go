@@ -1,9 +1,8 @@
 package calls
 
 import (
+	"context"
 	"crypto/sha256"
-	"fmt"
-	"slices"
 	"sync"
 )
 
@@ -11,118 +10,103 @@ import (
 type fingerprint [sha256.Size]byte
 
 // series numbers the calls of one run that have the same fingerprint. Calls that differ are in different series,
-// so their order does not matter; identical ones are interchangeable, so only their count does.
-//
-// A position is in one of three states:
-//
-//	open --answer written--> answered
-//	open --last try ends without one--> abandoned --another try, or a new call--> open
+// so their order does not matter. Identical ones have different results, so their order must not be a race.
 //
 // Invariants:
-//   - The tries of one call have one position, unless another call has taken it while it was abandoned.
-//   - A new call takes the lowest abandoned position before a new one. A handler that gives up and calls again
-//     thus joins its first call, and the positions in use depend only on the answers that the handler has seen.
+//   - A call's index is the number of answers before it, so it depends only on what the handler has seen. A handler
+//     that gives up and calls again thus joins its first call.
+//   - At most one call of the series is unanswered, so the IDs that the shards know have no gaps.
+//   - The tries of an answered call keep its index.
 type series struct {
 	fingerprint fingerprint
 
-	mu        sync.Mutex
-	positions []position
-	// indexes has the position of each call, by the ID that its SDK sends with every try.
+	mu sync.Mutex
+	// indexes has the index of each answered call, by the ID that its SDK sends with every try.
 	indexes map[string]int
-	// abandoned is sorted.
-	abandoned []int
+	// open is the unanswered call, or nil.
+	open *openCall
 
 	// earlierMu guards earlierIDs, which is nil until the earlier rounds have been read.
 	earlierMu  sync.Mutex
 	earlierIDs []string
 }
 
-type position struct {
-	callID       string
-	openTryCount int
-	isAnswered   bool
+type openCall struct {
+	callID   string
+	tryCount int
+	// ended is closed when the call is answered, or its last try has ended.
+	ended chan struct{}
+}
+
+// try is one request of a call.
+type try struct {
+	series *series
+	callID string
+	index  int
+	// call is nil if the call was answered before this try.
+	call *openCall
 }
 
 func newSeries(key fingerprint) *series { return &series{fingerprint: key, indexes: map[string]int{}} }
 
-// takePosition begins a try. endTry must follow.
-func (s *series) takePosition(callID string) int {
+// beginTry waits while another call is unanswered, because its client may have given up without the host having
+// noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if
+// isParallel is set or ctx has ended; otherwise its end must follow.
+func (s *series) beginTry(ctx context.Context, callID string, mayBeParallel bool) (_ *try, isParallel bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	index, isRetry := s.indexes[callID]
-	switch {
-	case isRetry:
-	case len(s.abandoned) > 0:
-		index = s.abandoned[0]
-		delete(s.indexes, s.positions[index].callID)
-	default:
-		index, s.positions = len(s.positions), append(s.positions, position{})
+	for firstIndex := len(s.indexes); ctx.Err() == nil; {
+		if index, isAnswered := s.indexes[callID]; isAnswered {
+			return &try{series: s, callID: callID, index: index}, false
+		} else if len(s.indexes) > firstIndex && !mayBeParallel {
+			return nil, true
+		} else if s.open == nil {
+			s.open = &openCall{callID: callID, ended: make(chan struct{})}
+		}
+		if s.open.callID == callID {
+			s.open.tryCount++
+			return &try{series: s, callID: callID, index: len(s.indexes), call: s.open}, false
+		}
+		ended := s.open.ended
+		s.mu.Unlock()
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
 	}
-	s.abandoned = slices.DeleteFunc(s.abandoned, func(other int) bool { return other == index })
-	s.indexes[callID], s.positions[index].callID = index, callID
-	s.positions[index].openTryCount++
-	return index
+	return nil, false
 }
 
-func (s *series) endTry(index int, isAnswered bool) {
+func (t *try) markAnswered() {
+	s := t.series
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ended := &s.positions[index]
-	ended.openTryCount--
-	if ended.isAnswered = ended.isAnswered || isAnswered; !ended.isAnswered && ended.openTryCount == 0 {
-		s.abandoned = append(s.abandoned, index)
-		slices.Sort(s.abandoned)
+	if t.call != nil && s.open == t.call {
+		s.indexes[t.callID] = t.index
+		s.closeOpenLocked()
 	}
 }
 
-type outcome int
-
-const (
-	outcomeUnknown outcome = iota + 1
-	outcomeFailed
-	outcomeSucceeded
-)
-
-// findID returns the invocation ID of a position.
-//
-// round counts the retries of an asynchronous caller whose handler has failed. If a retry got the saved failure of
-// its callee, it could never succeed. So the calls that succeeded in earlier rounds fill the first positions, and
-// the others have IDs of this round.
-func (s *series) findID(index int, round uint32, readOutcome func(id string) (outcome, error)) (string, error) {
-	s.earlierMu.Lock()
-	defer s.earlierMu.Unlock()
-	if s.earlierIDs == nil {
-		succeeded, err := s.listSuccesses(round, readOutcome)
-		if err != nil {
-			return "", err
-		}
-		s.earlierIDs = succeeded
+// end takes back the answer if isAborted is set, unless a later call has begun.
+func (t *try) end(isAborted bool) {
+	s := t.series
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.call == nil {
+		return
 	}
-	if index < len(s.earlierIDs) {
-		return s.earlierIDs[index], nil
+	t.call.tryCount--
+	switch index, isAnswered := s.indexes[t.callID]; {
+	case t.call.tryCount > 0:
+	case s.open == t.call:
+		s.closeOpenLocked()
+	case isAborted && isAnswered && s.open == nil && index == len(s.indexes)-1:
+		delete(s.indexes, t.callID)
 	}
-	return s.formatID(round, index), nil
 }
 
-func (s *series) listSuccesses(roundCount uint32, readOutcome func(id string) (outcome, error)) ([]string, error) {
-	succeeded := []string{}
-	for round := range roundCount {
-		for index := len(succeeded); ; index++ {
-			id := s.formatID(round, index)
-			found, err := readOutcome(id)
-			if err != nil {
-				return nil, err
-			} else if found == outcomeUnknown {
-				break
-			} else if found == outcomeSucceeded {
-				succeeded = append(succeeded, id)
-			}
-		}
-	}
-	return succeeded, nil
-}
-
-// formatID is part of the stored state: a caller that runs again after an upgrade must derive the same IDs.
-func (s *series) formatID(round uint32, index int) string {
-	return fmt.Sprintf("call-%x-%d-%d", s.fingerprint[:16], round, index)
+func (s *series) closeOpenLocked() {
+	close(s.open.ended)
+	s.open = nil
 }

@@ -2,6 +2,7 @@ package calls
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,29 +10,40 @@ import (
 )
 
 // A handler needs a number of successes of one call. Its tries are lost, its callee fails, its host dies and it fails
-// itself. However it repeats the call, the callee succeeds that number of times.
+// itself, and results expire before a retry. However it repeats the call, the callee succeeds under that number of IDs.
 func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		neededCount, saved := rapid.IntRange(1, 4).Draw(t, "needed count"), map[string]outcome{}
+		neededCount, outcomes, saved := rapid.IntRange(1, 4).Draw(t, "needed count"), map[string]outcome{}, map[string]outcome{}
 		readOutcome := func(id string) (outcome, error) { return max(saved[id], outcomeUnknown), nil }
-		faults := rapid.SliceOf(rapid.SampledFrom([]string{"", "refusal", "lost answer", "SDK retry", "callee fails", "host dies", "handler fails"})).Draw(t, "faults")
+		choices := []string{"", "refusal", "lost answer", "SDK retry", "callee fails", "handler fails"}
+		// A run that its host loses reports no IDs, so it depends on the saved results.
+		choices = append(choices, rapid.SampledFrom([]string{"host dies", "handler fails and results expire"}).Draw(t, "worst fault"))
+		faults := rapid.SliceOf(rapid.SampledFrom(choices)).Draw(t, "faults")
 		var round uint32
-		run, received := newSeries(fingerprint{}), map[string]bool{}
+		var recordedIDs []string
+		run, used, received := newSeries(fingerprint{}), newUsedIDs(nil), map[string]bool{}
 		for callCount := 0; len(received) < neededCount; {
 			fault := ""
 			if len(faults) > 0 {
 				fault, faults = faults[0], faults[1:]
 			}
-			index := run.takePosition(fmt.Sprint(callCount))
-			id, err := run.findID(index, round, readOutcome)
+			try, isParallel := run.beginTry(t.Context(), fmt.Sprint(callCount), false)
+			require.False(t, isParallel)
+			id, err := run.findID(try.index, round, used, readOutcome)
 			require.NoError(t, err)
-			if saved[id] == 0 && fault == "callee fails" {
-				saved[id] = outcomeFailed
-			} else if saved[id] == 0 && fault != "refusal" {
-				saved[id] = outcomeSucceeded
+			if outcomes[id] == 0 && fault == "callee fails" {
+				outcomes[id] = outcomeFailed
+			} else if outcomes[id] == 0 && fault != "refusal" {
+				outcomes[id] = outcomeSucceeded
+			}
+			if saved[id] = outcomes[id]; saved[id] == outcomeSucceeded {
+				used.add(id)
 			}
 			isAnswered := fault == "" || fault == "callee fails"
-			run.endTry(index, isAnswered)
+			if isAnswered {
+				try.markAnswered()
+			}
+			try.end(false)
 			if isAnswered && saved[id] == outcomeSucceeded {
 				require.NotContains(t, received, id, "two calls got one result")
 				received[id] = true
@@ -39,25 +51,41 @@ func TestCalleeSucceedsOncePerNeededCall(t *testing.T) {
 			switch fault {
 			case "SDK retry":
 				continue
+			case "handler fails and results expire":
+				clear(saved)
+				fallthrough
 			case "handler fails":
-				round++
+				round, recordedIDs = round+1, used.list()
 				fallthrough
 			case "host dies":
-				run, received = newSeries(fingerprint{}), map[string]bool{}
+				run, used, received = newSeries(fingerprint{}), newUsedIDs(recordedIDs), map[string]bool{}
 			}
 			callCount++
 		}
-		for id, found := range saved {
-			require.Equal(t, found == outcomeSucceeded, received[id], id)
+		maps.DeleteFunc(outcomes, func(_ string, found outcome) bool { return found != outcomeSucceeded })
+		require.Len(t, outcomes, neededCount)
+		for id := range outcomes {
+			require.True(t, received[id], id)
 		}
 	})
 }
 
-func TestParallelCallsKeepTheirPositionsThroughRetries(t *testing.T) {
+func TestTriesOfOneCallKeepItsIndex(t *testing.T) {
 	run := newSeries(fingerprint{})
-	require.Equal(t, []int{0, 1, 1}, []int{run.takePosition("a"), run.takePosition("b"), run.takePosition("b")})
-	run.endTry(1, false)
-	require.Equal(t, 2, run.takePosition("c"), "b has another try open")
-	run.endTry(0, false)
-	require.Equal(t, []int{0, 3}, []int{run.takePosition("d"), run.takePosition("a")})
+	begin := func(callID string, expectedIndex int) *try {
+		try, _ := run.beginTry(t.Context(), callID, false)
+		require.Equal(t, expectedIndex, try.index, callID)
+		return try
+	}
+	first, second := begin("a", 0), begin("a", 0)
+	first.end(false)
+	second.markAnswered()
+	begin("b", 1).end(false)
+	second.end(false)
+	begin("a", 0).end(false)
+
+	aborted := begin("c", 1)
+	aborted.markAnswered()
+	aborted.end(true)
+	begin("d", 1)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
 	"github.com/burst-runtime/burst/internal/membership"
@@ -32,6 +33,8 @@ type run struct {
 	shard         uint32
 	releasedAt    time.Time
 	startedUnixNs atomic.Int64
+	// clock is nil until the run has a sandbox.
+	clock atomic.Pointer[handlerClock]
 
 	// The fields below are guarded by Table.mutex. calls wait for isAnswered, which is set when the handler has
 	// the event or never will.
@@ -48,13 +51,18 @@ func (r *run) getAnswer() tombstone {
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S]) *wire.CompleteRequest {
 	defer t.answerCalls(r)
 	output := t.config.Logs.OpenStream(request)
-	result, err := t.invokeHandler(ctx, r, request, slot, output.Append)
+	caller := t.config.NewCaller(request)
+	result, err := t.invokeHandler(ctx, r, request, slot, caller, output.Append)
+	var callIDs []string
+	if caller != nil {
+		callIDs = caller.Close()
+	}
 	output.Close(result.FunctionError, err)
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	isHostFault := err != nil && r.startedUnixNs.Load() == 0 && t.config.SelfTest.Test(ctx, request.Version) != nil
 	slot.Free(err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
 
-	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, IsHostFault: isHostFault}
+	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, ReservationId: request.ReservationId, IsHostFault: isHostFault}
 	if err != nil {
 		t.outcomes.WithLabelValues("platform_error").Inc()
 		if ctx.Err() == nil {
@@ -77,11 +85,16 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	}
 	if result.FunctionError == "" {
 		outcome.Result.HttpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
+	} else {
+		outcome.CallIds = callIDs
+	}
+	if request.CallDepth > 0 {
+		outcome.Result.HandlerTimeNs = int64(r.clock.Load().getHandlerTime())
 	}
 	return outcome
 }
 
-func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], onOutput func([]byte)) (runtimeapi.Result, error) {
+func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (runtimeapi.Result, error) {
 	sandbox, err := t.waitForSandbox(ctx, r, slot)
 	if err != nil {
 		return runtimeapi.Result{}, err
@@ -90,12 +103,18 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
 	getPageStall := func() time.Duration { return min(sandbox.StallTime()-initialStall, maxPageStall) }
 	initialSuspension := t.suspension.advance()
+	clock := &handlerClock{
+		function: request.Run.Function, invocationID: request.Run.InvocationId, callDepth: request.CallDepth, startedAt: restoredAt, caller: caller,
+		getHostStall: func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
+	}
+	r.clock.Store(clock)
+	timeout := time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond
 	invocation := runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
-		TraceID: request.TraceId, OnOutput: onOutput, Calls: t.config.NewCallHandler(request),
+		TraceID: request.TraceId, OnOutput: onOutput, Calls: caller,
 		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
-		Timeout:     time.Duration(request.Version.GetConfig().GetTimeoutMs()) * time.Millisecond,
-		StallTime:   func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
+		Timeout:     timeout,
+		StallTime:   func() time.Duration { return clock.measureStall(ctx, timeout) },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
 			t.answerCalls(r)
@@ -104,14 +123,21 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		},
 	}
 	result, err := sandbox.Invoke(ctx, invocation)
+	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
+	if caller != nil && (result.FunctionError != "" || caller.HasOpenCall()) {
+		result.Reusable = false
+	}
+	if err == nil {
+		err = clock.findCallFault(ctx, result.FunctionError)
+	}
 	switch {
 	case err != nil || result.FunctionError == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
 		if getPageStall() == maxPageStall {
 			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
 		}
-	case time.Since(result.DeliveredAt) >= invocation.Timeout && invocation.StallTime() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", result.FunctionError, invocation.StallTime())
+	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
+		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", result.FunctionError, clock.getStall())
 	}
 	return result, err
 }

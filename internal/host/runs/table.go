@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/expiring"
 	"github.com/burst-runtime/burst/internal/host/logexport"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
@@ -60,9 +60,9 @@ type Config[S Sandbox] struct {
 	// CanRun reports whether the version is well formed and suits this host.
 	CanRun   func(*wire.Version) bool
 	SelfTest SelfTest
-	// NewCallHandler returns the value of runtimeapi.Invocation.Calls.
-	NewCallHandler func(*wire.ReleaseRequest) http.Handler
-	Clock          *clock.Clock
+	// NewCaller returns nil if the run may make no calls.
+	NewCaller func(*wire.ReleaseRequest) calls.Caller
+	Clock     *clock.Clock
 	// Logs is nil if output is not exported.
 	Logs *logexport.Exporter
 	// StageSeconds has one label, the stage.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -63,8 +63,9 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 
 type fixture struct {
 	*runs.Table[*fakeSandbox]
-	pool  *slots.Pool[*fakeSandbox]
-	store *store
+	pool   *slots.Pool[*fakeSandbox]
+	store  *store
+	caller calls.Caller
 
 	mutex         sync.Mutex
 	lease         membership.State
@@ -158,11 +159,11 @@ func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 		})
 		f.Table = runs.New(runs.Config[*fakeSandbox]{
 			Name: "host-1", Slots: f.pool, Logger: slog.New(slog.DiscardHandler),
-			GetLease:       func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
-			CanRun:         func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
-			NewCallHandler: func(*wire.ReleaseRequest) http.Handler { return nil },
-			SelfTest:       f,
-			StageSeconds:   prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+			GetLease:     func() (lease membership.State) { f.update(func() { lease = f.lease }); return lease },
+			CanRun:       func(version *wire.Version) bool { return version.RequiredCpuFeatures == 0 },
+			NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return f.caller },
+			SelfTest:     f,
+			StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 		})
 		f.setLease(membership.State{Epoch: epoch, Valid: true})
 		f.store = f.openStream(1, nil)

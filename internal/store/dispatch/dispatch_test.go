@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runs"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/slots"
@@ -131,8 +131,8 @@ func (f *fixture) startHost() {
 	f.tb.Cleanup(pool.Close)
 	f.runs = runs.New(runs.Config[*echoSandbox]{
 		Slots: pool, GetLease: f.getLease, CanRun: func(*wire.Version) bool { return true }, SelfTest: f, Logger: slog.New(slog.DiscardHandler),
-		NewCallHandler: func(*wire.ReleaseRequest) http.Handler { return nil },
-		StageSeconds:   prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
+		NewCaller:    func(*wire.ReleaseRequest) calls.Caller { return nil },
+		StageSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "stage"}, []string{"stage"}),
 	})
 	f.tb.Cleanup(f.runs.Close)
 	f.client.RegisterStream(wire.RunsService, transport.RunStreamOptions, f.runs.ServeStream)

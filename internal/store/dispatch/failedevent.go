@@ -13,8 +13,8 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// ReadFailedEvent withholds an event that is older than the retention, although its bucket may last longer. The
-// result of its replay may have expired by then, and a second replay would run.
+// ReadFailedEvent returns an event for as long as its result is kept. One that an earlier release saved has no record
+// of its replay, whose result may have expired after the retention, so it is withheld from then on.
 func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) (event *wire.FailedEvent, err error) {
 	l, err := s.service.getConfirmedLeader(ctx, request.Shard)
 	if err != nil {
@@ -26,9 +26,17 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 		return nil, errTermEnded
 	case err != nil:
 		return nil, err
-	case event == nil || config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > config.ResultRetention:
-		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, for %s, but that of a public URL only if there is room",
-			key.Function, key.InvocationID, config.ResultRetention)
+	case event == nil || event.IsReplayed == nil && config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > config.ResultRetention:
+		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, as long as the result, but that of a public URL only if there is room",
+			key.Function, key.InvocationID)
 	}
 	return event, config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(event.Event))
+}
+
+func (s *server) MarkReplayed(ctx context.Context, request *wire.MarkReplayedRequest) (*wire.Empty, error) {
+	l, err := s.service.getLeader(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_MarkReplayed{MarkReplayed: request}})
 }

@@ -37,6 +37,11 @@ const (
 	// Anonymous callers choose the size of their events. Those that fail are kept only while their function holds
 	// less than 1/anonymousShareDivisor of the available space.
 	anonymousShareDivisor = 8
+
+	// An accepted invocation needs its calls to finish, so those may exceed the quota by 1/callQuotaDivisor of it,
+	// and by minCallQuotaBytes at least.
+	callQuotaDivisor  = 8
+	minCallQuotaBytes = 64 << 20
 )
 
 // spaceVerdict is what the stores' space allows.
@@ -45,6 +50,8 @@ type spaceVerdict struct {
 	shortage string
 	// functionShortages holds the reason for each function that has used up its share.
 	functionShortages map[string]string
+	// callShortage is the reason to refuse calls between functions too, or empty.
+	callShortage string
 	// availableBytes is that of the store that has least.
 	availableBytes int64
 	// isReserveReached makes large results wait.
@@ -78,6 +85,9 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		if availableBytes <= 0 {
 			verdict.shortage = describeShortage(name, space, "")
 		}
+		if space.FreeBytes < space.ReserveBytes || countAvailableQuotaBytes(space) <= -max(space.QuotaBytes/callQuotaDivisor, minCallQuotaBytes) {
+			verdict.callShortage = describeShortage(name, space, "")
+		}
 		for function, byteCount := range space.FunctionBytes {
 			if byteCount/shareFactor >= availableBytes {
 				verdict.functionShortages[function] = describeShortage(name, space, " of function "+function)
@@ -100,8 +110,11 @@ func (v *spaceVerdict) describeShortages() string {
 	return cmp.Or(v.shortage, strings.Join(slices.Sorted(maps.Values(v.functionShortages)), "; "))
 }
 
-func (l *leader) GetSpaceShortage(function string) string {
+func (l *leader) GetSpaceShortage(function string, isNested bool) string {
 	verdict := l.service.getSpaceVerdict()
+	if isNested {
+		return verdict.callShortage
+	}
 	return cmp.Or(verdict.shortage, verdict.functionShortages[function])
 }
 

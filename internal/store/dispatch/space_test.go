@@ -36,3 +36,17 @@ func TestLargestFunctionsStopFirst(t *testing.T) {
 	require.Len(t, verdict.functionShortages, 1)
 	require.Contains(t, verdict.functionShortages["large"], "store a has no room for new results of function large")
 }
+
+func TestCallsUseTheRoomForAcceptedInvocations(t *testing.T) {
+	for space, isRefused := range map[*wire.StoreSpace]bool{
+		{FreeBytes: 10, ReserveBytes: 10, MarginBytes: 10}:                       false,
+		{FreeBytes: 9, ReserveBytes: 10, MarginBytes: 10}:                        true,
+		{FreeBytes: 99, QuotaBytes: 20, ResultBytes: 20 + minCallQuotaBytes - 1}: false,
+		{FreeBytes: 99, QuotaBytes: 20, ResultBytes: 20 + minCallQuotaBytes}:     true,
+	} {
+		l := &leader{shard: &shard{service: &Service{}}}
+		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
+		require.NotEmpty(t, l.GetSpaceShortage("f", false), space)
+		require.Equal(t, isRefused, l.GetSpaceShortage("f", true) != "", space)
+	}
+}

@@ -19,19 +19,37 @@ func IsFailure(result *wire.Result) bool {
 }
 
 // keepFailedEvent must precede the deletion of the record's event.
-func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord) {
+func (w *bucketWriter) keepFailedEvent(record *wire.LedgerRecord, tracksReplay bool) {
 	event, _ := ReadEvent(w.state, GetRecordKey(record)) // every record has one
 	failed := &wire.FailedEvent{Event: event, ClientContext: record.ClientContext, IsAsync: record.IsAsync, ArrivalUnixNs: record.ArrivalUnixNs}
+	if tracksReplay {
+		failed.IsReplayed = new(false)
+	}
 	w.set(encodeFailedEventKey(w.bucketID, GetRecordKey(record)), encodeMessage(failed))
 }
 
 // FindFailedEvent returns nil unless the invocation has failed and its result is still kept.
 func (l *Ledger) FindFailedEvent(state kv.Getter, key Key) (*wire.FailedEvent, error) {
+	event, _, err := l.readFailedEvent(state, key)
+	return event, err
+}
+
+func (l *Ledger) readFailedEvent(state kv.Getter, key Key) (_ *wire.FailedEvent, stateKey []byte, _ error) {
 	for _, bucket := range l.getBuckets() {
-		if value, found := state.Get(encodeFailedEventKey(bucket.Id, key)); found {
+		stateKey = encodeFailedEventKey(bucket.Id, key)
+		if value, found := state.Get(stateKey); found {
 			event := &wire.FailedEvent{}
-			return event, proto.Unmarshal(value, event)
+			return event, stateKey, proto.Unmarshal(value, event)
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
+}
+
+// applyMarkReplayed ignores an event that has expired, also if its ID has failed again since.
+func (l *Ledger) applyMarkReplayed(state kv.ReadWriter, mark *wire.MarkReplayedRequest) {
+	event, stateKey, err := l.readFailedEvent(state, Key{mark.Function, mark.InvocationId})
+	if err == nil && event != nil && event.ArrivalUnixNs == mark.ArrivalUnixNs {
+		event.IsReplayed = new(true)
+		state.Set(stateKey, encodeMessage(event))
+	}
 }

@@ -74,6 +74,7 @@ func (l *Ledger) applyMove(state kv.ReadWriter, move *wire.LedgerCommand_Move) O
 	}
 	if move.RetryUnixNs != 0 {
 		record.RetryCount, record.RetryUnixNs, record.NeedsToken = record.RetryCount+1, move.RetryUnixNs, true
+		record.CallIds = move.CallIds
 	}
 	l.saveRecord(state, key, record)
 	return Outcome{Record: record}
@@ -104,7 +105,7 @@ func (l *Ledger) applyComplete(state kv.ReadWriter, complete *wire.LedgerCommand
 		addBodyReference(result, w.bucketID)
 	}
 	if complete.KeepsEvent {
-		w.keepFailedEvent(record)
+		w.keepFailedEvent(record, complete.TracksReplay)
 	}
 	if complete.CountsUsage {
 		l.addUsage(state, usageKey{w.bucketID, key.Function}, w.byteCount)

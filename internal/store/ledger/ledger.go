@@ -120,6 +120,8 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 		l.applyAdvanceTime(state, kind.AdvanceTime)
 	case *wire.LedgerCommand_SplitResult_:
 		l.applySplitResult(state, kind.SplitResult)
+	case *wire.LedgerCommand_MarkReplayed:
+		l.applyMarkReplayed(state, kind.MarkReplayed)
 	default:
 		panic(fmt.Sprintf("ledger: command %v has no kind", command))
 	}

@@ -30,6 +30,12 @@ var (
 	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
 )
 
+// waitCauses tells a caller's host how to count the wait after a refusal.
+var waitCauses = map[refusalCause]wire.WaitCause{
+	causeConcurrency: wire.WaitCause_WAIT_CAUSE_SETTINGS,
+	causeSpace:       wire.WaitCause_WAIT_CAUSE_SPACE,
+}
+
 type admissionStage int
 
 const (
@@ -51,8 +57,8 @@ type admission struct {
 	version *wire.Version
 	// maxConcurrency is the cap under which the invocation got its token; zero without a token.
 	maxConcurrency uint32
-	// isIDNew, isNested and isLookupOnly come from wire.SubmitRequest.
-	isIDNew, isNested, isLookupOnly bool
+	// isIDNew and isLookupOnly come from wire.SubmitRequest.
+	isIDNew, isLookupOnly bool
 	// eventBytes is the size of the event, offered or sent.
 	eventBytes int
 	// releaseBytes is set while the invocation holds a part of the store's byte budget.
@@ -89,12 +95,11 @@ func (c *Coordinator) Submit(request *wire.SubmitRequest, caller *Caller) {
 		}
 		return
 	}
-	inv := &invocation{key: caller.Key, callers: []*Caller{caller}, event: request.Event}
+	inv := &invocation{key: caller.Key, isNested: request.CallDepth > 0, callers: []*Caller{caller}, event: request.Event}
 	inv.admission = &admission{
 		submitter:       caller,
 		callerKind:      request.CallerKind,
 		isIDNew:         request.IsIdNew,
-		isNested:        request.CallDepth > 0,
 		isLookupOnly:    request.IsLookupOnly,
 		eventBytes:      max(len(request.Event), int(request.OfferedEventBytes)),
 		decisionTimeout: cmp.Or(time.Duration(request.DecisionTimeoutUs)*time.Microsecond, defaultDecisionTimeout),
@@ -131,7 +136,7 @@ func buildDraft(request *wire.SubmitRequest, caller *Caller) *wire.LedgerRecord 
 func (c *Coordinator) admitInvocation(inv *invocation) {
 	state := inv.admission
 	state.version = c.config.Ledger.GetVersion(inv.key.Function)
-	switch shortage := c.env.GetSpaceShortage(inv.key.Function); {
+	switch shortage := c.env.GetSpaceShortage(inv.key.Function, inv.isNested); {
 	case len(inv.callers) == 0:
 		// The gateway has already answered 503. A store that is this far behind only catches up by
 		// starting less.
@@ -143,7 +148,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
-	case !state.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
+	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
 		c.refuseInvocation(inv, causeOverload, nil)
@@ -159,7 +164,7 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 
 func (c *Coordinator) reserveBytes(inv *invocation) bool {
 	state := inv.admission
-	state.releaseBytes = c.env.ReserveBytes(inv.key.Function, state.eventBytes, state.isNested)
+	state.releaseBytes = c.env.ReserveBytes(inv.key.Function, state.eventBytes, inv.isNested)
 	return state.releaseBytes != nil
 }
 
@@ -174,10 +179,10 @@ func (state *admission) endReservation() {
 func (c *Coordinator) placeArrival(inv *invocation) {
 	inv.admission.stage = stagePlacement
 	c.startPlacement(inv, &wire.PlaceRequest{Version: inv.admission.version, CallDepth: inv.admission.draft.CallDepth}, func(call *placement) {
-		switch {
-		case call.response == nil:
+		switch isRefused := call.getSlot() == nil && !c.mayCallWaitForSlot(inv); {
+		case isRefused && call.response == nil:
 			c.refuseInvocation(inv, causeScheduler, nil)
-		case call.response.Placement == nil:
+		case isRefused:
 			c.refuseInvocation(inv, causeCapacity, call.response)
 		case inv.admission.isOffer:
 			c.requestEvent(inv, call)
@@ -187,12 +192,15 @@ func (c *Coordinator) placeArrival(inv *invocation) {
 	})
 }
 
-// proposeAcceptance commits the record, with the slot of call unless that is nil.
+// proposeAcceptance commits the record, with the slot of call if it has one.
 func (c *Coordinator) proposeAcceptance(inv *invocation, call *placement) {
 	state := inv.admission
 	state.stage = stageProposal
 	state.stopTimer()
-	state.draft.Slot = call.getSlot()
+	if state.draft.Slot = call.getSlot(); state.draft.Slot == nil {
+		c.setUnplaced(inv, true)
+		c.metrics.unplacedAcceptances.Inc()
+	}
 	accept := &wire.LedgerCommand_Accept{Record: state.draft, Event: inv.event, MaxConcurrency: state.maxConcurrency, CallerKind: state.callerKind}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_Accept_{Accept: accept}}, func(outcome ledger.Outcome) {
 		state.endReservation()
@@ -225,6 +233,7 @@ func (c *Coordinator) refuseInvocation(inv *invocation, cause refusalCause, resp
 	c.metrics.refusals.WithLabelValues(cause.label).Inc()
 	c.announceRefusal(inv, &wire.InvocationState{
 		Status:        wire.InvocationStatus_INVOCATION_STATUS_REFUSED,
+		WaitCause:     waitCauses[cause],
 		RefusalReason: cmp.Or(response.GetRefusalReason(), cause.reason),
 		RetryAfterMs:  cmp.Or(response.GetRetryAfterMs(), c.drawRetryAfterMs(baseRetryAfterMs)),
 	})

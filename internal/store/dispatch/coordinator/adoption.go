@@ -22,7 +22,7 @@ func (c *Coordinator) adoptRecords() {
 	slices.SortFunc(records, compareArrival)
 	var placed []*wire.LedgerRecord
 	for _, record := range records {
-		inv := &invocation{key: ledger.GetRecordKey(record), record: record}
+		inv := &invocation{key: ledger.GetRecordKey(record), isNested: record.CallDepth > 0, record: record}
 		c.invocations[inv.key] = inv
 		if record.NeedsToken {
 			c.resumeWhenDue(inv) // after this loop, since a request for tokens states how many the shard uses
@@ -32,6 +32,7 @@ func (c *Coordinator) adoptRecords() {
 			c.getTokenPool(record.Function).takeToken(inv)
 		}
 		if record.Slot == nil {
+			c.setUnplaced(inv, inv.isNested)
 			c.leaveAssignment(inv)
 		} else {
 			placed = append(placed, record)

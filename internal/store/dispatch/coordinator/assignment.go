@@ -79,6 +79,7 @@ func (c *Coordinator) releaseEvent(inv *invocation, failureCount int) {
 		CallDepth:     record.CallDepth,
 		RetryCount:    record.RetryCount,
 		ArrivalUnixNs: record.ArrivalUnixNs,
+		CallIds:       record.CallIds,
 	}
 	c.env.Release(record.Slot.Address, request, int(record.EventBytes)-len(request.Event), func(response *wire.ReleaseResponse) {
 		if inv.record != record || inv.run.isLeaving {
@@ -199,7 +200,7 @@ func (c *Coordinator) findSlot(inv *invocation) {
 				c.cancelUnusedSlot(call, outcome)
 				c.observeOutcome(inv, outcome)
 			})
-			c.expandProbes(record.Version)
+			c.expandProbes(record)
 		}
 	}
 	if inv.placement != nil {
@@ -224,7 +225,7 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 		})
 		return
 	}
-	command := c.buildRetry(inv.record, request.Result)
+	command := c.buildRetry(inv.record, request)
 	switch {
 	case command != nil:
 		c.metrics.reruns.WithLabelValues("async_retry").Inc()
@@ -248,8 +249,10 @@ func (c *Coordinator) Complete(request *wire.CompleteRequest, done func()) {
 	})
 }
 
+// isCurrentRun compares the reservation too, because the assignments of an ID start at 1 again once it has expired.
 func isCurrentRun(record *wire.LedgerRecord, request *wire.CompleteRequest) bool {
-	return record.GetSlot() != nil && record.Assignment == request.Run.Assignment && record.Slot.HostEpoch == request.HostEpoch
+	slot := record.GetSlot()
+	return slot != nil && record.Assignment == request.Run.Assignment && slot.HostEpoch == request.HostEpoch && slot.ReservationId == request.ReservationId
 }
 
 func (c *Coordinator) buildRunID(record *wire.LedgerRecord) *wire.RunID {
@@ -273,7 +276,7 @@ func (c *Coordinator) buildFinalError(record *wire.LedgerRecord, cause string) *
 
 func (c *Coordinator) buildComplete(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
 	keepsEvent := ledger.IsFailure(result) && (!record.IsAnonymous || c.env.HasRoomForAnonymousEvent(record.Function, int(record.EventBytes)))
-	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result, UseParts: true, CountsUsage: true, KeepsEvent: keepsEvent}
+	complete := &wire.LedgerCommand_Complete{Run: c.buildRunID(record), Result: result, UseParts: true, CountsUsage: true, KeepsEvent: keepsEvent, TracksReplay: keepsEvent}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Complete_{Complete: complete}}
 }
 

@@ -97,11 +97,20 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
-		caller.replyState(ledger.DescribeRecord(record))
+		caller.replyState(describeProgress(record))
 		if caller.isDone {
 			c.Detach(caller)
 		}
 	})
+}
+
+// describeProgress adds what a caller's host needs to tell whether it waits for the callee or for the platform.
+func describeProgress(record *wire.LedgerRecord) *wire.InvocationState {
+	state := ledger.DescribeRecord(record)
+	if state.HostAddress = record.Slot.GetAddress(); record.NeedsToken {
+		state.WaitCause = wire.WaitCause_WAIT_CAUSE_SETTINGS
+	}
+	return state
 }
 
 // announceAcceptance answers the callers that waited for the decision. The commit has confirmed the

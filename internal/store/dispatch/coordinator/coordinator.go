@@ -43,7 +43,8 @@ type Environment interface {
 	FindResult(key ledger.Key, done func(*wire.LedgerResult))
 
 	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
-	GetSpaceShortage(function string) string
+	// A nested call may use the room that is kept for accepted invocations.
+	GetSpaceShortage(function string, isNested bool) string
 	// HasRoomForAnonymousEvent reports whether to keep the event of a failed call of a public URL.
 	HasRoomForAnonymousEvent(function string, eventBytes int) bool
 	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
@@ -82,14 +83,14 @@ type Coordinator struct {
 	metrics *Metrics
 
 	invocations map[ledger.Key]*invocation
-	// slotQueues is keyed by manifest hash.
-	slotQueues map[string]*slotQueue
+	slotQueues  map[slotQueueKey]*slotQueue
 	// tokenPools is keyed by function.
 	tokenPools    map[string]*tokenPool
 	tokenSequence uint64
 
-	// unplacedCount is the number of invocations with isUnplaced set.
-	unplacedCount int
+	// unplacedCount is the number of arrivals with isUnplaced set, and unplacedCallCounts that of each function's nested calls.
+	unplacedCount      int
+	unplacedCallCounts map[string]int
 	// lastFullTime is when a scheduler last refused a placement.
 	lastFullTime time.Time
 	// resultSizes is keyed by function.
@@ -101,6 +102,8 @@ type Coordinator struct {
 // invocation is the leader's state for one ID.
 type invocation struct {
 	key ledger.Key
+	// isNested is set for a call by a running invocation.
+	isNested bool
 	// callers wait for the decision while record is nil, and afterwards for the result.
 	callers []*Caller
 	// event is cached from arrival until the first assignment, so the byte budget bounds it.
@@ -126,9 +129,11 @@ func New(config Config) *Coordinator {
 		env:         config.Environment,
 		metrics:     config.Metrics,
 		invocations: map[ledger.Key]*invocation{},
-		slotQueues:  map[string]*slotQueue{},
+		slotQueues:  map[slotQueueKey]*slotQueue{},
 		tokenPools:  map[string]*tokenPool{},
 		resultSizes: map[string]resultSizes{},
+
+		unplacedCallCounts: map[string]int{},
 	}
 	c.adoptRecords()
 	return c

@@ -7,6 +7,8 @@ const (
 	// None is accepted within fullFleetInterval of a scheduler's refusal.
 	maxUnplacedCount  = 256
 	fullFleetInterval = time.Second
+	// maxUnplacedCallCount bounds the nested calls of one function that are accepted without a slot.
+	maxUnplacedCallCount = 64
 )
 
 // startAdmissionTimer limits the wait for a token and a slot to half of the decision timeout.
@@ -17,14 +19,19 @@ func (c *Coordinator) startAdmissionTimer(inv *invocation) {
 // maybeAcceptUnplaced commits the record while the placement goes on. A slow or failed scheduler is
 // no evidence of a full fleet.
 func (c *Coordinator) maybeAcceptUnplaced(inv *invocation) bool {
-	if inv.admission.isOffer || c.unplacedCount >= maxUnplacedCount || c.env.Now().Sub(c.lastFullTime) < fullFleetInterval {
+	mayArrivalWait := !inv.isNested && c.unplacedCount < maxUnplacedCount && c.env.Now().Sub(c.lastFullTime) >= fullFleetInterval
+	if inv.admission.isOffer || !mayArrivalWait && !c.mayCallWaitForSlot(inv) {
 		return false
 	}
 	inv.placement.done = nil
-	c.setUnplaced(inv, true)
-	c.metrics.unplacedAcceptances.Inc()
 	c.proposeAcceptance(inv, nil)
 	return true
+}
+
+// mayCallWaitForSlot reports whether inv is a nested call that is accepted even in a full fleet. It then queues for
+// the next free slot, which a call that is refused and repeated would lose to new arrivals.
+func (c *Coordinator) mayCallWaitForSlot(inv *invocation) bool {
+	return inv.isNested && c.unplacedCallCounts[inv.key.Function] < maxUnplacedCallCount
 }
 
 func (c *Coordinator) expireAdmission(inv *invocation) {
@@ -38,11 +45,16 @@ func (c *Coordinator) expireAdmission(inv *invocation) {
 }
 
 func (c *Coordinator) setUnplaced(inv *invocation, isUnplaced bool) {
-	switch {
-	case isUnplaced && !inv.isUnplaced:
-		c.unplacedCount++
-	case !isUnplaced && inv.isUnplaced:
-		c.unplacedCount--
+	if inv.isUnplaced == isUnplaced {
+		return
 	}
-	inv.isUnplaced = isUnplaced
+	change := -1
+	if inv.isUnplaced = isUnplaced; isUnplaced {
+		change = 1
+	}
+	if !inv.isNested {
+		c.unplacedCount += change
+	} else if c.unplacedCallCounts[inv.key.Function] += change; c.unplacedCallCounts[inv.key.Function] == 0 {
+		delete(c.unplacedCallCounts, inv.key.Function)
+	}
 }

@@ -46,7 +46,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	completions := newCounterVector("burst_ledger_completed_total", "Committed results.", "outcome")
 	return &Metrics{
 		acceptances:         newCounter("burst_ledger_accepted_total", "Committed acceptances."),
-		unplacedAcceptances: newCounter("burst_ledger_accepted_unplaced_total", "Acceptances proposed before a scheduler had answered."),
+		unplacedAcceptances: newCounter("burst_ledger_accepted_unplaced_total", "Acceptances proposed without a slot."),
 		attachments:         newCounter("burst_ledger_attached_total", "Requests answered from an existing invocation."),
 		abandonments:        newCounter("burst_ledger_abandoned_total", "New invocations dropped before placement because their gateway had stopped waiting."),
 		adoptions:           newCounter("burst_ledger_adopted_total", "Unfinished invocations inherited from an earlier leader."),

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -81,7 +82,17 @@ func (c *Coordinator) cancelUnusedSlot(call *placement, outcome ledger.Outcome) 
 	}
 }
 
-// slotQueue holds the accepted invocations of one version that found no slot. Only its head polls
+// slotQueueKey includes the call depth, because a deeper call may get a slot that is refused to its callers.
+type slotQueueKey struct {
+	manifest  string
+	callDepth uint32
+}
+
+func getSlotQueueKey(record *wire.LedgerRecord) slotQueueKey {
+	return slotQueueKey{string(record.Version.Manifest), record.CallDepth}
+}
+
+// slotQueue holds the accepted invocations of one key that found no slot. Only its head polls
 // the schedulers, and each success releases two more, so the cost of waiting does not grow with the
 // backlog and the queue drains in a logarithmic number of round trips.
 type slotQueue struct {
@@ -100,23 +111,27 @@ type slotWaiter struct {
 
 // isWaitingForCapacity reports whether a new arrival would take a slot from an accepted invocation.
 func (c *Coordinator) isWaitingForCapacity(version *wire.Version) bool {
-	queue := c.slotQueues[string(version.Manifest)]
-	return queue != nil && queue.isFull
+	for callDepth := uint32(0); len(c.slotQueues) > 0 && callDepth < api.MaxCallChainLength; callDepth++ {
+		if queue := c.slotQueues[slotQueueKey{string(version.Manifest), callDepth}]; queue != nil && queue.isFull {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Coordinator) enqueueForSlot(inv *invocation, isFull bool) {
-	manifest := string(inv.record.Version.Manifest)
-	queue := c.slotQueues[manifest]
+	key := getSlotQueueKey(inv.record)
+	queue := c.slotQueues[key]
 	if queue == nil {
 		queue = &slotQueue{probeDelay: minProbeDelay}
-		c.slotQueues[manifest] = queue
+		c.slotQueues[key] = queue
 	}
 	queue.isFull = isFull
 	queue.waiters = append(queue.waiters, slotWaiter{inv, inv.record})
-	c.scheduleProbe(manifest, queue)
+	c.scheduleProbe(key, queue)
 }
 
-func (c *Coordinator) scheduleProbe(manifest string, queue *slotQueue) {
+func (c *Coordinator) scheduleProbe(key slotQueueKey, queue *slotQueue) {
 	if queue.hasTimer {
 		return
 	}
@@ -124,18 +139,18 @@ func (c *Coordinator) scheduleProbe(manifest string, queue *slotQueue) {
 	c.env.StartTimer(queue.probeDelay, func() {
 		queue.hasTimer = false
 		if len(queue.waiters) == 0 {
-			delete(c.slotQueues, manifest)
+			delete(c.slotQueues, key)
 			return
 		}
 		queue.probeDelay = min(2*queue.probeDelay, maxProbeDelay)
-		c.scheduleProbe(manifest, queue)
+		c.scheduleProbe(key, queue)
 		c.dequeueForSlots(queue, 1)
 	})
 }
 
 // expandProbes follows a successful placement of an accepted invocation.
-func (c *Coordinator) expandProbes(version *wire.Version) {
-	if queue := c.slotQueues[string(version.Manifest)]; queue != nil {
+func (c *Coordinator) expandProbes(record *wire.LedgerRecord) {
+	if queue := c.slotQueues[getSlotQueueKey(record)]; queue != nil {
 		queue.probeDelay = minProbeDelay
 		c.dequeueForSlots(queue, 2)
 		queue.isFull = queue.isFull && len(queue.waiters) > 0

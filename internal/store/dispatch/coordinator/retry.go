@@ -18,9 +18,10 @@ import (
 //   - A waiting invocation holds neither a slot nor a token.
 //   - A retry uses up none of the attempts that failures of the platform are allowed.
 
-// buildRetry returns nil if result is to be saved. The settings are the function's current ones, so that an
+// buildRetry returns nil if the report's result is to be saved. The settings are the function's current ones, so that an
 // operator can end the retries of accepted invocations.
-func (c *Coordinator) buildRetry(record *wire.LedgerRecord, result *wire.Result) *wire.LedgerCommand {
+func (c *Coordinator) buildRetry(record *wire.LedgerRecord, report *wire.CompleteRequest) *wire.LedgerCommand {
+	result := report.Result
 	if !record.IsAsync || result.GetFunctionError() == "" {
 		return nil
 	}
@@ -30,7 +31,7 @@ func (c *Coordinator) buildRetry(record *wire.LedgerRecord, result *wire.Result)
 	}
 	firstDelay := cmp.Or(time.Duration(config.AsyncRetryDelayMs)*time.Millisecond, api.DefaultAsyncRetryDelay)
 	due := c.env.Now().Add(min(firstDelay<<record.RetryCount, api.MaxAsyncRetryDelay))
-	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs}
+	move := &wire.LedgerCommand_Move{Run: c.buildRunID(record), Rerun: true, RetryUnixNs: due.UnixNano(), StartedUnixNs: result.StartedUnixNs, CallIds: report.CallIds}
 	return &wire.LedgerCommand{Kind: &wire.LedgerCommand_Move_{Move: move}}
 }
 

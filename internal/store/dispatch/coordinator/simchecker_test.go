@@ -260,7 +260,7 @@ func (c *checker) checkQuiescence() {
 	for _, shard := range c.world.shards {
 		l := shard.getCurrentLeader()
 		final := l.coordinator
-		if len(final.invocations)+len(final.slotQueues)+final.unplacedCount != 0 {
+		if len(final.invocations)+len(final.slotQueues)+final.unplacedCount+len(final.unplacedCallCounts) != 0 {
 			c.world.failf("shard %d leaked state: %+v", shard.id, *final)
 		}
 		if l.reservationCount != 0 {

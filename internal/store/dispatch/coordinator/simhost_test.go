@@ -100,7 +100,7 @@ func (h *simHost) serveRelease(request *wire.ReleaseRequest) *wire.ReleaseRespon
 
 func (h *simHost) startRun(request *wire.ReleaseRequest) {
 	run := h.world.checker.checkStart(h, request)
-	report := &wire.CompleteRequest{Run: request.Run, HostEpoch: h.epoch, Result: &wire.Result{
+	report := &wire.CompleteRequest{Run: request.Run, HostEpoch: h.epoch, ReservationId: request.ReservationId, Result: &wire.Result{
 		Body:          fmt.Appendf(nil, "assignment %d%s", request.Run.Assignment, h.world.resultPadding),
 		Attempt:       request.Attempt,
 		StartedUnixNs: int64(h.world.now),

@@ -198,7 +198,7 @@ func (l *simLeader) FindResult(key ledger.Key, done func(*wire.LedgerResult)) {
 	l.schedule(l.world.drawLatency(), func() { done(result) })
 }
 
-func (*simLeader) GetSpaceShortage(string) string { return "" }
+func (*simLeader) GetSpaceShortage(string, bool) string { return "" }
 
 func (*simLeader) HasRoomForAnonymousEvent(string, int) bool { return true }
 

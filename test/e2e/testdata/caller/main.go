@@ -1,5 +1,5 @@
-// Command caller calls the function charge once for each payload of its event, in parallel. It posts the
-// results to WITNESS_URL before it returns them.
+// Command caller calls the function charge once for each payload of its event: identical ones in sequence,
+// and the others in parallel. It posts the results to WITNESS_URL before it returns them.
 package main
 
 import (
@@ -25,13 +25,20 @@ func main() {
 	runtime.Start(func(ctx context.Context, payloads []json.RawMessage) ([]json.RawMessage, error) {
 		var calls errgroup.Group
 		results := make([]json.RawMessage, len(payloads))
+		indexesByPayload := map[string][]int{}
 		for index, payload := range payloads {
+			indexesByPayload[string(payload)] = append(indexesByPayload[string(payload)], index)
+		}
+		for payload, indexes := range indexesByPayload {
 			calls.Go(func() error {
-				output, err := client.Invoke(ctx, &lambda.InvokeInput{FunctionName: new("charge"), Payload: payload})
-				if err == nil {
+				for _, index := range indexes {
+					output, err := client.Invoke(ctx, &lambda.InvokeInput{FunctionName: new("charge"), Payload: []byte(payload)})
+					if err != nil {
+						return err
+					}
 					results[index] = output.Payload
 				}
-				return err
+				return nil
 			})
 		}
 		if err := calls.Wait(); err != nil {

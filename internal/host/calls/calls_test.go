@@ -1,0 +1,282 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/gateway/invoker"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const calleeTime = time.Second
+
+// fakeCluster is a shard and a host. Its callee returns its invocation ID after calleeTime and startDelay.
+type fakeCluster struct {
+	invoker.ShardRouter
+	server *Server
+
+	mu sync.Mutex
+	// refusal answers new IDs unless it is nil.
+	refusal      *wire.InvocationState
+	startDelay   time.Duration
+	isHostPaused bool
+	acceptedAt   map[string]time.Time
+}
+
+func (*fakeCluster) ShardCount() int                { return 1 }
+func (*fakeCluster) ShardFor(string, string) uint32 { return 1 }
+
+func (f *fakeCluster) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func (f *fakeCluster) listAcceptedIDs() (ids []string) {
+	f.update(func() { ids = slices.Sorted(maps.Keys(f.acceptedAt)) })
+	return ids
+}
+
+func (f *fakeCluster) StartCall(_ uint32, _ transport.Class, call *wire.LedgerCall, replies chan<- *wire.InvocationState) (cancel func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	id := call.Submit.GetInvocationId() + call.Get.GetInvocationId()
+	switch _, isKnown := f.acceptedAt[id]; {
+	case isKnown:
+	case call.Submit == nil:
+		replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION}
+		return func() {}
+	case f.refusal != nil:
+		replies <- f.refusal
+		return func() {}
+	default:
+		f.acceptedAt[id] = time.Now()
+	}
+	result := &wire.InvocationState{
+		Status: wire.InvocationStatus_INVOCATION_STATUS_COMPLETED, Result: &wire.Result{Body: []byte(id), HandlerTimeNs: int64(calleeTime)},
+	}
+	remaining := f.startDelay + calleeTime - time.Since(f.acceptedAt[id])
+	if remaining <= 0 {
+		replies <- result
+		return func() {}
+	}
+	replies <- &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_ACCEPTED, HostAddress: "host-2"}
+	timer := time.AfterFunc(remaining, func() { replies <- result })
+	return func() { timer.Stop() }
+}
+
+func (f *fakeCluster) getHandlerTime(ctx context.Context, _ string, request *wire.HandlerTimeRequest) (answer *wire.HandlerTime, err error) {
+	f.update(func() {
+		if !f.isHostPaused {
+			answer = &wire.HandlerTime{DurationNs: int64(max(0, time.Since(f.acceptedAt[request.InvocationId])-f.startDelay))}
+		}
+	})
+	if answer == nil {
+		<-ctx.Done()
+		return nil, errors.New("no answer")
+	}
+	return answer, nil
+}
+
+func (f *fakeCluster) startRun(t *testing.T, retryCount uint32, callIDs []string) Caller {
+	run := f.server.NewCaller(&wire.ReleaseRequest{
+		Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
+		Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}, TimeoutMs: 3000}},
+	})
+	t.Cleanup(func() { run.Close() })
+	return run
+}
+
+func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeCluster{acceptedAt: map[string]time.Time{}}
+		f.server = &Server{invoker: invoker.New(invoker.Config{Router: f, Ledger: f}), getHandlerTime: f.getHandlerTime, connect: func() {}}
+		test(t, f)
+	})
+}
+
+// closingRecorder is a client that closes its connection as soon as it has the answer.
+type closingRecorder struct {
+	*httptest.ResponseRecorder
+	close context.CancelFunc
+}
+
+func (r closingRecorder) Write(body []byte) (int, error) {
+	defer r.close()
+	return r.ResponseRecorder.Write(body)
+}
+
+func sendCall(ctx context.Context, run Caller, invocationType string) *httptest.ResponseRecorder {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/2015-03-31/functions/payment/invocations", strings.NewReader(`{"order":1}`))
+	request.Header.Set("X-Amz-Invocation-Type", invocationType)
+	response := httptest.NewRecorder()
+	run.ServeHTTP(closingRecorder{response, cancel}, request)
+	return response
+}
+
+func invoke(ctx context.Context, run Caller) string { return sendCall(ctx, run, "").Body.String() }
+
+func sendParallelCalls(t *testing.T, run Caller, invocationType string, count int) []*httptest.ResponseRecorder {
+	responses := make([]*httptest.ResponseRecorder, count)
+	var group sync.WaitGroup
+	for index := range responses {
+		group.Go(func() { responses[index] = sendCall(t.Context(), run, invocationType) })
+	}
+	group.Wait()
+	return responses
+}
+
+func buildRefusal(cause wire.WaitCause) *wire.InvocationState {
+	return &wire.InvocationState{Status: wire.InvocationStatus_INVOCATION_STATUS_REFUSED, RetryAfterMs: 100, WaitCause: cause}
+}
+
+// storedIDPrefix is what the releases of cluster version 3 derive for the call of invoke.
+const storedIDPrefix = "call-f4f3bbffa0e2eb269c0b8c73e2c33bf4-"
+
+func TestClientThatClosesAfterItsAnswerGetsANewCall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		for range 2 { // the second run is a rerun
+			run := f.startRun(t, 0, nil)
+			for index := range 3 {
+				require.Equal(t, storedIDPrefix+"0-"+strconv.Itoa(index), invoke(t.Context(), run))
+				require.False(t, run.HasOpenCall())
+			}
+		}
+	})
+}
+
+func TestRetryFindsTheCallsOfAnEarlierRelease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		for _, suffix := range []string{"0-0", "2-1", "3-2"} { // the last is of an interrupted run
+			f.acceptedAt[storedIDPrefix+suffix] = time.Now().Add(-time.Hour)
+		}
+		expectedIDs, run := f.listAcceptedIDs(), f.startRun(t, 3, nil)
+		require.Equal(t, expectedIDs, []string{invoke(t.Context(), run), invoke(t.Context(), run), invoke(t.Context(), run)})
+	})
+}
+
+func TestHandlerThatGivesUpJoinsItsCall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		ctx, closeFirst := context.WithCancel(t.Context())
+		go invoke(ctx, run)
+		synctest.Wait()
+		require.True(t, run.HasOpenCall())
+		time.AfterFunc(calleeTime/2, closeFirst) // the host notices this after the second call has arrived
+		require.Equal(t, storedIDPrefix+"0-0", invoke(t.Context(), run))
+		require.Len(t, f.listAcceptedIDs(), 1)
+	})
+}
+
+func TestIdenticalParallelCallsAreRefusedBeforeTheyRun(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		refusedCount := 0
+		for _, response := range sendParallelCalls(t, f.startRun(t, 0, nil), "", 4) {
+			if response.Code == http.StatusBadRequest {
+				require.Contains(t, response.Body.String(), "put an index in each Payload")
+				refusedCount++
+			}
+		}
+		require.Equal(t, 3, refusedCount)
+		require.Len(t, f.listAcceptedIDs(), 1)
+	})
+}
+
+func TestRetryRepeatsNoneOfIdenticalParallelEvents(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		for retryCount := range uint32(2) {
+			for _, response := range sendParallelCalls(t, f.startRun(t, retryCount, nil), "Event", 5) {
+				require.Equal(t, http.StatusAccepted, response.Code)
+			}
+			require.Len(t, f.listAcceptedIDs(), 5)
+		}
+	})
+}
+
+func TestRetryKeepsTheIDOfAnExpiredCall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		first := f.startRun(t, 0, nil)
+		expectedID := invoke(t.Context(), first)
+		f.update(func() { clear(f.acceptedAt) })
+		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, first.Close())))
+	})
+}
+
+func TestEndOfARunEndsItsCalls(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS)
+		run := f.startRun(t, 0, nil)
+		go invoke(t.Context(), run)
+		synctest.Wait()
+		require.Empty(t, run.Close(), "the call was never accepted")
+		f.update(func() { f.refusal = nil })
+		time.Sleep(time.Minute)
+		require.Empty(t, f.listAcceptedIDs())
+	})
+}
+
+func TestOnlyAWaitForThePlatformIsAStall(t *testing.T) {
+	const waitTime = 10 * time.Second
+	for name, test := range map[string]struct {
+		prepare       func(*fakeCluster)
+		expectedStall time.Duration
+	}{
+		"full fleet":  {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_UNSPECIFIED) }, waitTime},
+		"full disk":   {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SPACE) }, waitTime},
+		"cap":         {func(f *fakeCluster) { f.refusal = buildRefusal(wire.WaitCause_WAIT_CAUSE_SETTINGS) }, 0},
+		"late start":  {func(f *fakeCluster) { f.startDelay = waitTime }, waitTime},
+		"paused host": {func(f *fakeCluster) { f.startDelay, f.isHostPaused = waitTime, true }, waitTime},
+	} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			test.prepare(f)
+			run, answer := f.startRun(t, 0, nil), make(chan string)
+			go func() { answer <- invoke(t.Context(), run) }()
+			time.AfterFunc(waitTime, func() { f.update(func() { f.refusal = nil }) })
+			time.Sleep(waitTime / 2)
+			require.GreaterOrEqual(t, run.MeasureStall(t.Context()).Duration, test.expectedStall/2-callOverhead, name)
+			require.Equal(t, storedIDPrefix+"0-0", <-answer, name)
+			require.InDelta(t, test.expectedStall, run.GetStall().Duration, float64(200*time.Millisecond), name)
+		})
+	}
+}
+
+func TestRunningCalleeIsNoStall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		run := f.startRun(t, 0, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), calleeTime*3/4)
+		defer cancel()
+		invoke(ctx, run)
+		require.Zero(t, run.MeasureStall(t.Context()))
+	})
+}
+
+func TestStallIsLimitedUnlessSpaceIsShort(t *testing.T) {
+	for cause, isAtLimit := range map[wire.WaitCause]bool{wire.WaitCause_WAIT_CAUSE_UNSPECIFIED: true, wire.WaitCause_WAIT_CAUSE_SPACE: false} {
+		runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+			f.refusal = buildRefusal(cause)
+			run := f.startRun(t, 0, nil)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*maxStall)
+			defer cancel()
+			invoke(ctx, run)
+			stall := run.MeasureStall(t.Context())
+			require.Equal(t, isAtLimit, stall.IsAtLimit, cause)
+			require.Equal(t, isAtLimit, stall.Duration == maxStall, cause)
+			require.True(t, stall.HasAbandonedCall, cause)
+		})
+	}
+}

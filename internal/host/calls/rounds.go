@@ -1,0 +1,124 @@
+package calls
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// A round is a retry of an asynchronous caller whose handler has failed. If it got the saved failure of its callee,
+// it could never succeed. So the calls that have not failed in earlier rounds fill the first indexes of a series, and
+// the others have IDs of this round.
+
+// maxUsedIDCount bounds the IDs in a caller's record. A retry finds further calls only by their saved results.
+const maxUsedIDCount = 1000
+
+type outcome int
+
+const (
+	outcomeUnknown outcome = iota + 1
+	outcomeFailed
+	outcomeSucceeded
+)
+
+// usedIDs holds the IDs of an invocation's calls that may have been accepted and are not known to have failed. A
+// shard that knows nothing about such an ID has let its result expire, or may still accept it.
+type usedIDs struct {
+	mu  sync.Mutex
+	ids map[string]struct{}
+}
+
+func newUsedIDs(earlierIDs []string) *usedIDs {
+	u := &usedIDs{ids: map[string]struct{}{}}
+	for _, id := range earlierIDs {
+		u.add(id)
+	}
+	return u
+}
+
+func (u *usedIDs) add(id string) (isNew bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, isKnown := u.ids[id]
+	if len(u.ids) < maxUsedIDCount {
+		u.ids[id] = struct{}{}
+	}
+	return !isKnown
+}
+
+func (u *usedIDs) remove(id string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.ids, id)
+}
+
+func (u *usedIDs) list() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Sorted(maps.Keys(u.ids))
+}
+
+// findIndexes returns the set of indexes whose IDs have prefix.
+func (u *usedIDs) findIndexes(prefix string) (indexes map[int]bool, maxIndex int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	indexes, maxIndex = map[int]bool{}, -1
+	for id := range u.ids {
+		if suffix, hasPrefix := strings.CutPrefix(id, prefix); hasPrefix {
+			index, _ := strconv.Atoi(suffix) // formatID has written it
+			indexes[index], maxIndex = true, max(maxIndex, index)
+		}
+	}
+	return indexes, maxIndex
+}
+
+// findID returns the invocation ID of an index.
+func (s *series) findID(index int, round uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (string, error) {
+	s.earlierMu.Lock()
+	defer s.earlierMu.Unlock()
+	if s.earlierIDs == nil {
+		reusedIDs, err := s.listReusedIDs(round, used, readOutcome)
+		if err != nil {
+			return "", err
+		}
+		s.earlierIDs = reusedIDs
+	}
+	if index < len(s.earlierIDs) {
+		return s.earlierIDs[index], nil
+	}
+	return formatID(s.formatPrefix(round), index), nil
+}
+
+// listReusedIDs reads the IDs of each earlier round, from the first that it did not reuse itself, until one is unknown
+// to the shards and none of used is left.
+func (s *series) listReusedIDs(roundCount uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) ([]string, error) {
+	reusedIDs := []string{}
+	for round := range roundCount {
+		prefix := s.formatPrefix(round)
+		isUsed, maxUsedIndex := used.findIndexes(prefix)
+		for index := len(reusedIDs); ; index++ {
+			id := formatID(prefix, index)
+			found, err := readOutcome(id)
+			if err != nil {
+				return nil, err
+			} else if found == outcomeFailed {
+				used.remove(id)
+			} else if found == outcomeSucceeded || isUsed[index] {
+				reusedIDs = append(reusedIDs, id)
+			} else if index > maxUsedIndex {
+				break
+			}
+		}
+	}
+	return reusedIDs, nil
+}
+
+// formatPrefix and formatID are part of the stored state: a caller that runs again after an upgrade must derive the same IDs.
+func (s *series) formatPrefix(round uint32) string {
+	return fmt.Sprintf("call-%x-%d-", s.fingerprint[:16], round)
+}
+
+func formatID(prefix string, index int) string { return prefix + strconv.Itoa(index) }

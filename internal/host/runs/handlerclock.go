@@ -1,0 +1,78 @@
+package runs
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// handlerClock measures the time that counts against one run's timeout.
+type handlerClock struct {
+	function, invocationID string
+	callDepth              uint32
+	startedAt              time.Time
+	// getHostStall returns the time for which this host has kept the sandbox from running.
+	getHostStall func() time.Duration
+	// caller is nil if the function may make no calls.
+	caller calls.Caller
+}
+
+// getStall returns the platform's part of the time since startedAt.
+func (c *handlerClock) getStall() time.Duration {
+	if c.caller == nil {
+		return c.getHostStall()
+	}
+	return c.getHostStall() + c.caller.GetStall().Duration
+}
+
+func (c *handlerClock) getHandlerTime() time.Duration {
+	return max(time.Since(c.startedAt)-c.getStall(), time.Nanosecond)
+}
+
+// measureStall is getStall, after asking about the unanswered calls if the handler would otherwise time out.
+func (c *handlerClock) measureStall(ctx context.Context, timeout time.Duration) time.Duration {
+	if c.caller != nil && c.getHandlerTime() >= timeout {
+		c.caller.MeasureStall(ctx)
+	}
+	return c.getStall()
+}
+
+// findCallFault returns an error if the platform has caused functionError by delaying the handler's calls.
+func (c *handlerClock) findCallFault(ctx context.Context, functionError string) error {
+	if c.caller == nil || functionError == "" {
+		return nil
+	}
+	if functionError == runtimeapi.ErrorTypeTimeout {
+		if stall := c.caller.GetStall(); stall.IsAtLimit {
+			return fmt.Errorf("the function timed out after its calls had waited for the platform for %s", stall.Duration.Round(time.Second))
+		}
+	} else if c.caller.MeasureStall(ctx).HasAbandonedCall {
+		return fmt.Errorf("the function failed with %s after it had given up on a call that waited for the platform", functionError)
+	}
+	return nil
+}
+
+// GetHandlerTime answers wire.HostServer.GetHandlerTime.
+func (t *Table[S]) GetHandlerTime(ctx context.Context, request *wire.HandlerTimeRequest) time.Duration {
+	var latest *handlerClock
+	var finalTime time.Duration
+	t.mutex.Lock()
+	for _, r := range t.active {
+		clock := r.clock.Load()
+		if clock != nil && clock.function == request.Function && clock.invocationID == request.InvocationId && (latest == nil || clock.startedAt.After(latest.startedAt)) {
+			latest, finalTime = clock, time.Duration(r.outcome.GetResult().GetHandlerTimeNs())
+		}
+	}
+	t.mutex.Unlock()
+	if latest == nil || finalTime > 0 {
+		return finalTime
+	}
+	if latest.caller != nil && latest.callDepth > request.CallerDepth {
+		latest.caller.MeasureStall(ctx)
+	}
+	return latest.getHandlerTime()
+}

@@ -1,0 +1,108 @@
+package runs_test
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/calls"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// fakeCaller knows its stall once it has been measured.
+type fakeCaller struct {
+	http.Handler
+	stall       calls.Stall
+	hasOpenCall bool
+	isMeasured  atomic.Bool
+}
+
+func (c *fakeCaller) HasOpenCall() bool { return c.hasOpenCall }
+func (*fakeCaller) Close() []string     { return []string{"call-1"} }
+
+func (c *fakeCaller) GetStall() (stall calls.Stall) {
+	if c.isMeasured.Load() {
+		return c.stall
+	}
+	return stall
+}
+
+func (c *fakeCaller) MeasureStall(context.Context) calls.Stall {
+	c.isMeasured.Store(true)
+	return c.stall
+}
+
+func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
+	for _, test := range []struct {
+		functionError         string
+		hasOpenCall, isReused bool
+	}{{"", false, true}, {"", true, false}, {"KeyError", false, false}} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{hasOpenCall: test.hasOpenCall}, test.functionError
+			for _, id := range []string{"a", "b"} {
+				request := newRequest(id)
+				request.Version.Config.TimeoutMs = uint32(2 * handlerTime.Milliseconds())
+				f.release(request)
+				finishRuns()
+			}
+			require.Equal(t, test.isReused, f.outcomes[1].Result.Reused, "%+v", test)
+			require.Equal(t, test.functionError != "", len(f.outcomes[0].CallIds) > 0, "%+v", test)
+		})
+	}
+}
+
+func TestFailureThatAStalledCallHasCausedIsAPlatformError(t *testing.T) {
+	for _, test := range []struct {
+		functionError string
+		timeout       time.Duration
+		stall         calls.Stall
+		isSaved       bool
+	}{
+		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: 59 * time.Second}, true},
+		{runtimeapi.ErrorTypeTimeout, time.Second, calls.Stall{Duration: time.Minute, IsAtLimit: true}, false},
+		{"DeadlineExceeded", handlerTime, calls.Stall{Duration: 10 * time.Second}, false},
+		{"ReadTimeoutError", time.Hour, calls.Stall{Duration: time.Second, HasAbandonedCall: true}, false},
+		{"KeyError", time.Hour, calls.Stall{Duration: time.Second}, true},
+	} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller, f.functionError = &fakeCaller{stall: test.stall}, test.functionError
+			request := newRequest("a")
+			request.Version.Config.TimeoutMs = uint32(test.timeout.Milliseconds())
+			f.release(request)
+			require.Zero(t, f.invocations[0].StallTime(), "no call is measured before the timeout")
+			if test.timeout < handlerTime {
+				time.Sleep(test.timeout)
+				require.Equal(t, test.stall.Duration, f.invocations[0].StallTime())
+			}
+			finishRuns()
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
+}
+
+func TestHandlerTimeExcludesTheStallsOfDeeperCalls(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		go f.Run(t.Context())
+		f.caller = &fakeCaller{stall: calls.Stall{Duration: 3 * time.Second}}
+		request := newRequest("a")
+		request.CallDepth = 1
+		f.release(request)
+		time.Sleep(10 * time.Second)
+		getHandlerTime := func(id string, callerDepth uint32) time.Duration {
+			return f.GetHandlerTime(t.Context(), &wire.HandlerTimeRequest{Function: "f", InvocationId: id, CallerDepth: callerDepth})
+		}
+		require.Zero(t, getHandlerTime("b", 0))
+		require.Equal(t, 10*time.Second, getHandlerTime("a", 1))
+		require.Equal(t, 7*time.Second, getHandlerTime("a", 0))
+		finishRuns()
+		require.EqualValues(t, handlerTime-3*time.Second, f.outcomes[0].Result.HandlerTimeNs)
+		require.Equal(t, request.ReservationId, f.outcomes[0].ReservationId)
+	})
+}
