@@ -32,6 +32,8 @@ const tableSource = `
 import hashlib, os
 table = memoryview(hashlib.shake_128(b"table").digest(int(os.environ["TABLE_BYTES"])))
 def handler(event, context):
+    if event == "maps":
+        return open("/proc/self/maps").read()
     print("hashing", event)
     digest = hashlib.sha256()
     for start, end in event:

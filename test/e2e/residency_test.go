@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -12,12 +14,22 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/host/imagefs/pagecachetest"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
 // countStages returns how often the cluster's only host has finished a stage of burst_start_stage_seconds.
 func (c *testCluster) countStages(t require.TestingT, stage string) int {
 	return int(c.sumSeries(t, api.RoleHost, `burst_start_stage_seconds_count{stage="`+stage+`"}`))
+}
+
+// findVolumeDirectory returns the directory in which the cluster's only host serves the function "table".
+func (c *testCluster) findVolumeDirectory(t *testing.T) string {
+	node, err := c.GetNode("host-0")
+	require.NoError(t, err)
+	match := regexp.MustCompile(`/images/\w+/`).Find(c.invoke(t, "table", "", `"maps"`).Body)
+	require.NotNil(t, match)
+	return fmt.Sprintf("/proc/%d/root%s%s", node.PID, c.DataDirectory(node.Name), match)
 }
 
 func TestScanFillsTheVersionAndLaterCopiesDoNotFault(t *testing.T) {
@@ -38,6 +50,7 @@ func TestScanFillsTheVersionAndLaterCopiesDoNotFault(t *testing.T) {
 		assert.Positive(collect, cluster.countStages(collect, "fill_memory"))
 	}, waitTimeout, pollInterval)
 
+	pagecachetest.LockStoredPages(t, cluster.findVolumeDirectory(t))
 	expected := cluster.getHostCounts(t, faultMetric)
 	invokeTable([2]int{0, tableBytes})
 	require.Equal(t, expected, cluster.getHostCounts(t, faultMetric))

@@ -27,14 +27,15 @@ func TestFilledVolumeCausesNoFault(t *testing.T) {
 	volume := f.openVolume(imagefs.VolumeConfig{Subscribe: subscribeTo(f)})
 	pages := f.ListPages(t, "memory")
 	f.readPages(volume, 5, 1001)
+	f.lockStoredPages(volume)
 	require.Equal(t, 2, volume.CountCachedPages(pages))
 
 	f.fillVolume(volume)
-	missingCount := len(pages) - volume.CountCachedPages(pages)
+	f.lockStoredPages(volume)
+	require.Equal(t, len(pages), volume.CountCachedPages(pages))
 	const describe = "find . -type f | sort | xargs sha256sum"
 	require.Equal(t, runShell(t, f.directory, describe), runShell(t, volume.Directory(), describe))
 	f.requireFaultCount(2)
-	require.LessOrEqual(t, missingCount, readRefaultCount(t)-f.initialRefaultCount)
 }
 
 func TestEvictedPagesAreCountedAndFilledAgain(t *testing.T) {
@@ -45,6 +46,7 @@ func TestEvictedPagesAreCountedAndFilledAgain(t *testing.T) {
 	runShell(t, volume.Directory(), "dd if=memory iflag=nocache count=0 status=none")
 	require.Less(t, volume.CountCachedPages(pages), len(pages)/2)
 	f.fillVolume(volume)
+	f.lockStoredPages(volume)
 	f.requireMemoryIntact(volume)
 	f.requireFaultCount(0)
 }
@@ -111,6 +113,7 @@ func TestSampleOfAnotherVolumeReplacesItsFaults(t *testing.T) {
 	f.readPages(second, indexes...)
 	f.requireFaultCount(len(indexes))
 	require.Equal(t, first.GetSample(), second.GetSample())
+	f.lockStoredPages(second)
 	require.Equal(t, len(indexes)*f.PagesPerChunk(), second.CountCachedPages(f.ListPages(t, "memory")))
 }
 

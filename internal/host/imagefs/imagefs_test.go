@@ -11,8 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +23,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/delivery/manifest/manifesttest"
 	"github.com/burst-runtime/burst/internal/host/imagefs"
+	"github.com/burst-runtime/burst/internal/host/imagefs/pagecachetest"
 )
 
 const waitTimeout = 30 * time.Second
@@ -51,7 +50,6 @@ func (d fullDisk) GetInto(buffer []byte, hash chunk.Hash) ([]byte, bool) {
 
 // fixture is a mount and a snapshot. Tests read the mount only from child processes.
 type fixture struct {
-	initialRefaultCount int
 	*testing.T
 	*manifesttest.Snapshot
 	fileSystem *imagefs.FileSystem
@@ -59,11 +57,12 @@ type fixture struct {
 	directory  string
 	memory     []byte
 	fetchCount atomic.Int64
+	// reclaimedCount is the number of stored pages that were found reclaimed.
+	reclaimedCount int
 }
 
 func newFixture(t *testing.T, fetchTimeout time.Duration) *fixture {
 	f := &fixture{T: t, registry: prometheus.NewRegistry(), memory: manifesttest.GenerateBytes(1, 2000*manifest.PageSize+123)}
-	f.initialRefaultCount = readRefaultCount(t)
 	clear(f.memory[100*manifest.PageSize : 200*manifest.PageSize])
 	files := map[string][]byte{"memory": f.memory, "root/empty": nil, "root/bin/tool": []byte("#!/bin/sh\necho ran\n")}
 	for index := range 300 {
@@ -141,23 +140,23 @@ func (f *fixture) requireMemoryIntact(volume *imagefs.Volume) {
 	require.Equal(f, fmt.Sprintf("%x  -\n", sha256.Sum256(f.memory)), runShell(f.T, volume.Directory(), "sha256sum <memory"))
 }
 
-// readRefaultCount returns the number of file pages that the kernel has evicted and read again, for all processes.
-func readRefaultCount(t *testing.T) int {
-	count, err := strconv.Atoi(strings.TrimSpace(runShell(t, "/", "sed -n 's/^workingset_refault_file//p' /proc/vmstat")))
-	require.NoError(t, err)
-	return count
-}
-
-// requireFaultCount excuses only faults that eviction can explain. A kernel that reclaims proactively may evict any page at any time.
+// requireFaultCount excuses one fault for each page that the kernel had reclaimed when the test read or locked it.
 func (f *fixture) requireFaultCount(expected int) {
 	require.GreaterOrEqual(f, f.getFaultCount(), expected)
-	require.LessOrEqual(f, f.getFaultCount(), expected+readRefaultCount(f.T)-f.initialRefaultCount)
+	require.LessOrEqual(f, f.getFaultCount(), expected+f.reclaimedCount)
+}
+
+// lockStoredPages ends the kernel's reclaiming of the pages that volume has stored.
+func (f *fixture) lockStoredPages(volume *imagefs.Volume) {
+	f.reclaimedCount += pagecachetest.LockStoredPages(f.T, volume.Directory())
 }
 
 func (f *fixture) readPages(volume *imagefs.Volume, indexes ...int) {
-	for _, index := range indexes {
-		actual := runShell(f.T, volume.Directory(), fmt.Sprintf("dd if=memory bs=4096 skip=%d count=1 status=none", index))
-		require.True(f, bytes.Equal(f.memory[index*manifest.PageSize:][:manifest.PageSize], []byte(actual)), "page %d", index)
+	for position, page := range pagecachetest.ReadPages(f.T, filepath.Join(volume.Directory(), "memory"), indexes...) {
+		require.True(f, bytes.Equal(f.memory[indexes[position]*manifest.PageSize:][:manifest.PageSize], page.Content), "page %d", indexes[position])
+		if page.IsReclaimed {
+			f.reclaimedCount++
+		}
 	}
 }
 
@@ -223,12 +222,13 @@ func TestWorkingSetNeedsTwoRoundsAndNoFault(t *testing.T) {
 		},
 	})
 	require.NoError(t, volume.WaitInstalled(t.Context()))
-	f.requireMemoryIntact(volume)
-	f.requireFaultCount(0)
 	require.EqualValues(t, 2, f.fetchCount.Load(), "only the two roots precede the subscriptions")
 	require.Len(t, accesses, 2)
 	require.Equal(t, chunk.AccessBlocking, <-accesses, "the packs that a start waits for")
 	require.Equal(t, chunk.AccessShared, <-accesses, "the other packs")
+	f.lockStoredPages(volume)
+	f.requireMemoryIntact(volume)
+	f.requireFaultCount(0)
 }
 
 func TestVersionOnDiskNeedsNoFetch(t *testing.T) {
@@ -283,13 +283,11 @@ func TestTraceIsExact(t *testing.T) {
 	f := newFixture(t, 0)
 	volume := f.openVolume(imagefs.VolumeConfig{WorkingSets: f.buildWorkingSet(f.ListPages(t, "memory", 9))})
 	require.NoError(t, volume.WaitStartable(t.Context()))
+	f.lockStoredPages(volume)
 	volume.StartTrace()
 	f.readPages(volume, 700, 9, 3, 150, 4, 700)
-	trace := volume.StopTrace()
-	if readRefaultCount(t) > f.initialRefaultCount { // The kernel may have evicted the working set's page.
-		trace = slices.DeleteFunc(trace, func(page manifest.Page) bool { return page.Index == 9 })
-	}
-	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), trace)
+	require.Equal(t, f.ListPages(t, "memory", 700, 3, 150, 4), volume.StopTrace())
+	f.requireFaultCount(4)
 }
 
 func TestUnfetchablePageIsReportedBeforeReaderSeesError(t *testing.T) {
