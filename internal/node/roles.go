@@ -58,9 +58,11 @@ func (n *node) addStore() error {
 	dispatchService, err := dispatch.New(dispatch.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
 		LinkBitsPerSecond: n.config.getLinkBitsPerSecond(), ResultRetention: n.config.ResultRetention, Logger: n.logger, Metrics: n.metrics,
-		DataDirectory: n.config.DataDirectory, ResultQuotaBytes: n.config.ResultQuotaBytes, FunctionMetrics: n.functionMetrics,
-		CountTableBytes: func() int64 { return replicationNode.CountTableBytes() },
-		ExchangeSpace:   func(own *wire.StoreSpace) map[string]*wire.StoreSpace { return replicationNode.ExchangeSpace(own) },
+		ResultQuotaBytes: n.config.ResultQuotaBytes, FunctionMetrics: n.functionMetrics,
+		GetDiskSpace: func() *wire.StoreSpace { return replicationNode.GetDiskSpace() },
+		ExchangeSpace: func(own *wire.StoreSpace) (map[string]*wire.StoreSpace, bool) {
+			return replicationNode.ExchangeSpace(own)
+		},
 	})
 	if err != nil {
 		return err

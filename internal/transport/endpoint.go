@@ -264,11 +264,16 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 // IsConnectionRefused reports whether a connection to address is refused. That suggests that its process has
 // exited, but a firewall's REJECT rule has the same effect, so no safety property may depend on it.
 func (e *Endpoint) IsConnectionRefused(ctx context.Context, address string) bool {
+	return errors.Is(e.ProbeConnection(ctx, address), syscall.ECONNREFUSED)
+}
+
+// ProbeConnection opens a TCP connection to address, which may be a detour, and closes it.
+func (e *Endpoint) ProbeConnection(ctx context.Context, address string) error {
 	conn, err := e.dial(ctx, address)
 	if err == nil {
 		_ = conn.Close()
 	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+	return err
 }
 
 // SetIsolated starts or stops silently dropping all traffic with other nodes.

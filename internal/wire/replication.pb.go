@@ -1015,7 +1015,7 @@ func (x *ShutdownRecord) GetDirectoryVersion() uint64 {
 type PeerHeartbeat struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryVersion uint64                 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// The sender has received nothing from the receiver for the failure timeout.
+	// The sender has received nothing from the receiver for the failure timeout, or cannot connect to it.
 	IsReceiverSilent bool `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"`
 	// Log writes have made no progress for so long that the sender counts as failed.
 	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
@@ -1213,6 +1213,12 @@ type StoreReport struct {
 	// The store keeps a damaged database, which may hold records that its present one lacks.
 	HasDamagedDatabase bool        `protobuf:"varint,2,opt,name=has_damaged_database,json=hasDamagedDatabase,proto3" json:"has_damaged_database,omitempty"`
 	Space              *StoreSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	// The free space, the reserve and the margin of the disk.
+	DiskSpace *StoreSpace `protobuf:"bytes,20,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	// A replica has declined a write for lack of space in the last seconds.
+	HasDeclinedWrites bool `protobuf:"varint,21,opt,name=has_declined_writes,json=hasDeclinedWrites,proto3" json:"has_declined_writes,omitempty"`
+	// The live stores to which the sender cannot connect.
+	UnreachableStores []*Store `protobuf:"bytes,22,rep,name=unreachable_stores,json=unreachableStores,proto3" json:"unreachable_stores,omitempty"`
 	// What needs an operator and is known only to this store, with the remedy.
 	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1270,6 +1276,27 @@ func (x *StoreReport) GetSpace() *StoreSpace {
 	return nil
 }
 
+func (x *StoreReport) GetDiskSpace() *StoreSpace {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return nil
+}
+
+func (x *StoreReport) GetHasDeclinedWrites() bool {
+	if x != nil {
+		return x.HasDeclinedWrites
+	}
+	return false
+}
+
+func (x *StoreReport) GetUnreachableStores() []*Store {
+	if x != nil {
+		return x.UnreachableStores
+	}
+	return nil
+}
+
 func (x *StoreReport) GetProblems() []string {
 	if x != nil {
 		return x.Problems
@@ -1291,6 +1318,8 @@ type ReplicaReport struct {
 	AwaitedStoreIds []uint64 `protobuf:"fixed64,7,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	// As in AppliedState, but never zero.
 	SourceStoreId uint64 `protobuf:"fixed64,8,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
+	// The replica has declined a write for lack of space, and asks for no entries.
+	LacksSpace    bool `protobuf:"varint,20,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1408,13 @@ func (x *ReplicaReport) GetSourceStoreId() uint64 {
 		return x.SourceStoreId
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 type GroupMessage struct {
@@ -1750,7 +1786,9 @@ type ExportGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Set by a store. Any replica answers it, with the state that it has applied.
-	Hello         *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
+	Hello *PeerHello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
+	// A state that takes more disk space is refused.
+	MaxBytes      *int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1797,6 +1835,13 @@ func (x *ExportGroupRequest) GetHello() *PeerHello {
 		return x.Hello
 	}
 	return nil
+}
+
+func (x *ExportGroupRequest) GetMaxBytes() int64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
 }
 
 type RemoveStoreRequest struct {
@@ -2184,12 +2229,16 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xbc\x01\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xe1\x02\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
-	"\x05space\x18\x03 \x01(\v2\x14.burst.v1.StoreSpaceR\x05space\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"\xb5\x02\n" +
+	"\x05space\x18\x03 \x01(\v2\x14.burst.v1.StoreSpaceR\x05space\x123\n" +
+	"\n" +
+	"disk_space\x18\x14 \x01(\v2\x14.burst.v1.StoreSpaceR\tdiskSpace\x12.\n" +
+	"\x13has_declined_writes\x18\x15 \x01(\bR\x11hasDeclinedWrites\x12>\n" +
+	"\x12unreachable_stores\x18\x16 \x03(\v2\x0f.burst.v1.StoreR\x11unreachableStores\x12\x1a\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\"\xd6\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2198,7 +2247,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x13is_fully_replicated\x18\x05 \x01(\bR\x11isFullyReplicated\x126\n" +
 	"\tchecksums\x18\x06 \x03(\v2\x18.burst.v1.ChecksumSampleR\tchecksums\x12*\n" +
 	"\x11awaited_store_ids\x18\a \x03(\x06R\x0fawaitedStoreIds\x12&\n" +
-	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\"\xe0\x01\n" +
+	"\x0fsource_store_id\x18\b \x01(\x06R\rsourceStoreId\x12\x1f\n" +
+	"\vlacks_space\x18\x14 \x01(\bR\n" +
+	"lacksSpace\"\xe0\x01\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x1a\n" +
@@ -2228,10 +2279,13 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"U\n" +
+	"shardCount\"\x85\x01\n" +
 	"\x12ExportGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12)\n" +
-	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\"(\n" +
+	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12 \n" +
+	"\tmax_bytes\x18\x14 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_bytes\"(\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb9\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
@@ -2346,35 +2400,37 @@ var file_replication_proto_depIdxs = []int32{
 	16, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
 	18, // 20: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
 	36, // 21: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	11, // 22: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	20, // 23: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	20, // 24: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 25: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	22, // 26: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 27: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	13, // 28: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	27, // 29: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	28, // 30: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 31: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 32: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 33: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 34: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	37, // 35: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	37, // 36: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	37, // 37: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	25, // 38: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	24, // 39: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 40: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	37, // 41: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 42: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	26, // 43: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	37, // 44: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	21, // 45: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	40, // [40:46] is the sub-list for method output_type
-	34, // [34:40] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	36, // 22: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	35, // 23: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	11, // 24: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	20, // 25: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	20, // 26: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 27: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	22, // 28: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 29: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	13, // 30: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	27, // 31: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	28, // 32: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 33: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 34: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 35: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 36: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	37, // 37: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	37, // 38: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	37, // 39: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	25, // 40: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	24, // 41: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 42: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	37, // 43: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 44: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	26, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	37, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	21, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	42, // [42:48] is the sub-list for method output_type
+	36, // [36:42] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2384,6 +2440,7 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
+	file_replication_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -114,9 +114,11 @@ func (c *testCluster) requireResultSizes(t *testing.T, ids []string, expectedByt
 	})
 }
 
+// With another store down, the quorum needs the small disk.
 func TestOneSmallDiskRefusesNewWorkUntilResultsExpire(t *testing.T) {
 	const event, resultBytes = `{"bytes": 3000000, "sleep": 1}`, 3_000_002
 	c := startSmallDiskCluster(t, "40s")
+	require.NoError(t, c.Kill(t.Context(), "store-2"))
 	ids := c.fillResultSpace(t, event, "the disk of store "+smallDiskStore)
 	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
 	// Slow hosts let more be accepted than fit, and the last results then commit only after the first have expired.
@@ -129,6 +131,29 @@ func TestOneSmallDiskRefusesNewWorkUntilResultsExpire(t *testing.T) {
 	// With no new invocation, only expiry writes to the disk.
 	require.Eventually(t, func() bool { return c.freeBytes.Load()-initialBytes > int64(retainedCount*resultBytes/2) }, waitTimeout, pollInterval)
 	c.invoke(t, "padding", "", event)
+}
+
+func TestOneSmallDiskFallsBehindAndCatchesUpAfterExpiry(t *testing.T) {
+	const event, resultBytes = `{"bytes": 3000000}`, 3_000_002
+	c := startSmallDiskCluster(t, "20s")
+	isBehind := hasProblem("the disk of store " + smallDiskStore + " has ")
+	for ctx := newContext(t); ; {
+		runInParallel(t, 16, 4, func(ctx context.Context, _ int) error {
+			invocation, err := c.client.Invoke(ctx, client.Request{Function: "padding", Event: []byte(event)})
+			if err == nil && len(invocation.Body) != resultBytes {
+				return fmt.Errorf("%s has a result of %d bytes", invocation.ID, len(invocation.Body))
+			}
+			return err
+		})
+		status, err := c.client.GetStatus(ctx)
+		require.NoError(t, ctx.Err())
+		require.False(t, hasProblem("no room for new results")(status), "status: %+v", status)
+		if err == nil && isBehind(status) {
+			break
+		}
+	}
+	c.invoke(t, "padding", "", event)
+	c.waitForStatus(t, func(status api.Status) bool { return status.FullyReplicated && !isBehind(status) })
 }
 
 func TestResultQuotaRefusesOnlyNewIDs(t *testing.T) {

@@ -80,11 +80,13 @@ func (s *Service) registerBacklogMetrics() {
 }
 
 func (s *Service) registerSpaceMetrics() {
+	if s.config.GetDiskSpace == nil {
+		return
+	}
 	factory := promauto.With(s.config.Metrics)
 	registerGauge := func(name, help string, getBytes func(*wire.StoreSpace) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			space, _ := s.measureSpace() // a failure reads as zero
-			return float64(getBytes(space))
+			return float64(getBytes(s.measureSpace()))
 		})
 	}
 	registerGauge("burst_ledger_result_bytes", "Size of the results in this store's replicas.", (*wire.StoreSpace).GetResultBytes)

@@ -62,12 +62,9 @@ type Config struct {
 
 	// LinkBitsPerSecond is the rate of the node's link, and zero if that is unknown.
 	LinkBitsPerSecond int64
-	// DataDirectory is on the disk whose free space limits admission. If it is empty, nothing does.
-	DataDirectory string
-	// CountTableBytes returns the bytes that the store's compactions may rewrite. DataDirectory requires it.
-	CountTableBytes func() int64
-	// ExchangeSpace is that of replication.Node. DataDirectory requires it.
-	ExchangeSpace func(own *wire.StoreSpace) map[string]*wire.StoreSpace
+	// GetDiskSpace and ExchangeSpace are those of replication.Node. Without them, space does not limit admission.
+	GetDiskSpace  func() *wire.StoreSpace
+	ExchangeSpace func(own *wire.StoreSpace) (_ map[string]*wire.StoreSpace, isRedundant bool)
 	// ResultQuotaBytes limits the results in this store's replicas. Zero leaves only the disk's limit.
 	ResultQuotaBytes int64
 	// Clock is read only for metrics.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -20,17 +20,10 @@ import (
 // Every store measures its space, and learns that of the others with their heartbeats. Large results wait while that is below the reserve,
 // which is for compactions and for the commits that expire results. New invocations are refused a margin
 // earlier, which is for the results of accepted ones. The largest functions stop before that, and leave the
-// remaining space to the others. journal/result-space.md has the reasons.
+// remaining space to the others. The one store that has least counts as failed, if the groups can do without it.
+// journal/result-space.md has the reasons.
 const (
 	spacePollInterval = 100 * time.Millisecond
-
-	// The margin is maxMarginBytes, or 1/diskMarginDivisor of a smaller disk.
-	maxMarginBytes    = 1 << 30
-	diskMarginDivisor = 8
-	// One compaction can rewrite all of a database up to wholeCompactionBytes, and
-	// 1/compactionDivisor of a larger one, before it deletes its input.
-	wholeCompactionBytes = 1 << 30
-	compactionDivisor    = 20
 
 	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
 	shareFactor = 16
@@ -97,6 +90,15 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 	return verdict
 }
 
+// omitFullestDisk removes the limit of the disk that has least space. Its store's quota still counts.
+func omitFullestDisk(spaces map[string]*wire.StoreSpace) {
+	name := slices.MinFunc(slices.Sorted(maps.Keys(spaces)), func(a, b string) int {
+		return cmp.Compare(countAvailableDiskBytes(spaces[a]), countAvailableDiskBytes(spaces[b]))
+	})
+	spaces[name] = proto.CloneOf(spaces[name])
+	spaces[name].FreeBytes = math.MaxInt64
+}
+
 func describeShortage(storeName string, space *wire.StoreSpace, qualifier string) string {
 	if countAvailableDiskBytes(space) <= countAvailableQuotaBytes(space) {
 		return fmt.Sprintf("the disk of store %s has no room for new results%s; add space or lower --result-retention", storeName, qualifier)
@@ -127,29 +129,31 @@ func (s *Service) getSpaceVerdict() *spaceVerdict { return s.spaceVerdict.Load()
 
 // pollSpace updates the verdict until ctx ends.
 func (s *Service) pollSpace(ctx context.Context) {
-	for s.config.DataDirectory != "" && clock.Sleep(ctx, spacePollInterval) {
-		space, _ := s.measureSpace() // Without it, this store does not limit admission.
-		verdict := evaluateSpace(s.config.ExchangeSpace(space))
+	for s.config.GetDiskSpace != nil && clock.Sleep(ctx, spacePollInterval) {
+		own := s.measureSpace()
+		spaces, isRedundant := s.config.ExchangeSpace(own)
+		if isRedundant {
+			omitFullestDisk(spaces)
+		}
+		verdict := evaluateSpace(spaces)
+		// A leader cannot decline its own entries, so it holds large results until it has handed over.
+		verdict.isReserveReached = verdict.isReserveReached || own.GetFreeBytes() < own.GetReserveBytes()
 		if previous := s.spaceVerdict.Swap(verdict); previous.describeShortages() == "" && verdict.describeShortages() != "" {
 			s.shortageLog.Do(func() { s.config.Logger.Warn("refusing new invocations", "reason", verdict.describeShortages()) })
 		}
 	}
 }
 
-func (s *Service) measureSpace() (*wire.StoreSpace, error) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(s.config.DataDirectory, &disk); err != nil {
-		return nil, fmt.Errorf("read the free space of %q: %w", s.config.DataDirectory, err)
+// measureSpace returns nil while the disk has not been measured.
+func (s *Service) measureSpace() *wire.StoreSpace {
+	space := proto.CloneOf(s.config.GetDiskSpace())
+	if space == nil {
+		return nil
 	}
-	space := &wire.StoreSpace{FreeBytes: int64(disk.Bavail) * disk.Frsize, QuotaBytes: s.config.ResultQuotaBytes}
+	space.QuotaBytes = s.config.ResultQuotaBytes
 	for _, value := range s.shards.Range {
 		space.ResultBytes += value.(*shard).ledger.CountResultBytes()
 	}
-	space.MarginBytes = min(maxMarginBytes, int64(disk.Blocks)*disk.Frsize/diskMarginDivisor)
-	// A compaction's input also holds expired results and deleted log entries.
-	tableBytes := s.config.CountTableBytes()
-	compactionBytes := max(min(tableBytes, wholeCompactionBytes), tableBytes/compactionDivisor)
-	space.ReserveBytes = space.MarginBytes + compactionBytes
 	// Half of the share leaves room for the expected results, of which this store knows only a part.
 	if availableBytes := countAvailableBytes(space); availableBytes > 0 && space.ResultBytes/(shareFactor/2) >= availableBytes {
 		space.FunctionBytes = map[string]int64{}
@@ -162,5 +166,5 @@ func (s *Service) measureSpace() (*wire.StoreSpace, error) {
 		expectedBytes, _ := askLeader(l.ctx, l, func(reply func(int64)) { reply(l.coordinator.EstimateResultBytes()) }) // zero after the term
 		space.ExpectedBytes += expectedBytes
 	}
-	return space, nil
+	return space
 }

@@ -29,6 +29,18 @@ func TestSpaceVerdict(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFullestDiskIsOmitted(t *testing.T) {
+	getShortage := func(second, fullest *wire.StoreSpace) string {
+		spaces := map[string]*wire.StoreSpace{"a": {FreeBytes: 1000}, "b": second, "c": fullest}
+		omitFullestDisk(spaces)
+		return evaluateSpace(spaces).shortage
+	}
+	roomy, short := &wire.StoreSpace{FreeBytes: 1000}, &wire.StoreSpace{FreeBytes: 9, ReserveBytes: 10}
+	require.Empty(t, getShortage(roomy, &wire.StoreSpace{ReserveBytes: 10}))
+	require.Contains(t, getShortage(short, &wire.StoreSpace{ReserveBytes: 10}), "disk of store b")
+	require.Contains(t, getShortage(roomy, &wire.StoreSpace{ReserveBytes: 10, ResultBytes: 20, QuotaBytes: 20}), "store c has no room for new results in its --result-quota")
+}
+
 func TestLargestFunctionsStopFirst(t *testing.T) {
 	space := &wire.StoreSpace{FreeBytes: 1000, ResultBytes: 290, QuotaBytes: 300, FunctionBytes: map[string]int64{"large": 160, "small": 130}}
 	verdict := evaluateSpace(map[string]*wire.StoreSpace{"a": space})

@@ -97,6 +97,9 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 	}
 	e := r.engine
 	return e.db.runWhileOpen(func() error {
+		if request.MaxBytes != nil && e.estimateStateBytes(request.Group, r.applier.state.Load()) > *request.MaxBytes {
+			return errNoSpace
+		}
 		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
 				return err

@@ -19,11 +19,15 @@ func (r *replica) trimLog() {
 		return
 	}
 	maxLogBytes := r.engine.config.MaxLogBytes
+	hasSparedReplica := false
 	if r.isLeader() {
 		r.replicatedIndex = r.appliedIndex
 		laggardID := r.engine.storeID
 		for id, progress := range r.getProgress() {
-			if progress.Match < r.replicatedIndex {
+			if r.isSpared(id) {
+				// It may have room for the state, which it fetches only once the log has passed it.
+				hasSparedReplica = hasSparedReplica || progress.Match >= r.baseIndex
+			} else if progress.Match < r.replicatedIndex {
 				r.replicatedIndex, laggardID = progress.Match, id
 			}
 		}
@@ -43,7 +47,7 @@ func (r *replica) trimLog() {
 	if savedIndex < r.appliedIndex {
 		r.applier.queue.put(applyJob{isSaveDue: true})
 	}
-	if r.byteCount < min(minCompactedBytes, maxLogBytes) {
+	if r.byteCount < min(minCompactedBytes, maxLogBytes) && !hasSparedReplica {
 		return
 	}
 	if r.byteCount > maxLogBytes {

@@ -23,6 +23,10 @@ const (
 	databaseName = "raft"
 	// corruptionMarkerName, inside the database directory, makes the next start discard the database.
 	corruptionMarkerName = "CORRUPT"
+
+	memTableBytes = 32 << 20
+	// maxMemTableCount is high because a write stall would hold up every commit. A burst is absorbed and compacted afterwards.
+	maxMemTableCount = 16
 )
 
 var (
@@ -52,6 +56,7 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	config.Logger.Info("verified the store database", "duration", time.Since(startTime))
 	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
 	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
+	options.MemTableStopWritesThreshold = countMemTables(config)
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) }}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, err)
@@ -79,14 +84,12 @@ func (d *database) markCorrupt(cause error) error {
 
 func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 fileSystem,
-		Logger:             pebbleLogger{logger},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          512 << 20,
-		MemTableSize:       32 << 20,
-		// A write stall would hold up every commit, so a burst is absorbed and compacted afterwards.
-		MemTableStopWritesThreshold: 16,
-		L0StopWritesThreshold:       1000,
+		FS:                    fileSystem,
+		Logger:                pebbleLogger{logger},
+		FormatMajorVersion:    pebble.FormatValueSeparation,
+		CacheSize:             512 << 20,
+		MemTableSize:          memTableBytes,
+		L0StopWritesThreshold: 1000,
 		// Every flush spans all groups, so each compaction out of level 0 rewrites the whole next level.
 		// Lookups of new IDs stop at the key filter, and do not pay for the longer wait.
 		L0CompactionThreshold:      16,

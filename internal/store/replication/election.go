@@ -111,6 +111,9 @@ func (r *replica) filterForElection(sender *peer, message *raftpb.Message) bool 
 		// Each append queues a response behind the stalled write.
 		return message.GetType() == raftpb.MsgHeartbeat || r.pendingWriteCount < maxPendingWriteCount
 	case raftpb.MsgPreVote:
+		if sender.suspectsThisStore() {
+			return false // This store would not follow it.
+		}
 		if message.GetFrom() == r.softState.Lead && message.GetTerm() > r.getTerm() {
 			r.forgetLeader(1) // It has stepped down.
 		}

@@ -53,11 +53,14 @@ type engine struct {
 	// indexingMutex limits the building of key filters to one core.
 	indexingMutex sync.Mutex
 	fetchSlots    *semaphore.Weighted
+	// publishedSpace is the last measurement of the disk, for any goroutine.
+	publishedSpace atomic.Pointer[wire.StoreSpace]
 
 	directory *wire.StoreDirectory
 	peers     map[uint64]*peer
 	report    *wire.StoreReport
 	space     *wire.StoreSpace
+	disk      diskSpace
 	rounds    roundPacer
 	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
 	foreignCallerTicks map[string]int
@@ -127,6 +130,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 func (e *engine) run() error {
 	e.spawn(func() { e.writer.run(e.ctx) })
 	e.spawn(e.reclaimDeletedRanges)
+	e.spawn(e.monitorSpace)
+	e.spawn(e.probePeers)
 	for _, r := range e.orderedReplicas {
 		e.tasks.Go(func() error { return r.applier.run(e.ctx) })
 	}
@@ -220,6 +225,8 @@ func (e *engine) tick() {
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
 	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space, Problems: e.describeForeignCallers()}
+	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
+	report.UnreachableStores = e.listUnreachableStores()
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
 			r.resolveConflicts()
@@ -229,6 +236,7 @@ func (e *engine) reconcileGroups() *wire.StoreReport {
 				IsLeader:          r.isServing(),
 				IsRecovered:       r.isRecovered(),
 				IsFullyReplicated: r.isServing() && r.reconcile(),
+				LacksSpace:        r.lacksSpace,
 				Checksums:         r.listChecksums(),
 				AwaitedStoreIds:   r.listAwaitedStores(),
 				SourceStoreId:     cmp.Or(r.applier.state.Load().SourceStoreId, e.storeID),

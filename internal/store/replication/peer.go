@@ -39,6 +39,9 @@ type peer struct {
 	report       *wire.StoreReport
 	detector     peerhealth.Detector
 	healthyTicks int
+	// failedProbeCount is the number of the last probes of reachability.go that failed while the peer was live.
+	failedProbeCount int
+	isProbing        bool
 }
 
 // connectMembers connects to the stores of the directory. An address in Config.Stores takes
@@ -113,8 +116,10 @@ func (p *peer) hasCurrentDirectory() bool {
 	return p.isLive() && p.heartbeat.DirectoryVersion == p.engine.directory.Version
 }
 
-// suspectsThisStore reports whether the link from this store to the peer has failed, although the other direction works.
-func (p *peer) suspectsThisStore() bool { return p.heartbeat.GetIsReceiverSilent() }
+// suspectsThisStore reports whether messages or connections between the two stores fail in one direction only.
+func (p *peer) suspectsThisStore() bool {
+	return p.heartbeat.GetIsReceiverSilent() || p.isUnreachable()
+}
 
 func (p *peer) isHealthy() bool {
 	return p.isLive() && !p.suspectsThisStore() && !p.heartbeat.IsDiskStalled
@@ -149,7 +154,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 	}
 	heartbeat := &wire.PeerHeartbeat{
 		DirectoryVersion:   e.directory.Version,
-		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1,
+		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1 || p.isUnreachable(),
 		IsDiskStalled:      e.isDiskStalled(),
 		WriteDelayNs:       int64(e.writeDelay),
 		Tick:               int64(e.tickCount),
@@ -183,7 +188,7 @@ func (e *engine) attachLink(link *peerLink) {
 		p.heartbeat, p.report = nil, nil
 		p.resetDetector()
 	}
-	p.link, p.healthyTicks = link, 0
+	p.link, p.healthyTicks, p.failedProbeCount = link, 0, 0
 	p.stopDialing()
 	p.connectionCount++
 	link.sendDirectory(e.directory)

@@ -79,6 +79,9 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		case id == e.storeID || !slices.Contains(currentVoters, id):
 		case isDisplaced:
 			r.startTransfer(id, "the group has moved")
+		case !target.hasRoomToLead():
+		case isBelowReserve(e.disk.measured, 0):
+			r.startTransfer(id, "this store's disk lacks space")
 		case slices.Contains(fasterVoters, id) && 2*len(fasterVoters) > len(r.replicas.Voters):
 			r.startTransfer(id, "this store's disk is much slower than the others")
 		// For balance, one group moves at a time, so that few requests are disturbed at once.

@@ -51,6 +51,8 @@ type replica struct {
 	// receivedSnapshot is set while its MsgSnap is being stepped, and cleared if Raft accepts it.
 	receivedSnapshot *wire.AppliedState
 	nextFetchTick    int
+	// lacksSpace is set from a declined write until the disk has room again or a state is installed.
+	lacksSpace bool
 	// emptyAppends holds, by receiver, a MsgApp without entries until the next tick. Most only announce
 	// a commit index, which the next MsgApp carries too.
 	emptyAppends map[uint64]*raftpb.Message
@@ -152,7 +154,7 @@ func (r *replica) step(message *raftpb.Message) {
 // receive handles a Raft message from a peer.
 func (r *replica) receive(sender *peer, message *raftpb.Message) {
 	switch {
-	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message):
+	case r.raw == nil || !r.filterForRecovery(message) || !r.filterForElection(sender, message) || !r.filterForSpace(message):
 	case message.GetSnapshot().GetMetadata().GetIndex() > r.appliedIndex:
 		r.startSnapshotFetch(sender, message)
 	default: // Raft answers any other MsgSnap with its commit index.
@@ -225,8 +227,9 @@ func (r *replica) dispatch(message *raftpb.Message, mustSync bool) {
 			r.emptyAppends[message.GetTo()] = message
 			return
 		}
-		delete(r.emptyAppends, message.GetTo())
-		r.send(message)
+		if delete(r.emptyAppends, message.GetTo()); !r.isSpared(message.GetTo()) {
+			r.send(message)
+		}
 	default:
 		r.send(message)
 	}
@@ -269,6 +272,7 @@ func (r *replica) queueAppend(message *raftpb.Message, mustSync bool) {
 func (r *replica) adoptState(state *wire.AppliedState) {
 	r.replicas, r.appliedIndex, r.last = state.Replicas, state.Index, position{state.Term, state.Index}
 	r.pendingInstallCount++
+	r.lacksSpace = false
 }
 
 func (r *replica) queueWrite(write *logWrite) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -77,7 +78,8 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	defer cancel()
 	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
 	defer timeout.Stop()
-	receive, err := e.network.openExport(ctx, e, source.Address, &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name)})
+	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(e.admitState(groupID))}
+	receive, err := e.network.openExport(ctx, e, source.Address, request)
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +95,9 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	for err == nil && !part.IsLast {
 		timeout.Reset(snapshotPartTimeout)
 		if part, err = receive(); err == nil {
+			err = e.admitStatePart(groupID, len(part.Records))
+		}
+		if err == nil {
 			err = importPart(e.db, header, part.Records)
 		}
 	}
@@ -137,7 +142,10 @@ func (r *replica) startSnapshotFetch(leader *peer, message *raftpb.Message) {
 		state, err := e.fetchState(r.groupID, source, message.GetSnapshot().GetMetadata().GetIndex())
 		e.postEvent(func() {
 			r.nextFetchTick = e.tickCount + reportIntervalTicks
-			if err != nil {
+			if errors.Is(err, errNoSpace) {
+				r.nextFetchTick = e.tickCount + spaceRetryTicks
+				r.declineWrite()
+			} else if err != nil {
 				r.logger.Warn("snapshot transfer failed", "store", source.Name, "error", err)
 			} else if !r.offerSnapshot(message, state) {
 				e.spawn(func() { e.deleteState(r.groupID, state) })

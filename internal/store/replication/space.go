@@ -1,85 +1,248 @@
 package replication
 
 import (
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/internal/clock"
-	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+// A store frees space only by writing: a flush releases a log, and a compaction releases expired results. So it keeps
+// the room for those. Below its reserve it hands over its leaderships. Half a margin further down it declines entries and
+// states, unless the group has no quorum without it, and catches up later from a state that fits.
 const (
-	reclaimInterval = 5 * time.Second
-	// minReclaimedBytes is above the estimate's error, which is a few blocks.
-	minReclaimedBytes = 1 << 20
-	// maxIdleEntryCount is the most entries that an idle group applies in a reclaimInterval.
-	maxIdleEntryCount = 10
+	spaceInterval = 100 * time.Millisecond
+	// The margin is maxMarginBytes, or 1/diskMarginDivisor of a smaller disk.
+	maxMarginBytes    = 1 << 30
+	diskMarginDivisor = 8
+	// One compaction can rewrite all of a database up to wholeCompactionBytes, and
+	// 1/compactionDivisor of a larger one, before it deletes its input.
+	wholeCompactionBytes = 1 << 30
+	compactionDivisor    = 20
+	// spaceAmplification is the room that a written byte takes: it is in the log and in the state, and a compaction copies both.
+	spaceAmplification = 4
+	// A state that is 1/minShrinkDivisor smaller than the one that it replaces is worth its transfer.
+	minShrinkDivisor = 16
+	// spaceRetryTicks separates the tries to fetch a state that does not fit.
+	spaceRetryTicks = 50
 )
 
-// CountTableBytes returns the size of the database's tables and memtables, which a compaction may rewrite
-// before it deletes any. It is zero while the store is not running.
-func (n *Node) CountTableBytes() (byteCount int64) {
-	if e := n.engine.Load(); e != nil {
-		_ = e.db.runWhileOpen(func() error {
-			metrics := e.db.Metrics()
-			byteCount = int64(metrics.Table.Local.LiveSize + metrics.MemTable.Size)
-			return nil
-		})
-	}
-	return byteCount
+var errNoSpace = status.Error(codes.ResourceExhausted, "the receiving store has no room for the state")
+
+// diskSpace is the event loop's account of the disk.
+type diskSpace struct {
+	// measured is nil for a file system that reports no size.
+	measured *wire.StoreSpace
+	// tableBytes is the size of the tables and memtables, which also hold expired results and deleted log entries.
+	tableBytes int64
+	// admittedBytes holds what was admitted since the last measurement and before it, when it may not have been written yet.
+	admittedBytes [2]int64
+	// declinedUntilTick is the end of the period in which the status reports a declined write.
+	declinedUntilTick int
 }
 
-// ExchangeSpace sends own with this store's reports from now on, and returns the last space of each member, by name.
-// It leaves out a store that has exited, or has been silent for longer than a busy one is.
-func (n *Node) ExchangeSpace(own *wire.StoreSpace) map[string]*wire.StoreSpace {
-	spaces := map[string]*wire.StoreSpace{n.config.Endpoint.Name(): own}
+func countMarginBytes(usage vfs.DiskUsage) int64 {
+	return min(maxMarginBytes, int64(usage.TotalBytes)/diskMarginDivisor)
+}
+
+func countCompactionBytes(tableBytes int64) int64 {
+	return max(min(tableBytes, wholeCompactionBytes), tableBytes/compactionDivisor)
+}
+
+// countMemTables returns how many memtables may wait for a flush. Each has a log file, which Pebble keeps for reuse
+// until the next start, so together they must fit into the margin.
+func countMemTables(config Config) int {
+	usage, err := config.FileSystem.GetDiskUsage(config.DataDirectory)
+	if err != nil {
+		return maxMemTableCount
+	}
+	return min(maxMemTableCount, max(2, int(countMarginBytes(usage)/memTableBytes)-1))
+}
+
+// monitorSpace measures the disk until the store stops.
+func (e *engine) monitorSpace() {
+	for {
+		if usage, err := e.config.FileSystem.GetDiskUsage(e.config.DataDirectory); err == nil {
+			metrics := e.db.Metrics()
+			tableBytes, marginBytes := int64(metrics.Table.Local.LiveSize+metrics.MemTable.Size), countMarginBytes(usage)
+			space := &wire.StoreSpace{FreeBytes: int64(usage.AvailBytes), MarginBytes: marginBytes, ReserveBytes: marginBytes + countCompactionBytes(tableBytes)}
+			e.postEvent(func() { e.observeSpace(space, tableBytes) })
+		}
+		if !clock.Sleep(e.ctx, spaceInterval) {
+			return
+		}
+	}
+}
+
+func (e *engine) observeSpace(space *wire.StoreSpace, tableBytes int64) {
+	d := &e.disk
+	d.measured, d.tableBytes = space, tableBytes
+	e.publishedSpace.Store(space)
+	if e.stalledTicks <= 1 {
+		d.admittedBytes = [2]int64{0, d.admittedBytes[0]}
+	}
+	if d.countFreeBytes() >= space.ReserveBytes {
+		for _, r := range e.orderedReplicas {
+			r.lacksSpace = false
+		}
+	}
+}
+
+func (d *diskSpace) countFreeBytes() int64 {
+	return d.measured.GetFreeBytes() - d.admittedBytes[0] - d.admittedBytes[1]
+}
+
+// countRoomBytes returns the space that writes may take. It is negative below the limit.
+func (d *diskSpace) countRoomBytes() int64 {
+	if d.measured == nil {
+		return math.MaxInt64
+	}
+	return d.countFreeBytes() - d.measured.ReserveBytes + d.measured.MarginBytes/2
+}
+
+// GetDiskSpace returns the last measurement of the disk, which the caller must not modify, or nil.
+func (n *Node) GetDiskSpace() *wire.StoreSpace {
+	if e := n.engine.Load(); e != nil {
+		return e.publishedSpace.Load()
+	}
+	return nil
+}
+
+// ExchangeSpace sends own with this store's reports from now on, and returns the last space of each active store, by name.
+// It leaves out a store that cannot write, has exited, or has been silent for longer than a busy one is. isRedundant
+// tells whether every group would keep its quorum without any one of the returned stores.
+func (n *Node) ExchangeSpace(own *wire.StoreSpace) (_ map[string]*wire.StoreSpace, isRedundant bool) {
+	spaces, activeCount := map[string]*wire.StoreSpace{}, 0
 	if n.callEngine(func(e *engine) error {
-		e.space = own
+		e.space, activeCount = own, len(listActiveIDs(e.directory))
+		if isActive(findEntry(e.directory, e.storeID)) {
+			spaces[n.config.Endpoint.Name()] = own
+		}
 		for _, p := range e.peers {
-			if isMember(findEntry(e.directory, p.id)) && p.getSilentTicks() < stableTicks {
+			isFull := p.heartbeat.GetIsDiskStalled() && isBelowReserve(p.report.GetSpace(), 0)
+			if isActive(findEntry(e.directory, p.id)) && p.getSilentTicks() < stableTicks && !isFull {
 				spaces[p.name] = p.report.GetSpace()
 			}
 		}
 		return nil
 	}) != nil {
-		return nil
+		return nil, false
 	}
 	maps.DeleteFunc(spaces, func(_ string, space *wire.StoreSpace) bool { return space == nil })
-	return spaces
+	return spaces, activeCount >= replicaCount && len(spaces) == activeCount
 }
 
-// reclaimDeletedRanges compacts the keys before each group's oldest bucket, and before an idle group's oldest
-// log entry. Pebble compacts only after enough writes, and a store that lacks space takes none, so deleted
-// buckets and entries would stay on its disk.
-func (e *engine) reclaimDeletedRanges() {
-	previousIndexes := map[uint32]uint64{}
-	for clock.Sleep(e.ctx, reclaimInterval) {
-		for _, r := range e.orderedReplicas {
-			state := r.applier.state.Load()
-			buckets := append(makeRecordPrefix(r.groupID, state.Generation), kv.BucketTable)
-			e.compactBeforeFirstKey(buckets, len(buckets)-1+kv.BucketPrefixBytes)
-			if state.Index-previousIndexes[r.groupID] <= maxIdleEntryCount {
-				e.compactBeforeFirstKey(makeGroupKey(kindLog, r.groupID), len(makeLogKey(r.groupID, 0)))
-			}
-			previousIndexes[r.groupID] = state.Index
-		}
-	}
+func isBelowReserve(space *wire.StoreSpace, extraBytes int64) bool {
+	return space.GetFreeBytes() < space.GetReserveBytes()+extraBytes
 }
 
-// compactBeforeFirstKey compacts from prefix to the first keyBytes of the first key that has prefix.
-func (e *engine) compactBeforeFirstKey(prefix []byte, keyBytes int) {
-	end := makePrefixEnd(prefix)
-	scanRange(e.db, prefix, end, func(key, _ []byte) bool {
-		end = slices.Clone(key[:min(len(key), keyBytes)])
-		return false
+// hasRoomToLead asks for more than the reserve, so that leaders do not move back and forth.
+func (p *peer) hasRoomToLead() bool {
+	space := p.report.GetDiskSpace()
+	return !isBelowReserve(space, space.GetMarginBytes()/2)
+}
+
+// isDeclining reports whether the replica on another store has declined a write for lack of space.
+func (r *replica) isDeclining(storeID uint64) bool {
+	p := r.engine.peers[storeID]
+	return p != nil && findReplicaReport(p.report, r.groupID).GetLacksSpace()
+}
+
+// hasQuorumWithout reports whether the other voters that answer and have space are a majority.
+func (r *replica) hasQuorumWithout(storeID uint64) bool {
+	e, voters := r.engine, r.replicas.GetVoters()
+	others := slices.DeleteFunc(subtract(voters, []uint64{storeID}), func(id uint64) bool {
+		return id != e.storeID && (e.peers[id] == nil || e.peers[id].getSilentTicks() >= stableTicks || r.isDeclining(id))
 	})
-	byteCount, err := e.db.EstimateDiskUsage(prefix, end)
-	if err == nil && byteCount >= minReclaimedBytes {
-		err = e.db.Compact(e.ctx, prefix, end, false)
+	return !slices.Contains(voters, storeID) || 2*len(others) > len(voters)
+}
+
+// isSpared reports whether the leader sends no entries to a replica, and keeps none for it.
+func (r *replica) isSpared(storeID uint64) bool {
+	return r.isDeclining(storeID) && r.hasQuorumWithout(storeID)
+}
+
+// filterForSpace reports whether to step a peer's message.
+func (r *replica) filterForSpace(message *raftpb.Message) bool {
+	var byteCount int64
+	for _, entry := range message.Entries {
+		byteCount += spaceAmplification * int64(len(entry.Data))
 	}
-	if err != nil && e.ctx.Err() == nil {
-		e.config.Logger.Warn("cannot compact a deleted range", "prefix", prefix, "error", err)
+	if disk := &r.engine.disk; byteCount == 0 || byteCount <= disk.countRoomBytes() || !r.hasQuorumWithout(r.engine.storeID) {
+		disk.admittedBytes[0] += byteCount
+		return true
 	}
+	r.declineWrite()
+	return false
+}
+
+func (r *replica) declineWrite() {
+	r.lacksSpace, r.engine.disk.declinedUntilTick = true, r.engine.tickCount+3*spaceRetryTicks
+}
+
+// estimateStateBytes returns the size of a state in the tables.
+func (e *engine) estimateStateBytes(groupID uint32, state *wire.AppliedState) int64 {
+	prefix := makeRecordPrefix(groupID, state.Generation)
+	byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
+	mustSucceed(err)
+	return int64(byteCount)
+}
+
+// countStateRoomBytes returns the size of the largest state that a replica may fetch beside its own of ownBytes. One that
+// is smaller than that frees space, so it may use the reserve.
+func (r *replica) countStateRoomBytes(ownBytes int64) int64 {
+	d := &r.engine.disk
+	if d.measured == nil || !r.hasQuorumWithout(r.engine.storeID) {
+		return math.MaxInt64
+	}
+	roomBytes := max(0, d.countRoomBytes())
+	roomBytes -= min(roomBytes/2, countCompactionBytes(d.tableBytes+roomBytes)-countCompactionBytes(d.tableBytes))
+	return max(roomBytes, min(ownBytes-ownBytes/minShrinkDivisor, (d.countFreeBytes()-d.measured.MarginBytes/4)/maxConcurrentFetches))
+}
+
+// admitState returns the limit for a state whose transfer begins. Any goroutine but the event loop may call it.
+func (e *engine) admitState(groupID uint32) (maxBytes int64) {
+	r := e.replicas[groupID]
+	if e.publishedSpace.Load() == nil {
+		return math.MaxInt64
+	}
+	ownBytes, limit := e.estimateStateBytes(groupID, r.applier.state.Load()), make(chan int64, 1)
+	if e.call(func() error { limit <- r.countStateRoomBytes(ownBytes); return nil }) != nil {
+		return 0
+	}
+	return <-limit
+}
+
+// admitStatePart ends a transfer before it fills the disk, because a state's size is only estimated and several arrive at once.
+func (e *engine) admitStatePart(groupID uint32, byteCount int) error {
+	if e.publishedSpace.Load() == nil {
+		return nil
+	}
+	return e.call(func() error {
+		d := &e.disk
+		if d.countFreeBytes()-int64(byteCount) < d.measured.MarginBytes/4 && e.replicas[groupID].hasQuorumWithout(e.storeID) {
+			return errNoSpace
+		}
+		d.admittedBytes[0] += int64(byteCount)
+		return nil
+	})
+}
+
+// describeSpace describes a store that declines writes.
+func describeSpace(name string, report *wire.StoreReport) []string {
+	if !report.GetHasDeclinedWrites() && !slices.ContainsFunc(report.GetReplicas(), (*wire.ReplicaReport).GetLacksSpace) {
+		return nil
+	}
+	return []string{fmt.Sprintf("the disk of store %s has %s free and needs a reserve of %s, so its replicas fall behind and the other stores go on without it. Add space, or replace the store",
+		name, humanize.IBytes(uint64(report.DiskSpace.GetFreeBytes())), humanize.IBytes(uint64(report.DiskSpace.GetReserveBytes())))}
 }

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// Two stores share one link, which either may have dialed, but a leader must also be dialed by every other node, and
+// must dial hosts and other leaders. So a link counts as failed, in both stores, unless each can connect to the other.
+// The probe is a bare TCP connection, which the kernel of a busy or paused peer still accepts.
+const (
+	probeInterval = 250 * time.Millisecond
+	// probeTimeoutFactor is the timeout of one probe, in failure timeouts.
+	probeTimeoutFactor = 3
+	// maxFailedProbes tolerates lost packets, and is reached well before a host's lease ends.
+	maxFailedProbes = 3
+)
+
+// probePeers starts the probes that are due, until the store stops.
+func (e *engine) probePeers() {
+	for clock.Sleep(e.ctx, probeInterval) {
+		e.postEvent(func() {
+			for _, p := range e.peers {
+				p.startProbe()
+			}
+		})
+	}
+}
+
+// startProbe probes only a live peer, because silence already shows any other failure.
+func (p *peer) startProbe() {
+	e, address, link := p.engine, p.address, p.link
+	if p.isProbing || !p.isLive() {
+		return
+	}
+	p.isProbing = true
+	e.spawn(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, probeTimeoutFactor*e.config.FailureTimeout)
+		defer cancel()
+		err := e.config.Endpoint.ProbeConnection(ctx, address)
+		e.postEvent(func() {
+			if p.isProbing = false; err == nil || !p.isLive() || p.link != link {
+				p.failedProbeCount = 0
+			} else if p.failedProbeCount++; p.failedProbeCount < maxFailedProbes {
+				p.startProbe()
+			} else if p.failedProbeCount == maxFailedProbes {
+				e.config.Logger.Warn("cannot connect to a store that has connected to this one", "store", p.name, "address", address, "error", err)
+			}
+		})
+	})
+}
+
+func (p *peer) isUnreachable() bool { return p.failedProbeCount >= maxFailedProbes }
+
+func (e *engine) listUnreachableStores() (stores []*wire.Store) {
+	for _, entry := range e.directory.Entries {
+		if p := e.peers[getStoreID(entry.Name)]; p != nil && p.isLive() && p.isUnreachable() {
+			stores = append(stores, p.describe())
+		}
+	}
+	return stores
+}
+
+func describeUnreachableStores(name string, report *wire.StoreReport) (problems []string) {
+	for _, store := range report.GetUnreachableStores() {
+		problems = append(problems, fmt.Sprintf("%s cannot connect to %s at %s, although the other direction works. Check the firewalls, and --advertise of %[2]s", name, store.Name, store.Address))
+	}
+	return problems
+}

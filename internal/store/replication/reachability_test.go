@@ -1,0 +1,36 @@
+package replication_test
+
+import (
+	"testing"
+
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestStoreWithConnectionsInOneDirectionLeadsNothing(t *testing.T) {
+	t.Parallel()
+	for name, isInbound := range map[string]bool{"inbound": true, "outbound": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, replicationtest.Config{ShardCount: 3}, useShortTimeout)
+			setFailed := func(isFailed bool) {
+				for _, other := range []int{1, 2} {
+					from, to := c.Store(0), c.Store(other)
+					if isInbound {
+						from, to = to, from
+					}
+					from.Endpoint.SetIsolatedFrom(to.Endpoint.Address(), isFailed)
+				}
+			}
+			setFailed(true)
+			c.WaitForStatus("store 0 leads nothing, and the cause is named", func(status *wire.StoreClusterStatus) bool {
+				expected := map[bool]string{true: "cannot connect to store-0", false: "store-0 cannot connect to"}[isInbound]
+				return status.Stores[0].LeaderCount == 0 && !status.FullyReplicated && reportsProblem(status, expected)
+			})
+			c.writeAll(1, savedValue)
+			setFailed(false)
+			c.WaitFullyReplicated()
+			c.requireAll(1, savedValue)
+		})
+	}
+}
