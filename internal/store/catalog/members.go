@@ -65,14 +65,14 @@ func newNameInUseError(holder *wire.Member) error {
 }
 
 // findOpenCell returns the first numbered cell with fewer than cellSize live hosts. Counting only live
-// hosts lets a fleet whose names keep changing refill its cells.
+// hosts lets a fleet whose names keep changing refill its cells. An earlier release logged a multiple of 2^32 as zero.
 func (s *state) findOpenCell(cellSize int) string {
 	hostCounts := make(map[string]int)
 	for _, row := range s.members.rows {
 		hostCounts[row.Member.Cell]++
 	}
 	for index := 0; ; index++ {
-		if cell := fmt.Sprintf("cell-%d", index); hostCounts[cell] < cellSize {
+		if cell := fmt.Sprintf("cell-%d", index); hostCounts[cell] < max(cellSize, 1) {
 			return cell
 		}
 	}

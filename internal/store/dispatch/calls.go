@@ -52,6 +52,20 @@ func (c *call) sendState(state *wire.InvocationState) {
 	c.gateway.loop.send(c.gateway.stream, c.buildReplies(state))
 }
 
+// sendConfirmed sends the final state of a call that has not reached the loop, once its leader is confirmed. A deposed
+// leader may hold the result of an ID that has expired and has been used again, or a URL that has been turned off.
+func (c *call) sendConfirmed(state *wire.InvocationState) {
+	send := func(err error) {
+		if err != nil {
+			state = stateNotLeader
+		}
+		c.gateway.stream.Send(c.buildReplies(state))
+	}
+	if err := c.leader.group.RequestConfirmation(send); err != nil {
+		send(err)
+	}
+}
+
 func (s *Service) serveGateway(stream *transport.Stream) {
 	gateway := &gatewayStream{stream: stream, loop: s.loop, calls: map[uint64]*call{}}
 	s.loop.postArrival(func() { s.gateways[gateway] = struct{}{} })
@@ -69,10 +83,13 @@ func (s *Service) postCalls(gateway *gatewayStream, batch *wire.LedgerCalls) {
 	calls, arrivalTime := make([]*call, 0, len(batch.Calls)), gateway.stream.GetArrivalTime()
 	for _, message := range batch.Calls {
 		c := newCall(gateway, message)
-		if state := s.findAnswer(c); state == nil {
+		switch state := s.findAnswer(c); state {
+		case nil:
 			calls = append(calls, c)
-		} else {
+		case stateNotLeader:
 			gateway.stream.Send(c.buildReplies(state))
+		default:
+			c.sendConfirmed(state)
 		}
 	}
 	s.loop.postArrival(func() {
@@ -109,8 +126,8 @@ func getEventHash(request *wire.SubmitRequest) []byte {
 	return hash[:]
 }
 
-// findAnswer sets c.leader, and returns nil unless the answer is known already. A saved result is final, and reading
-// one can take a disk access, so retries and reads of results never occupy the loop.
+// findAnswer sets c.leader, and returns nil unless the answer is known already. Reading a saved result
+// can take a disk access, so retries and reads of results never occupy the loop.
 func (s *Service) findAnswer(c *call) *wire.InvocationState {
 	submit := c.message.Submit
 	l := s.findLeader(cmp.Or(submit.GetShard(), c.message.Get.GetShard()))

@@ -93,11 +93,14 @@ func (s *echoSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocati
 	}
 }
 
-func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32) *fixture {
+func startFixture(tb testing.TB, retention time.Duration, maxConcurrency uint32, options ...func(*replicationtest.Store)) *fixture {
 	f := &fixture{tb: tb, members: membership.NewStaticWatcher(nil), gate: make(chan struct{})}
 	f.cluster = replicationtest.StartCluster(tb, replicationtest.Config{
 		ShardCount: 4,
 		NewStore: func(store *replicationtest.Store) func(uint32) replication.StateMachine {
+			for _, configure := range options {
+				configure(store)
+			}
 			service, err := dispatch.New(dispatch.Config{
 				Endpoint: store.Endpoint, Router: store.Router, Members: f.members, Placer: f, ResultRetention: retention,
 			})

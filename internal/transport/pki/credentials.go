@@ -14,6 +14,9 @@ import (
 type KeyPair struct {
 	certificatePath, keyPath string
 	current                  atomic.Pointer[tls.Certificate]
+	// verify, if set, must accept a certificate that replaces the current one.
+	verify    func(*x509.Certificate) error
+	reloadErr atomic.Pointer[error]
 }
 
 // LoadKeyPair reads two PEM files, which may be the same file.
@@ -23,14 +26,21 @@ func LoadKeyPair(certificatePath, keyPath string) (*KeyPair, error) {
 }
 
 // Reload reads the files again. After an error the previous certificate stays in use.
-func (p *KeyPair) Reload() error {
+func (p *KeyPair) Reload() (err error) {
+	defer p.reloadErr.Store(&err)
 	certificate, err := tls.LoadX509KeyPair(p.certificatePath, p.keyPath)
+	if err == nil && p.verify != nil {
+		err = p.verify(certificate.Leaf)
+	}
 	if err != nil {
 		return fmt.Errorf("load certificate %s: %w", p.certificatePath, err)
 	}
 	p.current.Store(&certificate)
 	return nil
 }
+
+// GetReloadError returns the error of the last Reload.
+func (p *KeyPair) GetReloadError() error { return *p.reloadErr.Load() }
 
 // GetCertificate implements tls.Config.GetCertificate.
 func (p *KeyPair) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -61,6 +71,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	pair, err := LoadKeyPair(keyPath, keyPath)
 	if err != nil {
 		return nil, err
+	}
+	pair.verify = func(certificate *x509.Certificate) error {
+		if _, err := certificate.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities}); err != nil {
+			return fmt.Errorf("the other nodes would refuse it: %w", err)
+		}
+		return nil
 	}
 	return &Credentials{KeyPair: pair, authorities: authorities}, nil
 }

@@ -24,7 +24,8 @@ type Caller struct {
 	// Reply receives at most two states, which it must not modify. It must not block.
 	Reply func(*wire.InvocationState)
 
-	isDone bool
+	// isConfirmed is set once the leader has been confirmed after the request arrived.
+	isDone, isConfirmed bool
 }
 
 // IsFinal reports whether no reply follows state.
@@ -36,6 +37,15 @@ func (caller *Caller) replyState(state *wire.InvocationState) {
 	if !caller.isDone {
 		caller.isDone = caller.IsFinal(state)
 		caller.Reply(state)
+	}
+}
+
+// replyConfirmed sends a final state. A deposed leader's may be that of an earlier use of the ID.
+func (c *Coordinator) replyConfirmed(caller *Caller, state *wire.InvocationState) {
+	if caller.isConfirmed {
+		caller.replyState(state)
+	} else {
+		c.env.ConfirmLeader(func() { caller.replyState(state) })
 	}
 }
 
@@ -61,13 +71,7 @@ func (c *Coordinator) Get(caller *Caller) {
 		c.attachCaller(inv, caller)
 		return
 	}
-	c.env.FindResult(caller.Key, func(result *wire.LedgerResult) {
-		if result != nil {
-			caller.replyState(caller.DescribeResult(result))
-			return
-		}
-		c.env.ConfirmLeader(func() { caller.replyState(stateUnknownInvocation) })
-	})
+	c.env.FindResult(caller.Key, func(result *wire.LedgerResult) { c.replyConfirmed(caller, caller.DescribeResult(result)) })
 }
 
 // Detach stops the replies to a caller. An invocation whose lookup ends without a caller is
@@ -83,7 +87,7 @@ func (c *Coordinator) Detach(caller *Caller) {
 func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	record := inv.record
 	if record != nil && caller.isMismatch(record.EventHash) {
-		caller.replyState(stateEventMismatch)
+		c.replyConfirmed(caller, stateEventMismatch)
 		return
 	}
 	inv.callers = append(inv.callers, caller)
@@ -93,7 +97,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 	c.metrics.attachments.Inc()
 	// A deposed leader must not report as unfinished what its successor has completed.
 	c.env.ConfirmLeader(func() {
-		if !c.config.Ledger.HasRecord(inv.key) {
+		if caller.isConfirmed = true; !c.config.Ledger.HasRecord(inv.key) {
 			// The result has committed, and the callback of its proposal answers the caller.
 			return
 		}
@@ -123,6 +127,7 @@ func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
 			c.attachCaller(inv, caller)
 			continue
 		}
+		caller.isConfirmed = true
 		caller.replyState(ledger.DescribeRecord(inv.record))
 		if !caller.isDone {
 			inv.callers = append(inv.callers, caller)

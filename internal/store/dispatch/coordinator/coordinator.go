@@ -164,7 +164,7 @@ func (c *Coordinator) observeOutcome(inv *invocation, outcome ledger.Outcome) {
 // finishInvocation forgets an invocation and gives its result to every caller.
 func (c *Coordinator) finishInvocation(inv *invocation, result *wire.LedgerResult) {
 	for _, caller := range c.removeInvocation(inv) {
-		caller.replyState(caller.DescribeResult(result))
+		c.replyConfirmed(caller, caller.DescribeResult(result))
 	}
 }
 
