@@ -52,7 +52,7 @@ const (
 	formatVersion = "1\n"
 )
 
-// modificationTime is the time of every file. It is after 1980, so that a
+// modificationTime is the time of every file outside the package. It is after 1980, so that a
 // handler can put its files in a zip.
 var modificationTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 

@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
@@ -20,8 +21,8 @@ const maxWindowBytes = 16 << 20
 
 // Extract unpacks a bundle into rootDirectory, which must be absent or empty,
 // and reads r to its end. It writes nothing outside rootDirectory and follows no
-// link. Everything that it creates is readable by all users and has a fixed
-// modification time. A malformed or oversized bundle is an *InvalidError. After
+// link. Everything that it creates is readable by all users. The package's entries have the
+// current time, and the others a fixed one. A malformed or oversized bundle is an *InvalidError. After
 // an error, the caller removes rootDirectory.
 func Extract(ctx context.Context, r io.Reader, rootDirectory string) error {
 	source := &sourceReader{reader: contextReader{ctx, r}}
@@ -36,6 +37,7 @@ func Extract(ctx context.Context, r io.Reader, rootDirectory string) error {
 		directories:   map[string]bool{".": true},
 		quota:         quota{maxEntryCount: MaxEntryCount + maxRuntimeEntryCount, maxBytes: MaxUnpackedBytes + maxRuntimeBytes},
 		buffer:        make([]byte, copyBufferBytes),
+		startedAt:     time.Now(),
 	}
 	err = x.extractAll(decompressor)
 	_, isFileError := errors.AsType[*fs.PathError](err)
@@ -76,6 +78,7 @@ type extractor struct {
 	directories map[string]bool
 	quota       quota
 	buffer      []byte
+	startedAt   time.Time
 }
 
 func (x *extractor) extractAll(stream io.Reader) error {
@@ -106,7 +109,7 @@ func (x *extractor) extractAll(stream io.Reader) error {
 
 	for name := range x.directories {
 		directory := filepath.Join(x.rootDirectory, name)
-		if err := errors.Join(os.Chmod(directory, 0o755), setModificationTime(directory)); err != nil {
+		if err := errors.Join(os.Chmod(directory, 0o755), x.setModificationTime(name)); err != nil {
 			return err
 		}
 	}
@@ -153,7 +156,7 @@ func (x *extractor) extractEntry(header *tar.Header, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return setModificationTime(filePath)
+	return x.setModificationTime(name)
 }
 
 func (x *extractor) writeFile(filePath string, isExecutable bool, content io.Reader) error {
@@ -170,8 +173,13 @@ func (x *extractor) writeFile(filePath string, isExecutable bool, content io.Rea
 	return errors.Join(err, file.Chmod(mode), file.Close())
 }
 
-func setModificationTime(filePath string) error {
-	timestamp := unix.NsecToTimeval(modificationTime.UnixNano())
+// setModificationTime dates the package later than every earlier deploy's, because servers of static files derive
+// their validators from that time.
+func (x *extractor) setModificationTime(name string) error {
+	filePath, timestamp := filepath.Join(x.rootDirectory, name), unix.NsecToTimeval(modificationTime.UnixNano())
+	if strings.HasPrefix("/"+name+"/", TaskRoot+"/") {
+		timestamp = unix.NsecToTimeval(x.startedAt.UnixNano())
+	}
 	if err := unix.Lutimes(filePath, []unix.Timeval{timestamp, timestamp}); err != nil {
 		return &fs.PathError{Op: "lutimes", Path: filePath, Err: err}
 	}

@@ -96,6 +96,7 @@ func (c *capture) captureAll() (err error) {
 		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
 		{"threads", c.captureThreads},
+		{"threads that need their process ID", c.rejectZeroMQContext},
 		{"signal actions", c.captureSignalActions},
 		{"timers", c.captureTimers},
 		{"/tmp", c.captureTemporaryDirectory},
@@ -108,6 +109,8 @@ func (c *capture) captureAll() (err error) {
 		{"Go runtime state", c.runIfGo(c.prepareGoRuntime)},
 		{"native generators", c.prepareNativeGenerators},
 		{"Ruby runtime state", c.findRubyOwnerFields},
+		{"loaded libraries", c.findLinkerFileIDs},
+		{"SQLite connections", c.findSQLiteFileIDs},
 		{"memory", c.captureMemory},
 	} {
 		if err := step.run(); err != nil {

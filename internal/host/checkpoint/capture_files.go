@@ -69,7 +69,7 @@ func (c *capture) captureFiles() error {
 			connectedSockets = append(connectedSockets, file)
 			continue
 		case strings.HasPrefix(file.link, "socket:"):
-			err = describeSocket(file, &saved)
+			err = c.describeSocket(file, &saved)
 		case strings.HasPrefix(file.link, "anon_inode:"):
 			err = describeAnonymousInode(file, files, &saved)
 		default:

@@ -124,9 +124,13 @@ func (m *memoryCapture) captureArea(a area) error {
 	return nil
 }
 
+func (c *capture) getMappedFileLink(a area) string {
+	return c.procPath("map_files", fmt.Sprintf("%x-%x", a.Start, a.End))
+}
+
 // describeMappedFile returns the address at which the file or the area ends.
 func (m *memoryCapture) describeMappedFile(a area, mapping *Mapping) (end uint64, err error) {
-	link := m.procPath("map_files", fmt.Sprintf("%x-%x", a.Start, a.End))
+	link := m.getMappedFileLink(a)
 	path, err := m.resolvePath(link)
 	if err != nil || path == "/dev/zero" {
 		return a.End, err

@@ -4,13 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const maxSocketMessageBytes = 1 << 20
+const (
+	maxSocketMessageBytes = 1 << 20
+	familyBytes           = 2 // at the start of struct sockaddr
+)
 
 func getSocketOption(file *openFile, name int) uint64 {
 	value, _ := unix.GetsockoptInt(file.local, unix.SOL_SOCKET, name)
@@ -45,7 +50,7 @@ func hasPeer(file *openFile) bool {
 	return err == nil
 }
 
-func describeSocket(file *openFile, saved *File) error {
+func (c *capture) describeSocket(file *openFile, saved *File) error {
 	socket := &Socket{
 		Domain: getSocketOption(file, unix.SO_DOMAIN), Type: getSocketOption(file, unix.SO_TYPE),
 		Protocol: getSocketOption(file, unix.SO_PROTOCOL), IsListening: getSocketOption(file, unix.SO_ACCEPTCONN) != 0,
@@ -62,12 +67,56 @@ func describeSocket(file *openFile, saved *File) error {
 	socket.Address, addressErr = readSocketAddress(file, unix.SYS_GETSOCKNAME)
 	socket.PeerAddress, peerErr = readSocketAddress(file, unix.SYS_GETPEERNAME)
 	saved.Kind, saved.Socket = KindSocket, socket
-	return errors.Join(err, optionsErr, addressErr, peerErr)
+	return errors.Join(err, optionsErr, addressErr, peerErr, c.checkSocketPath(file, socket.getPath()))
+}
+
+// getPath returns the path that a Unix socket was bound to, or "".
+func (s *Socket) getPath() string {
+	if s.Domain != unix.AF_UNIX || len(s.Address) < familyBytes {
+		return ""
+	}
+	return unix.ByteSliceToString(s.Address[familyBytes:])
+}
+
+// checkSocketPath requires that path, unless it is empty, is still the only name of the socket, because a copy binds to it.
+func (c *capture) checkSocketPath(file *openFile, path string) error {
+	const ioctlOpenSocketFile = unix.SIOCPROTOPRIVATE // SIOCUNIXFILE
+	if path == "" {
+		return nil
+	}
+	bound, err := unix.IoctlRetInt(file.local, ioctlOpenSocketFile)
+	if err != nil {
+		return fmt.Errorf("open the file of socket %d: %w", file.number, err)
+	}
+	defer unix.Close(bound)
+	root, err := os.Open(c.procPath("root"))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	absolute := path
+	if !filepath.IsAbs(path) {
+		directory, err := os.Readlink(c.procPath("cwd"))
+		if err != nil {
+			return err
+		}
+		absolute = directory + "/" + path
+	}
+	var expected, actual unix.Stat_t
+	named, err := unix.Openat2(int(root.Fd()), absolute, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
+	if err == nil {
+		defer unix.Close(named)
+		err = errors.Join(unix.Fstat(bound, &expected), unix.Fstat(named, &actual))
+	}
+	if err != nil || getFileID(&actual) != getFileID(&expected) || actual.Nlink != 1 {
+		return file.newUnsupportedError(fmt.Sprintf(
+			"it was bound to %q, which is no longer its only name; bind it to its final, absolute path, or in an after-restore hook", path))
+	}
+	return nil
 }
 
 // readSocketAddress returns the struct sockaddr that getsockname or getpeername gives, or nil if there is none.
 func readSocketAddress(file *openFile, call uintptr) ([]byte, error) {
-	const familyBytes = 2
 	address, length := make([]byte, unix.SizeofSockaddrAny), uint32(unix.SizeofSockaddrAny)
 	_, _, errno := unix.Syscall(call, uintptr(file.local), uintptr(unsafe.Pointer(&address[0])), uintptr(unsafe.Pointer(&length)))
 	if errno == unix.ENOTCONN || (errno == 0 && isZero(address[familyBytes:length])) {

@@ -39,8 +39,6 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 	switch firstPath, isHardLink := c.temporaryPaths[getFileID(stat)]; {
 	case isHardLink:
 		file.Mode, file.Target = 0, firstPath
-	case stat.Mode&unix.S_IFMT == unix.S_IFSOCK:
-		return nil // the bind of a listening socket creates it again
 	case stat.Mode&unix.S_IFMT == unix.S_IFLNK:
 		file.Target, err = os.Readlink(source)
 	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
@@ -52,7 +50,9 @@ func (c *capture) captureTemporaryFile(source string, file TemporaryFile, stat *
 	if !utf8.ValidString(file.Path + file.Target) {
 		return newUnsupportedError("file %q, whose name is not UTF-8", file.Path)
 	}
-	c.temporaryPaths[getFileID(stat)] = file.Path
+	if file.Mode != 0 {
+		c.temporaryPaths[getFileID(stat)] = file.Path
+	}
 	c.process.TemporaryFiles = append(c.process.TemporaryFiles, file)
 	return err
 }

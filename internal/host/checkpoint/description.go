@@ -85,8 +85,10 @@ type Process struct {
 	// RandomSeeds is memory that each copy fills with new random bytes.
 	RandomSeeds []Range `json:",omitempty"`
 	// ProcessIDFields are the addresses of pid_t variables that each copy sets to its own ID.
-	ProcessIDFields []uint64    `json:",omitempty"`
-	patches         []wordPatch // not stored; see retrofit.go
+	ProcessIDFields []uint64 `json:",omitempty"`
+	// FileIDFields are the variables that each copy sets to the numbers of its own files.
+	FileIDFields []FileIDField `json:",omitempty"`
+	patches      []wordPatch   // not stored; see retrofit.go
 	// RecordsEntryTime is set if ReadEntryTime applies to a copy.
 	RecordsEntryTime bool `json:",omitempty"`
 	// HandlerGates are the functions of which a copy must pass one to call its handler, if they are known. They are not stored.

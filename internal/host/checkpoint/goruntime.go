@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -57,14 +56,13 @@ func (c *capture) prepareGoRuntime() error {
 func (c *capture) findGlobalGenerator() ([]uint64, error) {
 	var addresses []uint64
 	for _, segment := range c.goProgram.Data {
-		words := make([]uint64, segment.Length/8)
-		if err := c.readValue(segment.Address, words); err != nil {
-			return nil, fmt.Errorf("read %d bytes at %#x: %w", segment.Length, segment.Address, err)
-		}
-		for i := seedWords; i+generatorWords < len(words); i++ {
-			if words[i+generatorWords] == 1 && [seedWords]uint64(words[i-seedWords:]) == [seedWords]uint64{} && isGenerator(words[i:]) {
-				addresses = append(addresses, segment.Address+8*uint64(i))
+		err := c.scanPrivateWords(Range{segment.Address, segment.Address + segment.Length}, seedWords+generatorWords+1, func(address uint64, words []uint64) {
+			if words[seedWords+generatorWords] == 1 && [seedWords]uint64(words) == [seedWords]uint64{} && isGenerator(words[seedWords:]) {
+				addresses = append(addresses, address+8*seedWords)
 			}
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return addresses, nil

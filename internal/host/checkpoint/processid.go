@@ -32,6 +32,15 @@ func (p *Process) KeepsProcessID() bool {
 	return p.Version == 1 && (isThreadedPython || slices.ContainsFunc(p.Mappings, func(m Mapping) bool { return entropy.IsRubyInterpreter(m.Path) }))
 }
 
+// rejectZeroMQContext recognizes the threads that libzmq starts with a context's first socket. They ignore
+// every command in a process whose ID has changed.
+func (c *capture) rejectZeroMQContext() error {
+	if slices.ContainsFunc(c.process.Threads, func(thread Thread) bool { return strings.HasPrefix(thread.Name, "ZMQbg/") }) {
+		return newUnsupportedError("a ZeroMQ context with a socket, which hangs under a copy's new process ID; create it in the handler or in an after-restore hook")
+	}
+	return nil
+}
+
 func (r *restorer) restoreProcessIDFields() {
 	for _, address := range r.process.ProcessIDFields {
 		id := r.Words(0)

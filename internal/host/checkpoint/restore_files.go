@@ -158,6 +158,9 @@ func (f fileRestorer) createSocket(socket *Socket, end End) {
 		f.Call(unix.SYS_SETSOCKOPT, 0, uint64(option.Level), uint64(option.Name), f.Value(int32(option.Value)), 4)
 	}
 	f.applyDescriptorSettings(0, end)
+	if path := socket.getPath(); path != "" {
+		f.Call(unix.SYS_UNLINK, f.String(path)).IgnoreFailure() // older checkpoints have no such entry in /tmp
+	}
 	if socket.Address != nil {
 		f.Call(unix.SYS_BIND, 0, f.Data(socket.Address), uint64(len(socket.Address)))
 	}

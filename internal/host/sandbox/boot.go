@@ -207,6 +207,10 @@ func buildCommand(root string, spec Spec) (argv, env []string, err error) {
 		}
 		variables[name] = value
 	}
+	// As on Lambda, a wrapper gets the interpreter's command as its arguments, and a provided runtime has none.
+	if wrapper := variables["AWS_LAMBDA_EXEC_WRAPPER"]; wrapper != "" && spec.Runtime != bundle.RuntimeProvided {
+		argv = append([]string{wrapper}, argv...)
+	}
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		env = append(env, name+"="+variables[name])
 	}
