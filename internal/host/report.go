@@ -51,7 +51,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionReport {
 	counts, residency := h.slots.GetVersionCounts(manifest), h.versions.GetResidency(manifest)
 	return &wire.VersionReport{
-		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle),
+		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle), PrewarmedCount: uint32(counts.Prewarmed),
 		State: wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
 		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille),
 	}

@@ -1,3 +1,5 @@
+//go:build slow
+
 package e2e
 
 import (
@@ -12,7 +14,7 @@ import (
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
-// Each host has one slot, so the callee waits for the drained host, and then runs there.
+// Each host has one slot, so the callee waits for the stopped host, and then runs there.
 func TestCallerTimesOutOnlyWhileItsCalleeRuns(t *testing.T) {
 	const callerTimeout = 3 * time.Second
 	cluster := startCluster(t, localcluster.Options{Hosts: 2, Slots: 1})
@@ -34,12 +36,12 @@ def handler(event, context):
 	cluster.deploy(t, callee)
 	cluster.deploy(t, relay)
 
-	require.NoError(t, cluster.client.SetDraining(newContext(t), "host-1", true))
+	require.NoError(t, cluster.Stop(t.Context(), "host-1"))
 	request := client.Request{Function: "relay", ID: "order-1", Event: []byte(`[["callee", "paused"]]`)}
 	_, err := cluster.client.Enqueue(newContext(t), request)
 	require.NoError(t, err)
 	time.Sleep(callerTimeout + time.Second)
-	require.NoError(t, cluster.client.SetDraining(newContext(t), "host-1", false))
+	require.NoError(t, cluster.Restart(newContext(t), "host-1"))
 	require.Eventually(t, func() bool { return runs.get("paused") > 0 }, waitTimeout, pollInterval)
 	require.NoError(t, cluster.Pause(t.Context(), "host-1"))
 	time.Sleep(callerTimeout + time.Second)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 )
 
 const (
@@ -34,11 +35,20 @@ func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
 	listener := &connListener{conn: resumedConn{conn, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
 	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: 64 << 10, ConnState: func(_ net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.setCallConnectionIdleLocked(conn, state == http.StateIdle); state == http.StateClosed {
 			close(listener.closed)
 		}
 	}}
 	_ = server.Serve(listener) // always net.ErrClosed
+}
+
+func (s *Session) setCallConnectionIdleLocked(conn net.Conn, isIdle bool) {
+	s.idleCallConnections = slices.DeleteFunc(s.idleCallConnections, func(other net.Conn) bool { return other == conn })
+	if isIdle {
+		s.idleCallConnections = append(s.idleCallConnections, conn)
+	}
 }
 
 // serveCall looks up the invocation for each request, because an SDK keeps its connections between invocations.

@@ -62,9 +62,9 @@ type Config[S Sandbox] struct {
 	OnScarceSlotFreed func()
 }
 
-// Counts describes all slots or those of one version. Restoring slots are also busy or idle.
+// Counts describes all slots or those of one version. Restoring slots are also busy or idle, and prewarmed ones idle.
 type Counts struct {
-	Reserved, Running, Idle, Restoring int
+	Reserved, Running, Idle, Restoring, Prewarmed int
 }
 
 // Busy returns the number of slots that new work cannot take.
@@ -133,8 +133,8 @@ func (p *Pool[S]) Cancel(reservationID uint64) {
 	}
 }
 
-// Prewarm ensures that version has count unused idle sandboxes, as far as free slots allow, and
-// keeps them for hold. It returns their slots.
+// Prewarm ensures that version has count unused idle sandboxes, and keeps them for hold. It evicts the idle
+// sandboxes that no prewarm holds. It returns the slots.
 func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) []*Slot[S] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -146,8 +146,15 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 		}
 		for element := group.idle.Front(); element != nil && len(prewarmed) < count; element = element.Next() {
 			if slot := element.Value.(*Slot[S]); !slot.isUsed {
+				p.setPrewarmedLocked(slot, true)
 				prewarmed = append(prewarmed, slot)
 			}
+		}
+	}
+	for element := p.idle.Front(); element != nil && len(p.slots)+count-len(prewarmed) > p.config.Capacity; {
+		slot := element.Value.(*Slot[S])
+		if element = element.Next(); !slot.isPrewarmed {
+			p.removeLocked(slot)
 		}
 	}
 	for len(prewarmed) < count && len(p.slots) < p.config.Capacity {
@@ -157,7 +164,9 @@ func (p *Pool[S]) Prewarm(version *wire.Version, count int, hold time.Duration) 
 	}
 	for _, slot := range prewarmed {
 		slot.expiresAt = time.Now().Add(hold)
+		p.setPrewarmedLocked(slot, slot.state == stateIdle)
 	}
+	p.config.OnChange(chunk.Hash(version.Manifest))
 	return prewarmed
 }
 

@@ -31,6 +31,7 @@ type Slot[S Sandbox] struct {
 	// The fields below are guarded by Pool.mutex.
 	state                                state
 	isRestoring, isAlive, isDead, isUsed bool
+	isPrewarmed                          bool
 	expiresAt                            time.Time
 	poolElement, groupElement            *list.Element
 	// claimElement is set while a claim waits for this restore.
@@ -140,6 +141,7 @@ func (p *Pool[S]) removeLocked(slot *Slot[S]) {
 }
 
 func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
+	p.setPrewarmedLocked(slot, false)
 	if slot.state == stateIdle {
 		p.idle.Remove(slot.poolElement)
 		slot.group.idle.Remove(slot.groupElement)
@@ -155,6 +157,18 @@ func (p *Pool[S]) setStateLocked(slot *Slot[S], next state) {
 		counts.add(next, 1)
 	}
 	slot.state = next
+}
+
+func (p *Pool[S]) setPrewarmedLocked(slot *Slot[S], isPrewarmed bool) {
+	if slot.isPrewarmed == isPrewarmed {
+		return
+	}
+	delta := -1
+	if slot.isPrewarmed = isPrewarmed; isPrewarmed {
+		delta = 1
+	}
+	p.counts.Prewarmed += delta
+	slot.group.counts.Prewarmed += delta
 }
 
 func (c *Counts) add(s state, delta int) {

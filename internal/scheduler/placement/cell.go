@@ -38,8 +38,9 @@ type Commander interface {
 
 // Cell is what the hosts of one cell hold, as they have reported it.
 type Cell struct {
-	// OnBusyChange is called when the busy and pending slots of a function change. It must not call back.
-	OnBusyChange func(function string, change int)
+	// OnBusyChange is called when the busy and pending slots of a version change. descriptor is nil for a version that
+	// only hosts have named, which a new scheduler meets after a deploy. It must not call back.
+	OnBusyChange func(descriptor *wire.Version, change int)
 	// FillCount counts the times that a host has joined a replica set.
 	FillCount uint64
 
@@ -107,10 +108,10 @@ type Version struct {
 
 // holding is what one host has of one version: as reported, and as commanded since. The zero value is nothing.
 type holding struct {
-	state                             wire.VersionState
-	busyCount, idleCount              int
-	storedPermille, installedPermille int
-	usage                             *wire.VersionUsage
+	state                                wire.VersionState
+	busyCount, idleCount, prewarmedCount int
+	storedPermille, installedPermille    int
+	usage                                *wire.VersionUsage
 	// runCount outlasts the closing of the version, as do the chunks that those runs have fetched.
 	runCount int
 	// unsettledRuns counts the runs whose stall is probably not reported in full.
@@ -129,7 +130,7 @@ func (h *holding) isOpening() bool {
 
 func newCell(planner *Planner, name string) *Cell {
 	return &Cell{
-		OnBusyChange: func(string, int) {}, planner: planner, name: name, hash: xxhash.Sum64String(name), versions: make(map[VersionKey]*Version),
+		OnBusyChange: func(*wire.Version, int) {}, planner: planner, name: name, hash: xxhash.Sum64String(name), versions: make(map[VersionKey]*Version),
 		changedVersions: make(map[*Version]struct{}), sets: make(map[*function]*replicaSet),
 	}
 }
@@ -181,9 +182,10 @@ func (h *Host) SetDraining(isDraining bool) {
 }
 
 // IsEligible reports whether the host may be given work.
-func (h *Host) IsEligible() bool {
-	return h.Load != nil && h.Load.Fault == "" && !h.IsDraining && !h.isRemoved
-}
+func (h *Host) IsEligible() bool { return h.IsWorking() && !h.IsDraining }
+
+// IsWorking is IsEligible, also for a draining host.
+func (h *Host) IsWorking() bool { return h.Load != nil && h.Load.Fault == "" && !h.isRemoved }
 
 func (h *Host) canHold(descriptor *wire.Version) bool {
 	return h.IsEligible() && HasCPUFeatures(h.Member.CpuFeatures, descriptor)
@@ -219,7 +221,7 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 				h.recordUsage(v, held, state.Usage, now)
 			}
 			held.state, held.usage = state.State, state.Usage
-			held.busyCount, held.idleCount = int(state.BusyCount), int(state.IdleCount)
+			held.busyCount, held.idleCount, held.prewarmedCount = int(state.BusyCount), int(state.IdleCount), int(state.PrewarmedCount)
 			held.storedPermille, held.installedPermille = int(state.StoredPermille), int(state.InstalledPermille)
 			held.runCount = max(held.runCount, int(state.Usage.GetRunCount()))
 		})
@@ -272,13 +274,10 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 }
 
 func (v *Version) addToFunction(busyChange, pendingChange int) {
-	if v.function == nil {
-		return
-	}
 	if busyChange+pendingChange != 0 {
-		v.cell.OnBusyChange(v.function.name, busyChange+pendingChange)
+		v.cell.OnBusyChange(v.descriptor, busyChange+pendingChange)
 	}
-	if busyChange != 0 && v.cell.isActive {
+	if busyChange != 0 && v.function != nil && v.cell.isActive {
 		v.cell.planner.addDemand(v.function, busyChange, 0, time.Time{})
 	}
 }
@@ -299,6 +298,7 @@ var emptyHolding holding
 func (c *Cell) GetVersion(descriptor *wire.Version) *Version {
 	v := c.getVersionByKey(KeyOf(descriptor.Manifest))
 	if v.function == nil {
+		v.addToFunction(-v.busyCount, 0)
 		v.function, v.descriptor = c.planner.getFunction(descriptor.Function), descriptor
 		v.addToFunction(v.busyCount, 0)
 	}

@@ -119,11 +119,11 @@ func (c *Cell) Prewarm(request *wire.PrewarmCellRequest, done func(sandboxCount 
 	if c.sets[f] == nil {
 		c.sets[f] = &replicaSet{cell: c, function: f}
 	}
-	// Prewarming evicts no idle sandbox.
+	// Prewarming evicts only the idle sandboxes that no other prewarm holds.
 	countRoom := func(h *Host) int {
 		count := h.getFreeSlots()
 		for other, held := range h.holdings {
-			count -= held.idleCount * countIf(other != v)
+			count -= held.prewarmedCount * countIf(other != v)
 		}
 		return max(0, count) * countIf(h.canHold(request.Version) && !h.Load.IsSuspended)
 	}

@@ -73,7 +73,14 @@ type Host struct {
 }
 
 func (h *Host) getCapacity() capacity {
-	if !h.IsEligible() {
+	if h.IsDraining {
+		return capacity{}
+	}
+	return h.getCapacityIgnoringDrain()
+}
+
+func (h *Host) getCapacityIgnoringDrain() capacity {
+	if !h.IsWorking() {
 		return capacity{}
 	}
 	slots := int(h.Member.Slots)

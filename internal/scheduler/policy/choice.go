@@ -70,8 +70,9 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 	if p.isRestoring(now) { // One idle sandbox must not attract a burst.
 		maxWarmth = wire.Warmth_WARMTH_USED
 	}
+	routes := f.listPermittedCells(p.latest)
 	f.candidates = f.candidates[:0]
-	for _, cell := range f.routes {
+	for _, cell := range routes {
 		if cell.getFreeSlots() > 0 && cell.canRun(version) && !slices.Contains(p.refusedCells, cell.name) {
 			next := candidate{cell: cell, weight: cell.getFreeSlots()}
 			if !f.config.IgnoreCache {
@@ -81,7 +82,7 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 		}
 	}
 	if len(f.candidates) == 0 {
-		for _, cell := range f.routes {
+		for _, cell := range routes {
 			if mayBeFull && cell.canRun(version) {
 				f.candidates = append(f.candidates, candidate{cell: cell, weight: int(cell.summary.Slots)})
 			}
@@ -102,6 +103,27 @@ func (f *Fleet) chooseCell(p *pool, mayBeFull bool, now time.Time) *cellEstimate
 		return other.cell
 	}
 	return warm.cell
+}
+
+// listPermittedCells leaves out the cells that have only excluded hosts, and would therefore use those, unless no
+// other cell can run the version.
+func (f *Fleet) listPermittedCells(request *wire.PlaceRequest) []*cellEstimate {
+	if len(request.ExcludedAddresses) == 0 {
+		return f.routes
+	}
+	excludedSlots := map[string]uint32{}
+	for _, host := range f.view.Hosts() {
+		if !host.Draining && slices.Contains(request.ExcludedAddresses, host.Address) {
+			excludedSlots[host.Cell] += host.Slots
+		}
+	}
+	permitted := slices.DeleteFunc(slices.Clone(f.routes), func(cell *cellEstimate) bool {
+		return cell.summary.Slots <= excludedSlots[cell.name] || !cell.canRun(request.Version)
+	})
+	if len(permitted) == 0 {
+		return f.routes
+	}
+	return permitted
 }
 
 // sampleCandidate draws one of at least minWarmth by weight, or returns the zero value if there is none.

@@ -54,6 +54,30 @@ type grant struct {
 	cpuFactor float64
 	now       time.Time
 	answer    *wire.CreditGrant
+	// usesDrainingHosts is set for a call for which the other hosts have no room, because its callers fill them.
+	usesDrainingHosts bool
+}
+
+func (g *grant) getHostCapacity(h *Host) capacity {
+	if g.usesDrainingHosts {
+		return h.getCapacityIgnoringDrain()
+	}
+	return h.getCapacity()
+}
+
+func (g *grant) getTotalCapacity() (total capacity) {
+	if !g.usesDrainingHosts {
+		return g.total
+	}
+	for _, h := range g.hosts {
+		total.add(h.getCapacityIgnoringDrain(), 1)
+	}
+	return total
+}
+
+// isAcceptedCall reports whether a draining host may get the invocation.
+func isAcceptedCall(priority wire.Priority, callDepth uint32) bool {
+	return priority == wire.Priority_PRIORITY_ACCEPTED && callDepth > 0
 }
 
 // RequestCredits calls reply with as many credits as the cell can give. If accepted invocations get none, it
@@ -75,7 +99,7 @@ func (c *Cell) RequestCredits(request *wire.CreditRequest, reply func(*wire.Cred
 func (c *Cell) serveQueued(now time.Time) {
 	c.queued = slices.DeleteFunc(c.queued, func(q queuedRequest) bool {
 		isExpired := !now.Before(q.expiresAt)
-		if c.total.freeSlots == 0 && !isExpired {
+		if c.total.freeSlots == 0 && q.request.CallDepth == 0 && !isExpired {
 			return false
 		}
 		answer := c.grantCredits(q.request, now)
@@ -102,6 +126,10 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	if len(g.answer.Credits) < neededCount {
 		hasOtherHost := slices.ContainsFunc(c.hosts, func(h *Host) bool { return g.isSuitable(h) && !g.isExcluded(h) })
 		g.addCredits(v, neededCount, func(h *Host) bool { return !hasOtherHost || !g.isExcluded(h) }, nil)
+	}
+	if len(g.answer.Credits) == 0 && isAcceptedCall(request.Priority, request.CallDepth) && c.shares.hasLostRoomForCallees(request, c.total.slots) {
+		g.usesDrainingHosts = true
+		g.addCredits(v, neededCount, func(h *Host) bool { return !g.isExcluded(h) }, nil)
 	}
 	if len(g.answer.Credits) < neededCount {
 		g.answer.RefusalReason, g.answer.RetryAfterMs = g.explainRefusal(), uint32(c.estimateRetryAfter(now).Milliseconds())
@@ -136,7 +164,7 @@ func (g *grant) isSuitable(h *Host) bool {
 
 // findShortage returns why h cannot take another credit, or "" if it can.
 func (g *grant) findShortage(h *Host) string {
-	free, queueLength, queueLimit := h.getCapacity(), int(h.Load.GetCpuQueueLength()), int(h.Load.GetCpuQueueLimit())
+	free, queueLength, queueLimit := g.getHostCapacity(h), int(h.Load.GetCpuQueueLength()), int(h.Load.GetCpuQueueLimit())
 	switch {
 	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.Member.CpuFeatures, g.request.Version):
 		return ReasonNoSlot
@@ -151,12 +179,12 @@ func (g *grant) findShortage(h *Host) string {
 }
 
 func (g *grant) isWithinShare() bool {
-	return g.shares.mayTake(g.function, g.request, g.bytes, g.total, g.now)
+	return g.shares.mayTake(g.function, g.request, g.bytes, g.getTotalCapacity(), g.now)
 }
 
 // addCredits adds to the answer until it has count credits, or placement.ChooseHosts ends.
 func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwhile func(*Host) bool) {
-	if len(g.answer.Credits) >= count || g.total.freeSlots == 0 || !g.isWithinShare() {
+	if len(g.answer.Credits) >= count || g.getTotalCapacity().freeSlots == 0 || !g.isWithinShare() {
 		return
 	}
 	for h, isRestore := range placement.ChooseHosts(v, g.hosts, func(h *Host) bool { return g.findShortage(h) == "" && isAllowed(h) }, isWorthwhile, g.now) {

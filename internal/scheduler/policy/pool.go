@@ -112,7 +112,8 @@ func (f *Fleet) serveWaiters(p *pool, now time.Time) (servedCount int) {
 	for len(p.waiters) > 0 && len(p.credits) > 0 {
 		next := p.credits[0]
 		p.credits = p.credits[1:]
-		if f.view.IsEpochEnded(next.HostEpoch) || f.view.MemberByEpoch(next.HostEpoch).GetDraining() || now.Sub(next.grantedAt) > 2*poolLifetime {
+		isDrained := f.view.MemberByEpoch(next.HostEpoch).GetDraining() && !isAcceptedCall(getPriority(p.latest), p.latest.CallDepth)
+		if f.view.IsEpochEnded(next.HostEpoch) || isDrained || now.Sub(next.grantedAt) > 2*poolLifetime {
 			f.ReturnCredit(next.Placement)
 			continue
 		}

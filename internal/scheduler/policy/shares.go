@@ -3,6 +3,7 @@ package policy
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -99,9 +100,13 @@ func (s *shares) addToSums(f *function, sign int) {
 	}
 }
 
-func (s *shares) addBusy(name string, count int) {
-	f := s.getFunction(name)
-	s.updateFunction(f, func() { f.busyCount += count })
+// addBusy counts the runs of unknown versions, for which version is nil, as those of one caller.
+func (s *shares) addBusy(version *wire.Version, count int) {
+	f := s.getFunction(version.GetFunction())
+	s.updateFunction(f, func() {
+		f.isCaller = version == nil || isCaller(version) || f.isCaller && f.busyCount > 0
+		f.busyCount += count
+	})
 }
 
 func (s *shares) setMemoryEstimate(name string, bytes int64, now time.Time) {
@@ -111,7 +116,6 @@ func (s *shares) setMemoryEstimate(name string, bytes int64, now time.Time) {
 
 func (s *shares) recordRequest(version *wire.Version, now time.Time) {
 	f := s.getFunction(version.Function)
-	s.updateFunction(f, func() { f.isCaller = isCaller(version) || f.isCaller && f.busyCount > 0 })
 	if s.lastRequester != f && now.Sub(f.requestedAt) < contentionWindow {
 		s.contendedUntil = now.Add(contentionWindow)
 	}
@@ -132,7 +136,8 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	var keptCount int
 	var keptShare float64
 	switch {
-	case request.Priority != wire.Priority_PRIORITY_ARRIVAL:
+	// A callee that waits for nothing cannot deadlock, so its calls too leave room once they have half of the cell.
+	case request.Priority != wire.Priority_PRIORITY_ARRIVAL && (request.CallDepth == 0 || isCaller(request.Version) || 2*usedCount < free.slots):
 	case now.Before(s.contendedUntil):
 		keptCount, keptShare = usedCount/contendedDivisor, 1.0/contendedDivisor
 		// In a small cell the fraction rounds to nothing.
@@ -147,7 +152,7 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	}
 	keptBytes := int64(keptShare*float64(usedCount)) * bytes
 	if isCaller(request.Version) {
-		if !s.hasRoomForCallees(int(request.CallDepth), free.slots) {
+		if !s.hasRoomForCallees(request, usedCount, free.slots) {
 			return false
 		}
 		keptBytes = max(keptBytes, int64(s.callerSlots)*bytes/(calleeDivisor-1)>>request.CallDepth)
@@ -157,13 +162,31 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 
 func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAllowInvoke()) > 0 }
 
-// hasRoomForCallees reports whether another caller may start at a depth. Callers hold their slots while they wait, so
-// all of them together leave a number of slots that falls strictly with the depth. The deepest waiting caller
-// therefore always finds room for its callee, once the runs that call nothing have ended.
-func (s *shares) hasRoomForCallees(depth, slots int) bool {
+// hasRoomForCallees reports whether another caller may start, of a function that has usedCount unreserved slots.
+// Callers hold their slots while they wait, so all of them together leave a number of slots that falls strictly with
+// the depth. The deepest waiting caller therefore always finds room for its callee, once the runs that call nothing
+// have ended.
+//
+// Recursion can reach any depth in any number. So callers of every depth leave a few slots to the other functions, and
+// a function that calls itself has all of its levels below the limit of other callers' arrivals.
+func (s *shares) hasRoomForCallees(request *wire.CreditRequest, usedCount, slots int) bool {
 	slots -= s.reservedSlots
-	levelCount := min(max(slots/slotsPerCallLevel, minCallLevels), api.MaxCallChainLength-1, slots-1)
-	return slots-s.callerSlots > max(0, levelCount-depth)+(slots/calleeDivisor)>>depth
+	depth, levelCount := int(request.CallDepth), min(max(slots/slotsPerCallLevel, minCallLevels), api.MaxCallChainLength-1, slots-1)
+	levelSlots, keptSlots := max(0, levelCount-depth), min(minKeptSlots, slots/(2*calleeDivisor))
+	recursionSlots := max(slots-levelCount-slots/calleeDivisor-keptSlots, api.MaxCallChainLength)
+	if recursionSlots-usedCount <= levelSlots && slices.Contains(request.Version.Config.AllowInvoke, request.Version.Function) {
+		return false
+	}
+	return slots-s.callerSlots > levelSlots+keptSlots+(slots/calleeDivisor-keptSlots)>>depth
+}
+
+// hasLostRoomForCallees reports whether the callers are too many for a call to start, even if all other runs end.
+// That follows a loss of slots.
+func (s *shares) hasLostRoomForCallees(request *wire.CreditRequest, slots int) bool {
+	if isCaller(request.Version) {
+		return !s.hasRoomForCallees(request, 0, slots)
+	}
+	return slots-s.reservedSlots <= s.callerSlots
 }
 
 // getCPUFactor returns the multiple of a host's CPU limit up to which f gets credits: from 1 for a function

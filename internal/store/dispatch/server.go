@@ -40,7 +40,10 @@ func (s *server) SetFunction(ctx context.Context, request *wire.SetFunctionReque
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}})
+	if err := l.commitCommand(ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: request}}); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, l.declareUncappedInvocations(ctx, request.Version.Function)
 }
 
 // GetShardStatus confirms the leader first, because chunk collection relies on the manifests in use.
@@ -75,5 +78,5 @@ func (s *server) RecallTokens(ctx context.Context, request *wire.RecallTokensReq
 	if err != nil {
 		return nil, err
 	}
-	return askLeader(ctx, l, func(reply func(*wire.TokenHolding)) { reply(l.coordinator.RecallTokens(request.Function)) })
+	return askLeader(ctx, l, func(reply func(*wire.TokenHolding)) { reply(l.coordinator.RecallTokens(request)) })
 }

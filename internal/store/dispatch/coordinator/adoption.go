@@ -28,7 +28,7 @@ func (c *Coordinator) adoptRecords() {
 			c.resumeWhenDue(inv) // after this loop, since a request for tokens states how many the shard uses
 			continue
 		}
-		if record.Version.GetConfig().GetMaxConcurrency() != 0 {
+		if c.getCap(record) != 0 || record.Version.GetConfig().GetMaxConcurrency() != 0 {
 			c.getTokenPool(record.Function).takeToken(inv)
 		}
 		if record.Slot == nil {

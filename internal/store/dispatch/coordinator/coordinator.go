@@ -87,6 +87,8 @@ type Coordinator struct {
 	// tokenPools is keyed by function.
 	tokenPools    map[string]*tokenPool
 	tokenSequence uint64
+	// urgentDemands is the state of the caps that this shard owns.
+	urgentDemands map[urgentDemandKey]urgentDemand
 
 	// unplacedCount is the number of arrivals with isUnplaced set, and unplacedCallCounts that of each function's nested calls.
 	unplacedCount      int
@@ -133,6 +135,7 @@ func New(config Config) *Coordinator {
 		tokenPools:  map[string]*tokenPool{},
 		resultSizes: map[string]resultSizes{},
 
+		urgentDemands:      map[urgentDemandKey]urgentDemand{},
 		unplacedCallCounts: map[string]int{},
 	}
 	c.adoptRecords()

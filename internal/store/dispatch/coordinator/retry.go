@@ -43,7 +43,7 @@ func (c *Coordinator) resumeWhenDue(inv *invocation) {
 	c.env.StartTimer(min(max(time.Unix(0, record.RetryUnixNs).Sub(c.env.Now()), 0), api.MaxAsyncRetryDelay), func() {
 		switch {
 		case inv.record != record:
-		case cmp.Or(c.config.Ledger.GetVersion(record.Function).GetConfig().GetMaxConcurrency(), record.Version.GetConfig().GetMaxConcurrency()) == 0:
+		case c.getCap(record) == 0:
 			c.leaveAssignment(inv)
 		default:
 			c.requestTokenForRecord(inv)

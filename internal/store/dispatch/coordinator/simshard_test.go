@@ -268,7 +268,7 @@ func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(
 func (l *simLeader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding)) {
 	callFromLeader(l, func(reply func(*wire.TokenHolding)) {
 		l.world.shards[request.Shard-1].routeRequest(func(holder *simLeader) {
-			reply(holder.coordinator.RecallTokens(request.Function))
+			reply(holder.coordinator.RecallTokens(request))
 		})
 	}, done)
 }

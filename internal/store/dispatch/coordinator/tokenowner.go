@@ -1,9 +1,28 @@
 package coordinator
 
 import (
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// urgentDemandLifetime outlasts the delay before a refused call is repeated.
+const urgentDemandLifetime = 3 * baseRetryAfterMs * time.Millisecond
+
+// urgentDemand is what one shard's last urgent request did not get. The owner grants no arrival those tokens.
+type urgentDemand struct {
+	count     uint32
+	expiresAt time.Time
+}
+
+type urgentDemandKey struct {
+	function string
+	shard    uint32
+}
 
 // tokenRecall is the owner's state for one request that needs other shards' idle tokens.
 type tokenRecall struct {
@@ -19,6 +38,9 @@ type tokenRecall struct {
 // GrantTokens answers a shard's request for tokens of a function whose cap this shard owns. The
 // ledger computes the grant; the checks here only avoid recalls and commits that cannot help.
 func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func(grantedCount uint32)) {
+	if !request.IsUrgent {
+		request = c.subtractUrgentDemand(request)
+	}
 	recall := &tokenRecall{request: request, holdings: c.config.Ledger.GetHoldings(request.Function), reply: reply}
 	if !recall.isSufficient() {
 		for _, held := range recall.holdings {
@@ -30,13 +52,36 @@ func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func
 	c.maybeDecideGrant(recall)
 }
 
+// subtractUrgentDemand returns request with a cap that is lower by the tokens for which urgent requests wait.
+func (c *Coordinator) subtractUrgentDemand(request *wire.AcquireTokensRequest) *wire.AcquireTokensRequest {
+	maps.DeleteFunc(c.urgentDemands, func(_ urgentDemandKey, demand urgentDemand) bool { return c.env.Now().After(demand.expiresAt) })
+	lowered := proto.CloneOf(request)
+	for key, demand := range c.urgentDemands {
+		if key.function == request.Function {
+			lowered.MaxConcurrency -= min(lowered.MaxConcurrency, demand.count)
+		}
+	}
+	return lowered
+}
+
+func (c *Coordinator) recordUrgentDemand(recall *tokenRecall) {
+	request := recall.request
+	key := urgentDemandKey{request.Function, request.Holding.GetShard()}
+	if recall.isSufficient() {
+		delete(c.urgentDemands, key)
+	} else {
+		grantedCount := max(recall.holdings.CountAvailable(request), request.Holding.GetCount())
+		c.urgentDemands[key] = urgentDemand{request.NeededCount - grantedCount, c.env.Now().Add(urgentDemandLifetime)}
+	}
+}
+
 func (recall *tokenRecall) isSufficient() bool {
 	return recall.holdings.CountAvailable(recall.request) >= recall.request.NeededCount
 }
 
 func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	recall.pendingCount++
-	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function}, func(statement *wire.TokenHolding) {
+	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent}, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
 		if statement.GetTerm() != 0 {
 			recall.holdings, _ = recall.holdings.Merge(statement)
@@ -52,6 +97,9 @@ func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 		return
 	}
 	recall.reply = nil
+	if recall.request.IsUrgent {
+		c.recordUrgentDemand(recall)
+	}
 	if recall.holdings.CountAvailable(recall.request) <= recall.request.Holding.GetCount() {
 		reply(0)
 		return

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -24,16 +25,36 @@ const (
 // number only on a statement of this shard, and no statement is below usedCount or usableCount. A
 // new leader starts with the inherited records as usedCount and nothing usable, so no clock or
 // lease expiry is involved; its predecessor's idle tokens are recalled when another shard needs them.
+// Invocations from before a function's cap exceed that number until the shard has declared them.
 type tokenPool struct {
 	function string
 	// maxConcurrency is the cap under which usableCount was granted.
 	maxConcurrency uint32
 	usableCount    uint32
 	usedCount      uint32
-	waiters        []*invocation
-	isAcquiring    bool
-	isBackingOff   bool
-	retryDelay     time.Duration
+	// waiters has the urgent ones first.
+	waiters []*invocation
+	// acquisition is the request to the owner that is in flight, or nil. isGrantVoid is set once a later statement
+	// has contradicted it.
+	acquisition  *wire.AcquireTokensRequest
+	isGrantVoid  bool
+	isBackingOff bool
+	retryDelay   time.Duration
+}
+
+// isUrgent reports whether inv gets a token before new arrivals.
+func (inv *invocation) isUrgent() bool { return inv.isNested || inv.admission == nil }
+
+func (pool *tokenPool) countUrgentWaiters() int {
+	return sort.Search(len(pool.waiters), func(index int) bool { return !pool.waiters[index].isUrgent() })
+}
+
+// findWaiterIndex returns the number of waiters that precede inv if it joins them.
+func (pool *tokenPool) findWaiterIndex(inv *invocation) int {
+	if inv.isUrgent() {
+		return pool.countUrgentWaiters()
+	}
+	return len(pool.waiters)
 }
 
 func (c *Coordinator) getTokenPool(function string) *tokenPool {
@@ -63,12 +84,13 @@ func (c *Coordinator) requestToken(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)
 	limit := inv.admission.version.Config.MaxConcurrency
 	pool.setLimit(limit)
-	if len(pool.waiters) >= int(min(limit, maxTokenWaiterCount)) {
+	index := pool.findWaiterIndex(inv)
+	if index >= int(min(limit, maxTokenWaiterCount)) {
 		c.refuseInvocation(inv, causeConcurrency, nil)
 		return
 	}
 	inv.admission.stage = stageToken
-	pool.waiters = append(pool.waiters, inv)
+	pool.waiters = slices.Insert(pool.waiters, index, inv)
 	c.serveTokenWaiters(pool)
 }
 
@@ -76,10 +98,14 @@ func (c *Coordinator) requestToken(inv *invocation) {
 // time limit, ahead of all arrivals.
 func (c *Coordinator) requestTokenForRecord(inv *invocation) {
 	pool := c.getTokenPool(inv.key.Function)
-	currentVersion := c.config.Ledger.GetVersion(inv.key.Function)
-	pool.setLimit(cmp.Or(currentVersion.GetConfig().GetMaxConcurrency(), inv.record.Version.Config.MaxConcurrency))
-	pool.waiters = append(pool.waiters, inv)
+	pool.setLimit(c.getCap(inv.record))
+	pool.waiters = slices.Insert(pool.waiters, pool.findWaiterIndex(inv), inv)
 	c.serveTokenWaiters(pool)
+}
+
+// getCap returns the function's current cap, or the record's own if the function has been deleted.
+func (c *Coordinator) getCap(record *wire.LedgerRecord) uint32 {
+	return cmp.Or(c.config.Ledger.GetVersion(record.Function), record.Version).GetConfig().GetMaxConcurrency()
 }
 
 func (pool *tokenPool) setLimit(maxConcurrency uint32) {
@@ -91,11 +117,20 @@ func (pool *tokenPool) setLimit(maxConcurrency uint32) {
 func (c *Coordinator) refuseTokenWaiter(inv *invocation) {
 	pool := c.tokenPools[inv.key.Function]
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(other *invocation) bool { return other == inv })
+	if inv.isNested { // Until the call is repeated, the owner keeps the next token from this shard's arrivals too.
+		pool.usableCount = 0
+	}
 	c.refuseInvocation(inv, causeConcurrency, nil)
 }
 
 func (c *Coordinator) serveTokenWaiters(pool *tokenPool) {
-	for len(pool.waiters) > 0 && pool.usedCount < pool.usableCount {
+	if len(pool.waiters) == 0 {
+		return
+	}
+	if version := c.config.Ledger.GetVersion(pool.function); version != nil { // The cap may change while records wait.
+		pool.setLimit(version.GetConfig().GetMaxConcurrency())
+	}
+	for len(pool.waiters) > 0 && (pool.usedCount < pool.usableCount || pool.maxConcurrency == 0) {
 		inv := pool.waiters[0]
 		pool.waiters = slices.Delete(pool.waiters, 0, 1)
 		pool.takeToken(inv)
@@ -106,23 +141,26 @@ func (c *Coordinator) serveTokenWaiters(pool *tokenPool) {
 		inv.admission.maxConcurrency = pool.maxConcurrency
 		c.placeArrival(inv)
 	}
-	if len(pool.waiters) > 0 && !pool.isAcquiring && !pool.isBackingOff {
+	if len(pool.waiters) > 0 && pool.acquisition == nil && !pool.isBackingOff {
 		c.acquireTokens(pool)
 	}
 }
 
 func (c *Coordinator) acquireTokens(pool *tokenPool) {
 	limit := pool.maxConcurrency
-	neededCount := pool.usedCount + uint32(len(pool.waiters))
-	pool.isAcquiring = true
-	c.env.AcquireTokens(&wire.AcquireTokensRequest{
+	urgentCount := pool.countUrgentWaiters()
+	neededCount := pool.usedCount + uint32(cmp.Or(urgentCount, len(pool.waiters)))
+	pool.isGrantVoid = false
+	pool.acquisition = &wire.AcquireTokensRequest{
 		Function:       pool.function,
 		MaxConcurrency: limit,
 		Holding:        c.stateHolding(pool.usedCount),
 		NeededCount:    neededCount,
-	}, func(grantedCount uint32) {
-		pool.isAcquiring = false
-		if pool.maxConcurrency == limit {
+		IsUrgent:       urgentCount > 0,
+	}
+	c.env.AcquireTokens(pool.acquisition, func(grantedCount uint32) {
+		pool.acquisition = nil
+		if pool.maxConcurrency == limit && !pool.isGrantVoid {
 			pool.usableCount = max(pool.usableCount, grantedCount)
 		}
 		if grantedCount < neededCount {
@@ -146,15 +184,49 @@ func (c *Coordinator) delayNextAcquisition(pool *tokenPool) {
 	pool.retryDelay = min(pool.retryDelay+tokenRetryStep, maxTokenRetryDelay)
 }
 
-// RecallTokens gives up a function's idle tokens and returns the statement of what remains. While
-// a request to the owner is in flight it makes no statement, which would contradict the grant.
-func (c *Coordinator) RecallTokens(function string) *wire.TokenHolding {
-	pool := c.getTokenPool(function)
-	if pool.isAcquiring {
+// RecallTokens gives up a function's idle tokens and returns the statement of what remains. While a request to the
+// owner is in flight it makes no statement, which would contradict the grant, unless the recall outranks that request.
+func (c *Coordinator) RecallTokens(request *wire.RecallTokensRequest) *wire.TokenHolding {
+	pool := c.getTokenPool(request.Function)
+	switch {
+	case request.IncludesUsed && !pool.acquisition.GetIsUrgent():
+		return c.surrenderTokens(pool)
+	case pool.acquisition != nil:
 		return &wire.TokenHolding{}
 	}
 	pool.usableCount = min(pool.usableCount, pool.usedCount)
 	return c.stateHolding(pool.usedCount)
+}
+
+// surrenderTokens makes the next invocation ask the owner.
+func (c *Coordinator) surrenderTokens(pool *tokenPool) *wire.TokenHolding {
+	pool.usableCount, pool.isGrantVoid = 0, true
+	return c.stateHolding(pool.usedCount)
+}
+
+// CountUncappedInvocations follows a change of a function. If it has a cap, the invocations that were admitted without
+// one take tokens, and the result is the statement that the owner must commit before the change is acknowledged.
+// The result is nil if there are no such invocations.
+func (c *Coordinator) CountUncappedInvocations(function string) *wire.TokenHolding {
+	if c.config.Ledger.GetVersion(function).GetConfig().GetMaxConcurrency() == 0 {
+		return nil
+	}
+	pool, isUndeclared := c.getTokenPool(function), false
+	for key, inv := range c.invocations {
+		isRunnable := inv.isAtStage(stageProposal) || inv.record != nil && (!inv.record.NeedsToken || inv.run.isLeaving)
+		if key.Function != function || !isRunnable {
+			continue
+		}
+		// An earlier leader may have counted the invocation, and then have failed to declare it.
+		isUndeclared = isUndeclared || inv.pool == nil || inv.record != nil && (inv.record.RetryCount > 0 || inv.record.Version.GetConfig().GetMaxConcurrency() == 0)
+		if inv.pool == nil {
+			pool.takeToken(inv)
+		}
+	}
+	if !isUndeclared {
+		return nil
+	}
+	return c.surrenderTokens(pool)
 }
 
 func (c *Coordinator) stateHolding(count uint32) *wire.TokenHolding {

@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+const floodInterval = time.Millisecond
+
+// floodUntil submits arrivals, and returns how many were accepted before isDone.
+func (w *world) floodUntil(isDone func() bool) (acceptedCount int) {
+	var requests []*simRequest
+	for deadline := w.now + 10*time.Second; !isDone(); w.advanceTime(floodInterval) {
+		require.Less(w.t, w.now, deadline)
+		requests = append(requests, w.submitEvents(2, smallEvent)...)
+	}
+	for _, request := range requests {
+		if w.checker.histories[request.key].record != nil {
+			acceptedCount++
+		}
+	}
+	return acceptedCount
+}
+
+// startFailingEvent returns the history of an asynchronous invocation whose first retry is not yet due.
+func (w *world) startFailingEvent() *history {
+	for {
+		w.asyncShare = 1
+		past := w.checker.histories[w.submitEvents(1, smallEvent)[0].key]
+		w.advanceTime(simRetryDelay / 2)
+		if w.asyncShare = 0; past.isWaiting {
+			return past
+		}
+	}
+}
+
+func TestDueRetryGetsTheNextTokenOfAnyShard(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 4, hostCount: 1, slotCount: 10}, 1, 100*time.Millisecond)
+		past := w.startFailingEvent()
+		w.floodUntil(func() bool { return w.now > past.earliestStart+decisionLimit })
+		require.Zero(t, w.floodUntil(func() bool { return !past.isWaiting }), "seed %d", seed)
+	}
+}
+
+func TestRepeatedCallGetsTheNextTokenOfAnyShard(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newQuietWorld(t, worldConfig{seed: seed, shardCount: 4, hostCount: 1, slotCount: 10}, 1, time.Second)
+		w.floodUntil(func() bool { return w.now > 4*decisionLimit })
+		key, nextTry := ledger.Key{Function: testFunction, InvocationID: fmt.Sprint("call-", seed)}, w.now
+		require.Zero(t, w.floodUntil(func() bool {
+			if w.now >= nextTry {
+				w.callDepth, nextTry = 1, w.now+2*baseRetryAfterMs*time.Millisecond
+				w.sendRequest(key, smallEvent, true)
+				w.advanceTime(floodInterval)
+				w.callDepth = 0
+			}
+			return w.checker.histories[key].record != nil
+		}), "seed %d", seed)
+	}
+}
+
+func TestWaitingRetryFollowsTheRemovalOfItsCap(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 10}, 1, time.Millisecond)
+	past := w.startFailingEvent()
+	w.drawRunTime = func() time.Duration { return time.Minute }
+	require.Equal(t, statusCounts{statusAccepted: 1}, w.submitAndDecide(1, smallEvent))
+	w.advanceTime(time.Second)
+	require.True(t, past.isWaiting)
+	w.checker.unfinishedCounts[getCappedFunction(past.record)]-- // the checker counts a retry against the cap of its acceptance
+	w.deployVersion(buildVersion(testFunction, 2, 0))
+	w.advanceTime(decisionLimit)
+	require.False(t, past.isWaiting)
+	w.checker.unfinishedCounts[getCappedFunction(past.record)]++
+}
+
+func TestNewLeaderDeclaresInvocationsFromBeforeTheCap(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 100}, 0, time.Second)
+	w.submitAndDecide(20, smallEvent)
+	countUncapped := func() *wire.TokenHolding {
+		return w.shards[0].getCurrentLeader().coordinator.CountUncappedInvocations(testFunction)
+	}
+	require.Nil(t, countUncapped())
+	w.deployVersion(buildVersion(testFunction, 2, 5))
+	w.advanceTime(decisionLimit)
+	for range 2 {
+		require.EqualValues(t, 20, countUncapped().GetCount())
+		require.Equal(t, statusCounts{statusRefused: 5}, w.submitAndDecide(5, smallEvent))
+		w.shards[0].replaceLeader(0)
+	}
+	w.advanceTime(time.Second)
+	require.Equal(t, statusCounts{statusAccepted: 5, statusRefused: 5}, w.submitAndDecide(10, smallEvent))
+	require.Nil(t, countUncapped())
+}
