@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // Request and response headers.
@@ -35,6 +36,7 @@ const (
 const (
 	MaxEventBytes        = 6 << 20
 	MaxInvocationIDBytes = 255
+	MaxNodeNameBytes     = 255
 	MaxWait              = 15 * time.Minute
 )
 
@@ -62,6 +64,14 @@ var functionNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 func ValidateFunctionName(name string) error {
 	if !functionNamePattern.MatchString(name) {
 		return fmt.Errorf("function name %.80q must be 1 to 64 letters, digits, hyphens or underscores", name)
+	}
+	return nil
+}
+
+// ValidateNodeName checks what every message between nodes needs of the name of a node or a cell.
+func ValidateNodeName(name string) error {
+	if len(name) > MaxNodeNameBytes || !utf8.ValidString(name) {
+		return fmt.Errorf("name %.80q must be at most %d bytes of UTF-8", name, MaxNodeNameBytes)
 	}
 	return nil
 }

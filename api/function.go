@@ -43,6 +43,9 @@ const (
 	MaxAcceptedSites   = 64
 	MaxCallSiteBytes   = 512
 	MaxDeploySpecBytes = 16 << 20
+	MaxHandlerBytes    = 1024
+	// MaxEgressAddressBytes fits the longest DNS name, with its final dot, and a port.
+	MaxEgressAddressBytes = 254 + len(":65535")
 )
 
 // Names of the parts of a deploy request, in their order.
@@ -93,9 +96,11 @@ func (s *DeploySpec) Normalize() error {
 	s.MemoryMB, s.TimeoutMs = cmp.Or(s.MemoryMB, DefaultMemoryMB), cmp.Or(s.TimeoutMs, uint32(DefaultTimeout.Milliseconds()))
 	switch timeout := time.Duration(s.TimeoutMs) * time.Millisecond; {
 	case !slices.Contains([]string{RuntimePython, RuntimeNodeJS, RuntimeProvided}, s.Runtime):
-		return fmt.Errorf("runtime %q must be python, nodejs or provided", s.Runtime)
+		return fmt.Errorf("runtime %.40q must be python, nodejs or provided", s.Runtime)
 	case s.Runtime != RuntimeProvided && s.Handler == "":
 		return fmt.Errorf("runtime %s needs a handler, such as app.handler", s.Runtime)
+	case len(s.Handler) > MaxHandlerBytes:
+		return fmt.Errorf("handler %.80q has %d bytes, above the limit of %d", s.Handler, len(s.Handler), MaxHandlerBytes)
 	case s.MemoryMB < MinMemoryMB || s.MemoryMB > MaxMemoryMB:
 		return fmt.Errorf("memory %d MB must be between %d and %d", s.MemoryMB, MinMemoryMB, MaxMemoryMB)
 	case timeout > MaxTimeout:
@@ -141,6 +146,9 @@ func validateCallSite(site string) error {
 }
 
 func validateEgressAddress(address string) error {
+	if len(address) > MaxEgressAddressBytes {
+		return fmt.Errorf("%.80q has %d bytes, above the limit of %d", address, len(address), MaxEgressAddressBytes)
+	}
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if splitErr != nil || portErr != nil || host == "" || port == 0 {
@@ -153,11 +161,11 @@ func validateEnv(env map[string]string) error {
 	byteCount := 0
 	for key, value := range env {
 		if key == "" || strings.ContainsAny(key, "=\x00") || strings.Contains(value, "\x00") {
-			return fmt.Errorf("environment variable %q needs a non-empty name without = and no NUL byte", key)
+			return fmt.Errorf("environment variable %.80q needs a non-empty name without = and no NUL byte", key)
 		}
 		// JSON would replace the invalid bytes.
 		if !utf8.ValidString(key) || !utf8.ValidString(value) {
-			return fmt.Errorf("environment variable %q is not valid UTF-8", key)
+			return fmt.Errorf("environment variable %.80q is not valid UTF-8", key)
 		}
 		byteCount += len(key) + len(value)
 	}

@@ -462,14 +462,14 @@ components:
       required: [runtime]
       properties:
         runtime: {enum: [python, nodejs, provided]}
-        handler: {type: string}
+        handler: {type: string, maxLength: 1024}
         memory_mb: {type: integer, default: 1024}
         timeout_ms: {type: integer, default: 30000}
         max_concurrency: {type: integer}
         reserved_concurrency: {type: integer}
         async_retries: {type: integer, default: 2, maximum: 16}
         async_retry_delay_ms: {type: integer, default: 60000, maximum: 3600000}
-        allow_egress: {type: array, items: {type: string}}
+        allow_egress: {type: array, maxItems: 64, items: {type: string, maxLength: 260}}
         allow_invoke: {type: array, maxItems: 64, items: {type: string}, description: See docs/checkout.md.}
         no_reuse: {type: boolean}
         no_preseed: {type: boolean}

@@ -50,7 +50,7 @@ func (u UpdateRequest) ApplyTo(current DeploySpec) (DeploySpec, error) {
 	decoder.DisallowUnknownFields()
 	next := DeploySpec{Env: map[string]string{}, WarmupEvents: current.WarmupEvents}
 	if err := decoder.Decode(&next.FunctionConfig); err != nil {
-		return current, fmt.Errorf("config: %w", err)
+		return current, fmt.Errorf("config: %.300v", err) //nolint:errorlint // The message repeats a name or number of any length.
 	}
 	if next.Runtime != current.Runtime {
 		return current, fmt.Errorf("runtime %s is part of the package; deploy the function to change it", current.Runtime)

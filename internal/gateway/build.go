@@ -7,8 +7,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -17,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -29,9 +27,9 @@ const (
 	maxBuilderCount = 8
 	// maxStartedBuildCount bounds those that initialize the function, which has side effects and may be what fails them.
 	maxStartedBuildCount = 2
-	// maxBundleBytes is more than a host extracts. It bounds the gateway's copy.
-	maxBundleBytes   = 2 * bundle.MaxUnpackedBytes
-	bundlePieceBytes = 256 << 10
+	// hostWaitTimeout lets the hosts of a cluster that restarts register.
+	hostWaitTimeout, hostPollInterval = 5 * time.Second, 100 * time.Millisecond
+	bundlePieceBytes                  = 256 << 10
 	// builderConnectTimeout passes over a live host that this gateway cannot reach.
 	builderConnectTimeout = 5 * time.Second
 )
@@ -58,32 +56,16 @@ func chooseBuilders(view *membership.View) (builders []*wire.Member, sharedFeatu
 	return hosts[:min(len(hosts), maxBuilderCount)], sharedFeatures, nil
 }
 
-// build waits in the deploy queue, whose refusal it describes in header, and returns a version that hosts have preseeded.
-func (g *Gateway) build(ctx context.Context, header http.Header, spec *wire.BuildSpec, source io.Reader) (*wire.BuildResponse, error) {
-	release, err := g.deploys.acquire(ctx, header)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	// The file keeps what has been read of source for the next builder.
-	spool, err := os.CreateTemp(g.DataDirectory, "bundle-")
-	if err != nil {
-		return nil, err
-	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return nil, err
-	}
-	unread := io.TeeReader(io.LimitReader(source, maxBundleBytes), spool)
-
+// build returns a version that hosts have preseeded.
+func (g *Gateway) build(ctx context.Context, spec *wire.BuildSpec, bundle *spool) (*wire.BuildResponse, error) {
 	builders, features, err := chooseBuilders(g.Members.View())
+	for deadline := time.Now().Add(hostWaitTimeout); err != nil && time.Now().Before(deadline) && clock.Sleep(ctx, hostPollInterval); {
+		builders, features, err = chooseBuilders(g.Members.View())
+	}
 	spec.CpuFeatures = features
 	for startedCount := 0; len(builders) > 0 && startedCount < maxStartedBuildCount; builders = builders[1:] {
-		if _, err := spool.Seek(0, io.SeekStart); err != nil {
-			return nil, err
-		}
 		var built *wire.BuildResponse
-		built, err = g.buildOnHost(ctx, builders[0], spec, io.MultiReader(spool, unread))
+		built, err = g.buildOnHost(ctx, builders[0], spec, bundle.newReader())
 		switch _, isBundleError := errors.AsType[*api.Problem](err); {
 		case err == nil:
 			g.preseed(ctx, built.Version)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -26,7 +27,7 @@ var refusalCodes = map[int]codes.Code{
 }
 
 func (g *Gateway) beginChange(_ http.ResponseWriter, r *http.Request) (any, error) {
-	begun, err := g.resolveChange(r, 0)
+	begun, err := g.resolveChange(r, &wire.Change{})
 	return api.Change{ID: begun.GetId()}, err
 }
 
@@ -35,6 +36,7 @@ func (g *Gateway) beginChange(_ http.ResponseWriter, r *http.Request) (any, erro
 func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) (err error) {
 		var id uint64
+		arrival := g.pauses.getEarliestArrival(time.Now())
 		if text := r.Header.Get(api.HeaderChangeID); text != "" {
 			if id, err = strconv.ParseUint(text, 10, 64); err != nil || id == 0 {
 				return problem.New(http.StatusBadRequest, "%s is %.40q, expected a positive ID from POST /v1/changes", api.HeaderChangeID, text)
@@ -44,7 +46,11 @@ func (g *Gateway) withChangeID(next problem.HandlerFunc) problem.HandlerFunc {
 			// it after the changes made meanwhile.
 			return errors.New("this gateway holds no lease from the catalog; send the request again")
 		}
-		begun, err := g.resolveChange(r, id)
+		begun, err := g.resolveChange(r, &wire.Change{Id: id})
+		if err == nil && id == 0 && time.Since(arrival) > maxUnnoticedDelay {
+			// The client may have given up and made another change, whose ID is lower. Only this case compares clocks.
+			begun, err = g.resolveChange(r, &wire.Change{ArrivalUnixNs: g.Clock.Now().Add(-time.Since(arrival)).UnixNano()})
+		}
 		if err != nil {
 			return err
 		}
@@ -78,12 +84,13 @@ func (g *Gateway) saveRefusal(ctx context.Context, cause error) error {
 	return cause
 }
 
-// resolveChange checks that id was issued to the token of r, or has a new one issued if it is zero.
-func (g *Gateway) resolveChange(r *http.Request, id uint64) (*wire.Change, error) {
+// resolveChange checks that the ID in request was issued to the token of r, or has a new one issued if it is zero.
+func (g *Gateway) resolveChange(r *http.Request, request *wire.Change) (*wire.Change, error) {
 	grant, err := g.Tokens.GetBearerGrant(r)
 	// The token may have been revoked since its route checked it, and would then have the administrator's ID.
 	if err = cmp.Or(err, grant.Check(auth.Deploy, "")); err != nil {
 		return nil, err
 	}
-	return g.catalog.BeginChange(r.Context(), &wire.Change{Id: id, TokenId: grant.GetTokenID()})
+	request.TokenId, request.RequestedUnixNs = grant.GetTokenID(), g.Clock.Now().UnixNano()
+	return g.catalog.BeginChange(r.Context(), request)
 }

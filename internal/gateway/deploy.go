@@ -2,9 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
+	"hash"
 	"io"
 	"mime/multipart"
 	"net/http"
@@ -22,40 +23,61 @@ import (
 const preseedTimeout = placement.PreseedTimeout + time.Second
 
 func (g *Gateway) deploy(w http.ResponseWriter, r *http.Request) (any, error) {
-	spec, bundle, err := readDeployRequest(r)
+	lease := &specLease{budget: g.specs, account: g.getDeployAccount(r)}
+	defer lease.release()
+	leaveQueue, err := g.deploys.admit(lease.account, w.Header())
 	if err != nil {
-		return nil, problem.New(http.StatusBadRequest, "%v", err)
+		return nil, err
 	}
-	// 100 Continue has been sent, so an early response must discard the body as for any other client.
+	defer leaveQueue()
+	// The first read sends 100 Continue, so an early response must discard the body as for any other client.
 	r.Header.Del("Expect")
-	version, err := g.commitVersion(r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
-		built, err := g.build(ctx, w.Header(), spec, bundle)
+	spec, source, err := readDeployRequest(w.Header(), r, lease)
+	if err != nil {
+		return nil, err
+	}
+	hasher := newRequestHasher(spec)
+	bundle, err := g.spools.create(w.Header(), func(file io.Writer) error {
+		_, err := io.Copy(io.MultiWriter(file, hasher), bundlePart{source})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer bundle.close()
+	problem.DiscardBody(w, r) // From the end of the body on, the server notices a client that has gone.
+	return g.commitVersion(r, hasher.Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+		endTurn, err := g.deploys.waitForTurn(ctx, r.PathValue("function"))
+		if err != nil {
+			return nil, nil, err
+		}
+		defer endTurn()
+		built, err := g.build(ctx, encodeSpec(r.PathValue("function"), spec), bundle)
 		return built, nil, err
 	})
-	if err == nil { // The repeat of a deploy that has taken effect has read no bundle.
-		problem.DiscardBody(w, r)
-	}
-	return version, err
+}
+
+// newRequestHasher starts the hash that tells a repeat of a deploy or update from another request with its change ID.
+func newRequestHasher(settings any) hash.Hash {
+	hasher := sha256.New()
+	_ = json.NewEncoder(hasher).Encode(settings) // They were decoded from JSON.
+	return hasher
 }
 
 // prepareVersion returns a version to make current. If it also returns a base, that must still be current.
 type prepareVersion func(context.Context) (_ *wire.BuildResponse, base *wire.Version, _ error)
 
-func (g *Gateway) commitVersion(r *http.Request, prepare prepareVersion) (description api.Version, err error) {
+func (g *Gateway) commitVersion(r *http.Request, requestHash []byte, prepare prepareVersion) (description api.Version, err error) {
 	ctx := r.Context()
-	intent, err := g.catalog.BeginDeploy(ctx, &wire.BeginDeployRequest{Function: r.PathValue("function")})
+	intent, err := g.catalog.BeginDeploy(ctx, &wire.BeginDeployRequest{Function: r.PathValue("function"), RequestHash: requestHash})
 	if err != nil {
 		return description, err
 	}
 	if intent.DeployedVersion != nil {
 		return describeDeploy(intent.DeployedVersion, &wire.BuildResponse{}), nil
 	}
-	defer func() {
-		if err != nil {
-			// An open intent delays collection. One that cannot be aborted expires.
-			go g.catalog.AbortDeploy(context.WithoutCancel(ctx), intent) //nolint:errcheck // as above
-		}
-	}()
+	// An open intent delays collection, and a committed one holds a copy of the version. One that cannot be deleted expires.
+	defer func() { go g.catalog.AbortDeploy(context.WithoutCancel(ctx), intent) }() //nolint:errcheck // as above
 	built, base, err := prepare(ctx)
 	if err != nil {
 		return description, err
@@ -74,24 +96,23 @@ func describeDeploy(version *wire.Version, built *wire.BuildResponse) api.Versio
 	return description
 }
 
-func readDeployRequest(r *http.Request) (_ *wire.BuildSpec, bundle io.Reader, _ error) {
+func readDeployRequest(header http.Header, r *http.Request, lease *specLease) (spec api.DeploySpec, bundle io.Reader, _ error) {
 	parts, err := r.MultipartReader()
 	if err != nil {
-		return nil, nil, err
+		return spec, nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
 	specPart, err := readNextPart(parts, api.PartSpec)
 	if err != nil {
-		return nil, nil, err
+		return spec, nil, err
 	}
-	var spec api.DeploySpec
-	if err := json.NewDecoder(io.LimitReader(specPart, api.MaxDeploySpecBytes)).Decode(&spec); err != nil {
-		return nil, nil, fmt.Errorf("parse part %q as JSON of at most %d bytes: %w", api.PartSpec, api.MaxDeploySpecBytes, err)
+	if err := lease.readJSON(header, specPart, &spec, false); err != nil {
+		return spec, nil, err
 	}
 	if err := spec.Normalize(); err != nil {
-		return nil, nil, err
+		return spec, nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
 	bundle, err = readNextPart(parts, api.PartBundle)
-	return encodeSpec(r.PathValue("function"), spec), bundlePart{bundle}, err
+	return spec, bundle, err
 }
 
 // bundlePart reports a failed read as the client's fault.
@@ -108,10 +129,10 @@ func (p bundlePart) Read(buffer []byte) (int, error) {
 func readNextPart(parts *multipart.Reader, expectedName string) (io.Reader, error) {
 	part, err := parts.NextPart()
 	if err != nil {
-		return nil, fmt.Errorf("read part %q: %w", expectedName, err)
+		return nil, problem.New(http.StatusBadRequest, "read part %q: %.300v", expectedName, err)
 	}
 	if part.FormName() != expectedName {
-		return nil, fmt.Errorf("expected part %q, got %.80q", expectedName, part.FormName())
+		return nil, problem.New(http.StatusBadRequest, "expected part %q, got %.80q", expectedName, part.FormName())
 	}
 	return part, nil
 }

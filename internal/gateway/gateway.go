@@ -22,6 +22,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/gateway/quota"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -54,7 +55,10 @@ type Gateway struct {
 	catalog  wire.CatalogClient
 	tokens   wire.TokensClient
 	roster   wire.RosterClient
-	deploys  deployQueue
+	deploys  *deployQueue
+	spools   spoolDirectory
+	specs    *quota.Pool
+	pauses   pauseDetector
 	activity activityHistory
 	chunks   chunk.Source
 }
@@ -67,6 +71,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	conn := catalogConn{stores: config.Router}
 	g := &Gateway{Config: config, deploys: newDeployQueue(), catalog: wire.NewCatalogClient(conn), tokens: wire.NewTokensClient(conn), roster: wire.NewRosterClient(conn)}
 	g.invoker = invoker.New(invoker.Config{Router: config.Router, Ledger: ledger, Clock: config.Clock, Tokens: config.Tokens, Metrics: config.Metrics})
+	g.spools.path, g.specs = config.DataDirectory, quota.NewPool(specBudgetBytes)
 	g.chunks = origin.NewReplicaSource(config.Endpoint, config.Router)
 	routes := []struct {
 		pattern    string
@@ -99,7 +104,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"DELETE /v1/nodes/{node}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.forgetNode))},
 	}
 	for _, route := range routes {
-		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkFunctionName(route.handle)))
+		mux.Handle(route.pattern, config.Tokens.Require(route.permission, checkPathNames(route.handle)))
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog})
 	dashboard.Mount(mux)
@@ -108,17 +113,21 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })
+		streams.Go(func() { g.pauses.run(ctx) })
 		config.Tokens.Scoped.Run(ctx, g.tokens.ListTokens)
 		return nil
 	}
 }
 
-func checkFunctionName(next problem.HandlerFunc) problem.HandlerFunc {
+func checkPathNames(next problem.HandlerFunc) problem.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if name := r.PathValue("function"); name != "" {
 			if err := api.ValidateFunctionName(name); err != nil {
 				return problem.New(http.StatusBadRequest, "%v", err)
 			}
+		}
+		if err := api.ValidateNodeName(r.PathValue("node")); err != nil {
+			return problem.New(http.StatusBadRequest, "node %v", err)
 		}
 		return next(w, r)
 	}

@@ -80,7 +80,10 @@ func (g *Gateway) parseListRequest(r *http.Request) (*wire.ListInvocationsReques
 		if encoded, err := base64.RawURLEncoding.DecodeString(text); err != nil || proto.Unmarshal(encoded, cursor) != nil || cursor.After == nil {
 			return nil, fmt.Errorf("cursor=%.40q is not the next_cursor of a page", text)
 		}
-		request.SinceUnixNs, request.After = cursor.SinceUnixNs, cursor.After
+		if err := api.ValidateInvocationID(cursor.After.InvocationId); err != nil {
+			return nil, fmt.Errorf("cursor: %w", err)
+		}
+		request.SinceUnixNs, request.After = cursor.SinceUnixNs, &wire.InvocationSummary{ArrivalUnixNs: cursor.After.ArrivalUnixNs, InvocationId: cursor.After.InvocationId}
 	}
 	return request, nil
 }

@@ -17,10 +17,12 @@ import (
 
 func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 	var request api.UpdateRequest
-	if err := readJSON(r, api.MaxDeploySpecBytes, &request); err != nil {
+	lease := &specLease{budget: g.specs, account: g.getDeployAccount(r)}
+	defer lease.release()
+	if err := lease.readJSON(w.Header(), r.Body, &request, true); err != nil {
 		return nil, err
 	}
-	return g.commitVersion(r, func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
+	return g.commitVersion(r, newRequestHasher(request).Sum(nil), func(ctx context.Context) (*wire.BuildResponse, *wire.Version, error) {
 		base, err := g.catalog.GetVersion(ctx, &wire.VersionKey{Function: r.PathValue("function")})
 		if err != nil {
 			return nil, nil, err
@@ -29,6 +31,11 @@ func (g *Gateway) update(w http.ResponseWriter, r *http.Request) (any, error) {
 			version, err := updateControls(base, request)
 			return &wire.BuildResponse{Version: version}, base, err
 		}
+		leaveQueue, err := g.deploys.admit(lease.account, w.Header())
+		if err != nil {
+			return nil, nil, err
+		}
+		defer leaveQueue()
 		built, err := g.rebuild(ctx, w.Header(), base, request)
 		return built, base, err
 	})
@@ -48,6 +55,11 @@ func updateControls(base *wire.Version, request api.UpdateRequest) (*wire.Versio
 
 // rebuild builds the root file system of base again, with other settings.
 func (g *Gateway) rebuild(ctx context.Context, header http.Header, base *wire.Version, request api.UpdateRequest) (*wire.BuildResponse, error) {
+	endTurn, err := g.deploys.waitForTurn(ctx, base.Function)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	spec, input, err := g.loadSettings(ctx, base)
 	if errors.Is(err, buildinput.ErrNoSpec) {
 		return nil, problem.New(http.StatusConflict, "%v; deploy function %q once with all its settings", err, base.Function)
@@ -57,16 +69,14 @@ func (g *Gateway) rebuild(ctx context.Context, header http.Header, base *wire.Ve
 	if spec, err = request.ApplyTo(spec); err != nil {
 		return nil, problem.New(http.StatusBadRequest, "%v", err)
 	}
-	bundle, bundleWriter := io.Pipe()
-	defer bundle.Close()
-	go func() {
-		err := input.WriteBundle(ctx, bundleWriter)
-		if err != nil { // A chunk that cannot be read is the platform's failure, and not a malformed bundle.
-			err = problem.New(http.StatusServiceUnavailable, "%v", err)
-		}
-		bundleWriter.CloseWithError(err)
-	}()
-	return g.build(ctx, header, encodeSpec(base.Function, spec), bundle)
+	bundle, err := g.spools.create(header, func(file io.Writer) error { return input.WriteBundle(ctx, file) })
+	if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal {
+		return nil, err
+	} else if err != nil { // A chunk that cannot be read is the platform's failure, and not a malformed bundle.
+		return nil, problem.New(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer bundle.close()
+	return g.build(ctx, encodeSpec(base.Function, spec), bundle)
 }
 
 // loadSettings returns the FunctionConfig of version also with buildinput.ErrNoSpec.

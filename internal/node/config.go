@@ -74,6 +74,9 @@ func (c Config) validate() error {
 			return fmt.Errorf("role %q must be gateway, scheduler, store or host", role)
 		}
 	}
+	if err := errors.Join(api.ValidateNodeName(c.Name), api.ValidateNodeName(c.Cell)); err != nil {
+		return fmt.Errorf("--name or --cell: %w", err)
+	}
 	switch {
 	case len(c.Roles) == 0:
 		return errors.New("--roles must name at least one role")

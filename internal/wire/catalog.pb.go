@@ -27,7 +27,12 @@ type Change struct {
 	// The scoped token that may use the ID. Zero stands for the administrator's tokens.
 	TokenId uint64 `protobuf:"varint,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Set in a response if a try of the change has taken effect.
-	IsApplied     bool `protobuf:"varint,3,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	IsApplied bool `protobuf:"varint,3,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	// The cluster time at which a gateway asked for the ID.
+	RequestedUnixNs int64 `protobuf:"varint,4,opt,name=requested_unix_ns,json=requestedUnixNs,proto3" json:"requested_unix_ns,omitempty"`
+	// Set for a request without an ID that was delayed in its gateway: the earliest cluster time of its arrival. Every change
+	// that was requested after that is a later one.
+	ArrivalUnixNs int64 `protobuf:"varint,5,opt,name=arrival_unix_ns,json=arrivalUnixNs,proto3" json:"arrival_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +86,20 @@ func (x *Change) GetIsApplied() bool {
 		return x.IsApplied
 	}
 	return false
+}
+
+func (x *Change) GetRequestedUnixNs() int64 {
+	if x != nil {
+		return x.RequestedUnixNs
+	}
+	return 0
+}
+
+func (x *Change) GetArrivalUnixNs() int64 {
+	if x != nil {
+		return x.ArrivalUnixNs
+	}
+	return 0
 }
 
 // Refusal is a reason against a change that was found outside the catalog's state.
@@ -138,8 +157,10 @@ func (x *Refusal) GetMessage() string {
 }
 
 type BeginDeployRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// Covers the settings and the bundle, so it is equal for all tries of one change.
+	RequestHash   []byte `protobuf:"bytes,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +200,13 @@ func (x *BeginDeployRequest) GetFunction() string {
 		return x.Function
 	}
 	return ""
+}
+
+func (x *BeginDeployRequest) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
 }
 
 type DeployIntent struct {
@@ -721,17 +749,20 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"R\n" +
+	"\rcatalog.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa6\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\x12\x1d\n" +
 	"\n" +
-	"is_applied\x18\x03 \x01(\bR\tisApplied\"7\n" +
+	"is_applied\x18\x03 \x01(\bR\tisApplied\x12*\n" +
+	"\x11requested_unix_ns\x18\x04 \x01(\x03R\x0frequestedUnixNs\x12&\n" +
+	"\x0farrival_unix_ns\x18\x05 \x01(\x03R\rarrivalUnixNs\"7\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"0\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"S\n" +
 	"\x12BeginDeployRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"\\\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\"\\\n" +
 	"\fDeployIntent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\x10deployed_version\x18\x02 \x01(\v2\x11.burst.v1.VersionR\x0fdeployedVersion\"\xad\x01\n" +

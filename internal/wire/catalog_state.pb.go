@@ -56,6 +56,7 @@ type CatalogCommand struct {
 	//	*CatalogCommand_FinishStoreRemoval
 	//	*CatalogCommand_RecordDemand
 	//	*CatalogCommand_IssueChange
+	//	*CatalogCommand_ShortenSettings
 	Operation     isCatalogCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -335,6 +336,15 @@ func (x *CatalogCommand) GetIssueChange() *Change {
 	return nil
 }
 
+func (x *CatalogCommand) GetShortenSettings() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*CatalogCommand_ShortenSettings); ok {
+			return x.ShortenSettings
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Operation interface {
 	isCatalogCommand_Operation()
 }
@@ -444,6 +454,11 @@ type CatalogCommand_IssueChange struct {
 	IssueChange *Change `protobuf:"bytes,45,opt,name=issue_change,json=issueChange,proto3,oneof"`
 }
 
+type CatalogCommand_ShortenSettings struct {
+	// Brings the settings that earlier releases stored within their limits. Cluster version 4.
+	ShortenSettings *Empty `protobuf:"bytes,60,opt,name=shorten_settings,json=shortenSettings,proto3,oneof"`
+}
+
 func (*CatalogCommand_Register_) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_EndEpochs_) isCatalogCommand_Operation() {}
@@ -491,6 +506,8 @@ func (*CatalogCommand_FinishStoreRemoval) isCatalogCommand_Operation() {}
 func (*CatalogCommand_RecordDemand) isCatalogCommand_Operation() {}
 
 func (*CatalogCommand_IssueChange) isCatalogCommand_Operation() {}
+
+func (*CatalogCommand_ShortenSettings) isCatalogCommand_Operation() {}
 
 type CatalogCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -761,8 +778,10 @@ type CatalogIntent struct {
 	// Set by the commit, and kept so that a repeated commit gets the same answer.
 	CommittedVersion *Version `protobuf:"bytes,3,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
 	ChangeId         uint64   `protobuf:"varint,4,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in BeginDeployRequest.
+	RequestHash   []byte `protobuf:"bytes,5,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogIntent) Reset() {
@@ -823,6 +842,13 @@ func (x *CatalogIntent) GetChangeId() uint64 {
 	return 0
 }
 
+func (x *CatalogIntent) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
+}
+
 // CatalogChange is an administrative change that has been applied or refused, with its answer.
 type CatalogChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -831,12 +857,16 @@ type CatalogChange struct {
 	// The subjects on which no change with a lower ID may take effect any more.
 	FencedSubjects []string `protobuf:"bytes,2,rep,name=fenced_subjects,json=fencedSubjects,proto3" json:"fenced_subjects,omitempty"`
 	// A gRPC code. The message is left out, because its text may differ between replicas.
-	ErrorCode     uint32   `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	Version       *Version `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	Sequence      uint64   `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsScheduled   bool     `protobuf:"varint,6,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ErrorCode   uint32   `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	Version     *Version `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence    uint64   `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsScheduled bool     `protobuf:"varint,6,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	// As in BeginDeployRequest.
+	RequestHash []byte `protobuf:"bytes,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// As in Change.
+	RequestedUnixNs int64 `protobuf:"varint,8,opt,name=requested_unix_ns,json=requestedUnixNs,proto3" json:"requested_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -909,6 +939,20 @@ func (x *CatalogChange) GetIsScheduled() bool {
 		return x.IsScheduled
 	}
 	return false
+}
+
+func (x *CatalogChange) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetRequestedUnixNs() int64 {
+	if x != nil {
+		return x.RequestedUnixNs
+	}
+	return 0
 }
 
 type CatalogCommand_Register struct {
@@ -1195,7 +1239,7 @@ var File_catalog_state_proto protoreflect.FileDescriptor
 
 const file_catalog_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xd9\x10\n" +
+	"\x13catalog_state.proto\x12\bburst.v1\x1a\rcatalog.proto\x1a\fcommon.proto\x1a\x10membership.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\x97\x11\n" +
 	"\x0eCatalogCommand\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tchange_id\x18\x0f \x01(\x04R\bchangeId\x12+\n" +
@@ -1227,7 +1271,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"drainStore\x122\n" +
 	"\x14finish_store_removal\x18+ \x01(\tH\x00R\x12finishStoreRemoval\x12>\n" +
 	"\rrecord_demand\x18, \x01(\v2\x17.burst.v1.DemandRecordsH\x00R\frecordDemand\x125\n" +
-	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x1a\x7f\n" +
+	"\fissue_change\x18- \x01(\v2\x10.burst.v1.ChangeH\x00R\vissueChange\x12<\n" +
+	"\x10shorten_settings\x18< \x01(\v2\x0f.burst.v1.EmptyH\x00R\x0fshortenSettings\x1a\x7f\n" +
 	"\bRegister\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.burst.v1.RegisterRequestR\arequest\x12\x1b\n" +
 	"\tcell_size\x18\x02 \x01(\rR\bcellSize\x12!\n" +
@@ -1269,12 +1314,13 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\x13snapshot_generation\x18\x05 \x01(\x04R\x12snapshotGeneration\x12A\n" +
 	"\x0fprevious_config\x18\x06 \x01(\v2\x18.burst.v1.FunctionConfigR\x0epreviousConfig\x121\n" +
 	"\ahistory\x18\n" +
-	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\xb0\x01\n" +
+	" \x01(\v2\x17.burst.v1.DemandHistoryR\ahistory\"\xd3\x01\n" +
 	"\rCatalogIntent\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12>\n" +
 	"\x11committed_version\x18\x03 \x01(\v2\x11.burst.v1.VersionR\x10committedVersion\x12\x1b\n" +
-	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\"\xe5\x01\n" +
+	"\tchange_id\x18\x04 \x01(\x04R\bchangeId\x12!\n" +
+	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\"\xb4\x02\n" +
 	"\rCatalogChange\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12'\n" +
 	"\x0ffenced_subjects\x18\x02 \x03(\tR\x0efencedSubjects\x12\x1d\n" +
@@ -1282,7 +1328,9 @@ const file_catalog_state_proto_rawDesc = "" +
 	"error_code\x18\x03 \x01(\rR\terrorCode\x12+\n" +
 	"\aversion\x18\x04 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12!\n" +
-	"\fis_scheduled\x18\x06 \x01(\bR\visScheduledB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\fis_scheduled\x18\x06 \x01(\bR\visScheduled\x12!\n" +
+	"\frequest_hash\x18\a \x01(\fR\vrequestHash\x12*\n" +
+	"\x11requested_unix_ns\x18\b \x01(\x03R\x0frequestedUnixNsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_catalog_state_proto_rawDescOnce sync.Once
@@ -1350,20 +1398,21 @@ var file_catalog_state_proto_depIdxs = []int32{
 	10, // 19: burst.v1.CatalogCommand.drain_store:type_name -> burst.v1.CatalogCommand.DrainStore
 	22, // 20: burst.v1.CatalogCommand.record_demand:type_name -> burst.v1.DemandRecords
 	19, // 21: burst.v1.CatalogCommand.issue_change:type_name -> burst.v1.Change
-	23, // 22: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
-	24, // 23: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
-	24, // 24: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
-	25, // 25: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
-	26, // 26: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
-	24, // 27: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
-	24, // 28: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
-	27, // 29: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
-	12, // 30: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 22: burst.v1.CatalogCommand.shorten_settings:type_name -> burst.v1.Empty
+	23, // 23: burst.v1.CatalogNode.last_members:type_name -> burst.v1.Member
+	24, // 24: burst.v1.CatalogFunction.versions:type_name -> burst.v1.Version
+	24, // 25: burst.v1.CatalogFunction.retired_versions:type_name -> burst.v1.Version
+	25, // 26: burst.v1.CatalogFunction.previous_config:type_name -> burst.v1.FunctionConfig
+	26, // 27: burst.v1.CatalogFunction.history:type_name -> burst.v1.DemandHistory
+	24, // 28: burst.v1.CatalogIntent.committed_version:type_name -> burst.v1.Version
+	24, // 29: burst.v1.CatalogChange.version:type_name -> burst.v1.Version
+	27, // 30: burst.v1.CatalogCommand.Register.request:type_name -> burst.v1.RegisterRequest
+	12, // 31: burst.v1.CatalogCommand.DrainStore.request:type_name -> burst.v1.SetDrainingRequest
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_catalog_state_proto_init() }
@@ -1401,6 +1450,7 @@ func file_catalog_state_proto_init() {
 		(*CatalogCommand_FinishStoreRemoval)(nil),
 		(*CatalogCommand_RecordDemand)(nil),
 		(*CatalogCommand_IssueChange)(nil),
+		(*CatalogCommand_ShortenSettings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -7,10 +7,14 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/wire"
 )
+
+// maxVersionBytes is twice what the limits of the single settings allow. A version is copied into every record and placement.
+const maxVersionBytes = 64 << 10
 
 func (s server) BeginDeploy(ctx context.Context, request *wire.BeginDeployRequest) (*wire.DeployIntent, error) {
 	if request.Function == "" {
@@ -24,6 +28,9 @@ func (s server) BeginDeploy(ctx context.Context, request *wire.BeginDeployReques
 func (s server) CommitDeploy(ctx context.Context, request *wire.CommitDeployRequest) (*wire.Version, error) {
 	if _, err := chunk.HashFromBytes(request.Version.GetManifest()); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: manifest: %v", err)
+	}
+	if byteCount := proto.Size(request.Version); byteCount > maxVersionBytes {
+		return nil, status.Errorf(codes.InvalidArgument, "commit deploy: the version's description has %d bytes, above the limit of %d", byteCount, maxVersionBytes)
 	}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_CommitDeploy{CommitDeploy: request}}
 	result, err := s.commitAndPropagate(ctx, request.Version.Function, command)

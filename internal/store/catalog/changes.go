@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -44,14 +45,16 @@ type changeRequest struct {
 	id uint64
 	// description is equal for all tries of one change, and differs between different requests.
 	description string
+	// hash stands for the part of the request that description leaves out. It is empty in the commands of earlier releases.
+	hash []byte
 	// subjects are fenced by the change. A later change of the first one supersedes it.
 	subjects []string
 	// fencesOnError makes a refused change supersede earlier ones too.
 	fencesOnError bool
 }
 
-func describeDeploy(id uint64, function string) changeRequest {
-	return changeRequest{id: id, description: "deploy " + function, subjects: []string{"function/" + function}}
+func describeDeploy(id uint64, function string, hash []byte) changeRequest {
+	return changeRequest{id: id, description: "deploy " + function, hash: hash, subjects: []string{"function/" + function}}
 }
 
 func describeRollback(id uint64, key *wire.VersionKey) changeRequest {
@@ -76,7 +79,7 @@ func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
 	return changeRequest{id: id, description: fmt.Sprintf("set draining of %s to %t", request.Name, request.Draining), subjects: []string{"node/" + request.Name}}
 }
 
-func (s *state) issueChange(store kv.ReadWriter, tokenID uint64) outcome {
+func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
 	if len(s.changeOwners.rows) == 0 { // The IDs of earlier releases expire now.
 		for id := range s.changes.rows {
 			s.changes.delete(store, id)
@@ -84,7 +87,7 @@ func (s *state) issueChange(store kv.ReadWriter, tokenID uint64) outcome {
 		clear(s.fences)
 	}
 	s.counters.LastChangeId++
-	s.changeOwners.set(store, s.counters.LastChangeId, &wire.Change{TokenId: tokenID})
+	s.changeOwners.set(store, s.counters.LastChangeId, request)
 	owner, maxCount := s.getOwner(s.counters.LastChangeId), retainedScopedChangeCount
 	if owner == 0 {
 		maxCount = retainedChangeCount
@@ -162,8 +165,13 @@ func (s *state) checkToken(id uint64) error {
 
 // checkSuperseded fails if a later change has fenced the subject of request.
 func (s *state) checkSuperseded(request changeRequest) error {
-	if id := s.fences[request.subjects[0]]; id > request.id {
-		return status.Errorf(codes.Aborted, "change %d (%s) is superseded by change %d (%s), which began later", request.id, request.description, id, s.changes.rows[id].GetDescription())
+	id := s.fences[request.subjects[0]]
+	switch fence, arrivalUnixNs := s.changes.rows[id], s.changeOwners.rows[request.id].GetArrivalUnixNs(); {
+	case id > request.id:
+		return status.Errorf(codes.Aborted, "change %d (%s) is superseded by change %d (%s), which began later", request.id, request.description, id, fence.GetDescription())
+	case id < request.id && arrivalUnixNs != 0 && fence.GetRequestedUnixNs() > arrivalUnixNs:
+		return status.Errorf(codes.Aborted, "change %d (%s) was delayed in its gateway, and change %d (%s) may have begun later; if it should still take effect, make it again",
+			request.id, request.description, id, fence.GetDescription())
 	}
 	return nil
 }
@@ -180,6 +188,8 @@ func (s *state) findOutcome(request changeRequest) (result outcome, isDecided bo
 		return outcome{err: err}, err != nil
 	case saved.Description != "" && saved.Description != request.description:
 		return outcome{err: status.Errorf(codes.InvalidArgument, "change ID %d was used to %s, so it cannot %s", request.id, saved.Description, request.description)}, true
+	case len(saved.RequestHash) > 0 && !bytes.Equal(saved.RequestHash, request.hash):
+		return outcome{err: status.Errorf(codes.InvalidArgument, "change ID %d was used to %s with other settings or another package", request.id, saved.Description)}, true
 	}
 	return outcome{
 		err:     status.Errorf(codes.Code(saved.ErrorCode), "an earlier try of change %d (%s) was refused; make the change again to see the cause", request.id, request.description),
@@ -203,6 +213,7 @@ func (s *state) applyChange(store kv.ReadWriter, request changeRequest, refusal 
 	saved := &wire.CatalogChange{
 		Description: request.description, ErrorCode: uint32(status.Code(result.err)),
 		Version: result.version, Sequence: result.sequence, IsScheduled: result.isScheduled,
+		RequestHash: request.hash, RequestedUnixNs: s.changeOwners.rows[request.id].GetRequestedUnixNs(),
 	}
 	if result.err == nil || request.fencesOnError {
 		saved.FencedSubjects = request.subjects
@@ -236,7 +247,7 @@ func newRefusal(code codes.Code, format string, arguments ...any) *wire.Refusal 
 
 func (s server) BeginChange(ctx context.Context, request *wire.Change) (*wire.Change, error) {
 	if request.Id == 0 {
-		id, err := s.issueChangeID(ctx, request.TokenId)
+		id, err := s.issueChangeID(ctx, request)
 		return &wire.Change{Id: id}, err
 	}
 	response := &wire.Change{Id: request.Id}
@@ -256,15 +267,15 @@ func (s server) RefuseChange(ctx context.Context, refusal *wire.Refusal) (*wire.
 	return &wire.Change{Id: command.ChangeId, IsApplied: result.isApplied}, err
 }
 
-func (s *Service) issueChangeID(ctx context.Context, tokenID uint64) (uint64, error) {
-	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_IssueChange{IssueChange: &wire.Change{TokenId: tokenID}}})
+func (s *Service) issueChangeID(ctx context.Context, request *wire.Change) (uint64, error) {
+	result, err := s.commit(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_IssueChange{IssueChange: request}})
 	return result.changeID, err
 }
 
 // setChangeID gives command the call's change ID, or a new one if the call has none.
 func (s *Service) setChangeID(ctx context.Context, command *wire.CatalogCommand) (err error) {
 	if command.ChangeId = change.GetID(ctx); command.ChangeId == 0 {
-		command.ChangeId, err = s.issueChangeID(ctx, 0)
+		command.ChangeId, err = s.issueChangeID(ctx, &wire.Change{})
 	}
 	return err
 }

@@ -29,12 +29,12 @@ func isPropagated(function *wire.CatalogFunction) bool {
 }
 
 // beginDeploy opens no intent for a change that is decided, which spares its build.
-func (s *state) beginDeploy(store kv.ReadWriter, function string, changeID uint64, unixMs int64) outcome {
-	if result, isDecided := s.findOutcome(describeDeploy(changeID, function)); isDecided {
+func (s *state) beginDeploy(store kv.ReadWriter, request *wire.BeginDeployRequest, changeID uint64, unixMs int64) outcome {
+	if result, isDecided := s.findOutcome(describeDeploy(changeID, request.Function, request.RequestHash)); isDecided {
 		return result
 	}
 	s.counters.LastIntentId++
-	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: function, CreatedUnixMs: unixMs, ChangeId: changeID})
+	s.intents.set(store, s.counters.LastIntentId, &wire.CatalogIntent{Function: request.Function, CreatedUnixMs: unixMs, ChangeId: changeID, RequestHash: request.RequestHash})
 	return outcome{intentID: s.counters.LastIntentId}
 }
 
@@ -65,7 +65,7 @@ func (s *state) commitDeploy(store kv.ReadWriter, request *wire.CommitDeployRequ
 		return outcome{version: intent.CommittedVersion, sequence: intent.CommittedVersion.Generation}
 	}
 	version.CreatedUnixMs = cmp.Or(version.CreatedUnixMs, unixMs)
-	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function), nil, func() outcome {
+	result := s.applyChange(store, describeDeploy(intent.ChangeId, version.Function, intent.RequestHash), nil, func() outcome {
 		current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil matches no base
 		if request.BaseGeneration != 0 && request.BaseGeneration != current.GetGeneration() ||
 			len(request.BaseManifest) > 0 && !bytes.Equal(request.BaseManifest, current.GetManifest()) {

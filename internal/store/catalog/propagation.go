@@ -23,6 +23,11 @@ const (
 // changes are replicated state, so a deploy is driven to its end whichever of its caller and its first
 // leader survive.
 func (l *leader) propagateFunctions() {
+	for l.shortenStoredSettings() != nil {
+		if !clock.Sleep(l.termCtx, propagationRetryDelay) {
+			return
+		}
+	}
 	for {
 		changed := l.state.functionsChanged.getChannel()
 		l.state.mu.RLock()

@@ -27,13 +27,13 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.functions.rows)) {
 		function := s.functions.rows[name]
-		withURL := slices.DeleteFunc(slices.Clone(function.Versions), func(version *wire.Version) bool { return version.GetConfig().GetUrl() == nil })
+		withURL := slices.DeleteFunc(listRollbackTargets(function), func(version *wire.Version) bool { return version.GetConfig().GetUrl() == nil })
 		if len(withURL) > 0 && !filter.KeepsURL(withURL[0]) {
 			for _, version := range withURL {
 				version.Config.Url = nil
 			}
 		}
-		function.PropagatedSequence, function.PreviousConfig = 0, nil
+		function.PropagatedSequence = 0
 		s.functions.set(store, name, function)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.tokens.rows)) {
@@ -51,4 +51,13 @@ func AmendRestored(restored kv.Reader, store kv.ReadWriter, filter AccessFilter)
 		s.intents.delete(store, id)
 	}
 	return nil
+}
+
+// listRollbackTargets returns every version that a rollback can make current, newest first. They share their settings with function.
+func listRollbackTargets(function *wire.CatalogFunction) []*wire.Version {
+	targets := slices.Clone(function.Versions)
+	if len(targets) > 0 && function.PreviousConfig != nil {
+		targets = slices.Insert(targets, 1, &wire.Version{Function: targets[0].Function, Config: function.PreviousConfig})
+	}
+	return targets
 }

@@ -154,11 +154,11 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_BeginChange:
 		return s.beginChange(store)
 	case *wire.CatalogCommand_IssueChange:
-		return s.issueChange(store, operation.IssueChange.TokenId)
+		return s.issueChange(store, operation.IssueChange)
 	case *wire.CatalogCommand_RefuseChange:
 		return s.refuseChange(store, id, command.Refusal)
 	case *wire.CatalogCommand_BeginDeploy:
-		return s.beginDeploy(store, operation.BeginDeploy.Function, id, command.UnixMs)
+		return s.beginDeploy(store, operation.BeginDeploy, id, command.UnixMs)
 	case *wire.CatalogCommand_CommitDeploy:
 		return s.commitDeploy(store, operation.CommitDeploy, command.UnixMs)
 	case *wire.CatalogCommand_DeleteIntent:
@@ -183,6 +183,8 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 		return applyChange(describePrewarm(id, operation.StartPrewarm), func() outcome { return s.startPrewarm(operation.StartPrewarm) })
 	case *wire.CatalogCommand_FinishPrewarm:
 		return s.finishPrewarm(store, operation.FinishPrewarm)
+	case *wire.CatalogCommand_ShortenSettings:
+		return s.shortenSettings(store)
 	case *wire.CatalogCommand_RecordDemand:
 		return s.recordDemand(store, operation.RecordDemand)
 	case *wire.CatalogCommand_CreateToken:
