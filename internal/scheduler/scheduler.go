@@ -107,9 +107,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 				for _, h := range s.hosts {
 					s.applyViewLocked(h)
 				}
-				if len(s.reservedCounts) > 0 {
-					s.divideReservationsLocked()
-				}
+				s.divideReservationsLocked()
 			})
 		case <-cleanup.C:
 			s.update(func(now time.Time) {

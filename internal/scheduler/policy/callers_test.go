@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,6 +68,26 @@ func TestCallsOfOneFunctionLeaveSlotsToOthers(t *testing.T) {
 				require.True(t, o.acceptedCount > 0 || depth > minCallLevels, "%s in %d slots, depth %d", test.flood.Function, slots, depth)
 			}
 			require.Equal(t, minKeptSlots, w.submitAll(&wire.PlaceRequest{Version: test.other}, minKeptSlots).acceptedCount, "%s in %d slots", test.flood.Function, slots)
+		}
+	}
+}
+
+// Each level takes all that it can and never ends.
+func TestCellsWithFewUnreservedSlotsHoldAChainTogether(t *testing.T) {
+	for _, unreservedSlots := range []uint32{4, 5, 8, 12, 16} {
+		w := newWorld(t, 4, 1, 8)
+		for _, s := range w.schedulers {
+			for _, cell := range s.cells {
+				cell.SetReservations(map[string]uint32{"reserved": 32 - unreservedSlots}, w.view.Cells())
+			}
+		}
+		for depth := range uint32(minCallLevels + 1) {
+			acceptedCount := 0
+			for range 5 {
+				o := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion(fmt.Sprint("level-", depth), "callee"), CallDepth: depth}, 32)
+				acceptedCount += o.acceptedCount
+			}
+			require.Positive(t, acceptedCount, "%d unreserved slots, depth %d", unreservedSlots, depth)
 		}
 	}
 }

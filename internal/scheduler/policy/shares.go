@@ -6,10 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/burst-runtime/burst/api"
-	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/scheduler/decay"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -50,6 +47,8 @@ type shares struct {
 	unusedBytes int64
 	// reservedSlots sums all reservations, and callerSlots what callers use beyond theirs.
 	reservedSlots, callerSlots int
+	// minCallerDepth is the least call depth of a caller in this cell.
+	minCallerDepth int
 	// lastRequester and contendedUntil detect requests that interleave.
 	lastRequester  *function
 	contendedUntil time.Time
@@ -172,7 +171,7 @@ func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAl
 func (s *shares) hasRoomForCallees(request *wire.CreditRequest, usedCount, slots int) bool {
 	slots -= s.reservedSlots
 	depth, levelCount := int(request.CallDepth), min(max(slots/slotsPerCallLevel, minCallLevels), api.MaxCallChainLength-1, slots-1)
-	levelSlots, keptSlots := max(0, levelCount-depth), min(minKeptSlots, slots/(2*calleeDivisor))
+	levelSlots, keptSlots := max(0, s.minCallerDepth+levelCount-depth), min(minKeptSlots, slots/(2*calleeDivisor))
 	recursionSlots := max(slots-levelCount-slots/calleeDivisor-keptSlots, api.MaxCallChainLength)
 	if recursionSlots-usedCount <= levelSlots && slices.Contains(request.Version.Config.AllowInvoke, request.Version.Function) {
 		return false
@@ -196,31 +195,6 @@ func (s *shares) getCPUFactor(f *function, priority wire.Priority, now time.Time
 		return math.Inf(1)
 	}
 	return 2 - (f.granted.GetSum(time.Second, now)+1)/(s.granted.GetSum(time.Second, now)+1)
-}
-
-// SetReservations gives the cell its part of each function's reserved concurrency, in proportion to its slots.
-func (c *Cell) SetReservations(reservedCounts map[string]uint32, cells []membership.Cell) {
-	var precedingSlots, ownSlots, totalSlots float64
-	for _, cell := range cells {
-		var slots float64
-		for _, host := range cell.Hosts {
-			if !host.Draining {
-				slots += float64(host.Slots)
-			}
-		}
-		if cell.Name == c.name {
-			precedingSlots, ownSlots = totalSlots, slots
-		}
-		totalSlots += slots
-	}
-	for name := range reservedCounts {
-		c.shares.getFunction(name)
-	}
-	for name, f := range c.shares.functions {
-		// Rounding the running sum makes the cells' parts add up exactly. The offset spreads small reservations.
-		rate, offset := float64(reservedCounts[name])/max(1, totalSlots), (float64(xxhash.Sum64String(name)%1024)+0.5)/1024
-		c.shares.updateFunction(f, func() { f.reservedCount = int((precedingSlots+ownSlots)*rate+offset) - int(precedingSlots*rate+offset) })
-	}
 }
 
 // RemoveInactive forgets the functions that have long been unused. The caller runs it every few seconds.

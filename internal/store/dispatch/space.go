@@ -32,7 +32,9 @@ const (
 	anonymousShareDivisor = 8
 
 	// An accepted invocation needs its calls to finish, so those may exceed the quota by 1/callQuotaDivisor of it,
-	// and by minCallQuotaBytes at least.
+	// and by minCallQuotaBytes at least. They stop when their function holds that much and callShareFactor times the
+	// available space, which its callers' arrivals never cause, because those stop at shareFactor.
+	callShareFactor   = 2 * shareFactor
 	callQuotaDivisor  = 8
 	minCallQuotaBytes = 64 << 20
 )
@@ -45,6 +47,8 @@ type spaceVerdict struct {
 	functionShortages map[string]string
 	// callShortage is the reason to refuse calls between functions too, or empty.
 	callShortage string
+	// callShortages holds the reason for each function whose calls have used up its share.
+	callShortages map[string]string
 	// availableBytes is that of the store that has least.
 	availableBytes int64
 	// isReserveReached makes large results wait.
@@ -65,7 +69,7 @@ func countAvailableBytes(space *wire.StoreSpace) int64 {
 
 // evaluateSpace takes the space of each store, by name.
 func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
-	verdict := &spaceVerdict{functionShortages: map[string]string{}, availableBytes: math.MaxInt64}
+	verdict := &spaceVerdict{functionShortages: map[string]string{}, callShortages: map[string]string{}, availableBytes: math.MaxInt64}
 	var expectedBytes int64
 	for _, space := range spaces {
 		expectedBytes += space.GetExpectedBytes()
@@ -84,6 +88,9 @@ func evaluateSpace(spaces map[string]*wire.StoreSpace) *spaceVerdict {
 		for function, byteCount := range space.FunctionBytes {
 			if byteCount/shareFactor >= availableBytes {
 				verdict.functionShortages[function] = describeShortage(name, space, " of function "+function)
+			}
+			if byteCount/callShareFactor >= availableBytes && byteCount >= minCallQuotaBytes {
+				verdict.callShortages[function] = verdict.functionShortages[function]
 			}
 		}
 	}
@@ -114,10 +121,24 @@ func (v *spaceVerdict) describeShortages() string {
 
 func (l *leader) GetSpaceShortage(function string, isNested bool) string {
 	verdict := l.service.getSpaceVerdict()
-	if isNested {
-		return verdict.callShortage
+	switch {
+	case isNested:
+		return cmp.Or(verdict.callShortage, verdict.callShortages[function])
+	case verdict.shortage != "" || len(verdict.functionShortages) == 0:
+		return verdict.shortage
 	}
-	return cmp.Or(verdict.shortage, verdict.functionShortages[function])
+	// An arrival brings calls, which their functions' shares no longer stop.
+	for reachable, index := []string{function}, 0; index < len(reachable); index++ {
+		if shortage := verdict.functionShortages[reachable[index]]; shortage != "" {
+			return shortage
+		}
+		for _, callee := range l.ledger.GetVersion(reachable[index]).GetConfig().GetAllowInvoke() {
+			if !slices.Contains(reachable, callee) {
+				reachable = append(reachable, callee)
+			}
+		}
+	}
+	return ""
 }
 
 func (l *leader) HasRoomForAnonymousEvent(function string, eventBytes int) bool {

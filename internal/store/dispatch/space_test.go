@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/store/ledger"
+	"github.com/burst-runtime/burst/internal/store/ledger/ledgertest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -60,5 +62,22 @@ func TestCallsUseTheRoomForAcceptedInvocations(t *testing.T) {
 		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
 		require.NotEmpty(t, l.GetSpaceShortage("f", false), space)
 		require.Equal(t, isRefused, l.GetSpaceShortage("f", true) != "", space)
+	}
+}
+
+func TestCallsCannotTakeTheSpaceOfOtherFunctions(t *testing.T) {
+	l := &leader{shard: &shard{service: &Service{}, ledger: ledger.New()}}
+	for function, callees := range map[string][]string{"shop": {"shop", "cart"}, "cart": {"invoice"}, "search": {"search"}} {
+		version := &wire.Version{Function: function, Config: &wire.FunctionConfig{AllowInvoke: callees}}
+		l.ledger.Apply(ledgertest.State{}, &wire.LedgerCommand{Kind: &wire.LedgerCommand_SetFunction{SetFunction: &wire.SetFunctionRequest{Version: version}}})
+	}
+	const availableBytes = minCallQuotaBytes
+	for _, factor := range []int64{shareFactor, callShareFactor} {
+		space := &wire.StoreSpace{FreeBytes: availableBytes, FunctionBytes: map[string]int64{"invoice": factor * availableBytes}}
+		l.service.spaceVerdict.Store(evaluateSpace(map[string]*wire.StoreSpace{"a": space}))
+		require.Contains(t, l.GetSpaceShortage("shop", false), "of function invoice")
+		require.Empty(t, l.GetSpaceShortage("search", false))
+		require.Empty(t, l.GetSpaceShortage("cart", true))
+		require.Equal(t, factor == callShareFactor, l.GetSpaceShortage("invoice", true) != "")
 	}
 }
