@@ -62,11 +62,13 @@ func (s *statusCollector) queryStore(ctx context.Context, store *wire.Store) err
 }
 
 func (s *statusCollector) queryOrigin(ctx context.Context) {
-	isReplicated, _ := origin.IsFullyReplicated(ctx, s.Endpoint, s.Router) // A timeout also names the silent store.
+	replication := origin.GetReplication(ctx, s.Endpoint, s.Router) // A timeout also names the silent store.
 	s.update(func() {
-		if s.observation.AreChunksReplicated = isReplicated; !isReplicated && len(s.Router.Stores()) > 1 {
+		if s.observation.AreChunksReplicated = replication.IsReplicated; !replication.IsReplicated && len(s.Router.Stores()) > 1 {
 			s.status.Problems = append(s.status.Problems, "origin: not every chunk has three replicas")
 		}
+		s.status.Problems = append(s.status.Problems, replication.Problems...)
+		s.observation.OriginFindings = slices.Concat(replication.Problems, replication.Warnings)
 	})
 }
 

@@ -83,6 +83,59 @@ func (ChunkStatus) EnumDescriptor() ([]byte, []int) {
 	return file_delivery_proto_rawDescGZIP(), []int{0}
 }
 
+type StoredVersions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Each has only its function, manifest and working sets.
+	Versions      []*Version `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredVersions) Reset() {
+	*x = StoredVersions{}
+	mi := &file_delivery_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredVersions) ProtoMessage() {}
+
+func (x *StoredVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredVersions.ProtoReflect.Descriptor instead.
+func (*StoredVersions) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *StoredVersions) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *StoredVersions) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // ChunkRequests is one frame from a reader to a host or a store. Replies come in any order.
 type ChunkRequests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -99,7 +152,7 @@ type ChunkRequests struct {
 
 func (x *ChunkRequests) Reset() {
 	*x = ChunkRequests{}
-	mi := &file_delivery_proto_msgTypes[0]
+	mi := &file_delivery_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +164,7 @@ func (x *ChunkRequests) String() string {
 func (*ChunkRequests) ProtoMessage() {}
 
 func (x *ChunkRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[0]
+	mi := &file_delivery_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +177,7 @@ func (x *ChunkRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequests.ProtoReflect.Descriptor instead.
 func (*ChunkRequests) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{0}
+	return file_delivery_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ChunkRequests) GetReader() string {
@@ -174,7 +227,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_delivery_proto_msgTypes[1]
+	mi := &file_delivery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +239,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[1]
+	mi := &file_delivery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +252,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{1}
+	return file_delivery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChunkRequest) GetVersion() []byte {
@@ -262,7 +315,7 @@ type ReaderReport struct {
 
 func (x *ReaderReport) Reset() {
 	*x = ReaderReport{}
-	mi := &file_delivery_proto_msgTypes[2]
+	mi := &file_delivery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +327,7 @@ func (x *ReaderReport) String() string {
 func (*ReaderReport) ProtoMessage() {}
 
 func (x *ReaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[2]
+	mi := &file_delivery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +340,7 @@ func (x *ReaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderReport.ProtoReflect.Descriptor instead.
 func (*ReaderReport) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{2}
+	return file_delivery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReaderReport) GetLostHolders() []string {
@@ -339,7 +392,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_delivery_proto_msgTypes[3]
+	mi := &file_delivery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +404,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[3]
+	mi := &file_delivery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +417,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{3}
+	return file_delivery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChunkReply) GetStatus() ChunkStatus {
@@ -416,7 +469,7 @@ type ChunkReplies struct {
 
 func (x *ChunkReplies) Reset() {
 	*x = ChunkReplies{}
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +481,7 @@ func (x *ChunkReplies) String() string {
 func (*ChunkReplies) ProtoMessage() {}
 
 func (x *ChunkReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[4]
+	mi := &file_delivery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +494,7 @@ func (x *ChunkReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReplies.ProtoReflect.Descriptor instead.
 func (*ChunkReplies) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{4}
+	return file_delivery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChunkReplies) GetReplies() []*ChunkReply {
@@ -479,7 +532,7 @@ type ChunkClaim struct {
 
 func (x *ChunkClaim) Reset() {
 	*x = ChunkClaim{}
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +544,7 @@ func (x *ChunkClaim) String() string {
 func (*ChunkClaim) ProtoMessage() {}
 
 func (x *ChunkClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[5]
+	mi := &file_delivery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +557,7 @@ func (x *ChunkClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkClaim.ProtoReflect.Descriptor instead.
 func (*ChunkClaim) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{5}
+	return file_delivery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChunkClaim) GetHash() []byte {
@@ -553,7 +606,7 @@ type ClaimVerdict struct {
 
 func (x *ClaimVerdict) Reset() {
 	*x = ClaimVerdict{}
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +618,7 @@ func (x *ClaimVerdict) String() string {
 func (*ClaimVerdict) ProtoMessage() {}
 
 func (x *ClaimVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[6]
+	mi := &file_delivery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +631,7 @@ func (x *ClaimVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimVerdict.ProtoReflect.Descriptor instead.
 func (*ClaimVerdict) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{6}
+	return file_delivery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClaimVerdict) GetVerdict() uint32 {
@@ -604,7 +657,7 @@ type HashList struct {
 
 func (x *HashList) Reset() {
 	*x = HashList{}
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +669,7 @@ func (x *HashList) String() string {
 func (*HashList) ProtoMessage() {}
 
 func (x *HashList) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[7]
+	mi := &file_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +682,7 @@ func (x *HashList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashList.ProtoReflect.Descriptor instead.
 func (*HashList) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{7}
+	return file_delivery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HashList) GetHashes() []byte {
@@ -650,7 +703,7 @@ type FindMissingRequest struct {
 
 func (x *FindMissingRequest) Reset() {
 	*x = FindMissingRequest{}
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +715,7 @@ func (x *FindMissingRequest) String() string {
 func (*FindMissingRequest) ProtoMessage() {}
 
 func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[8]
+	mi := &file_delivery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +728,7 @@ func (x *FindMissingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingRequest.ProtoReflect.Descriptor instead.
 func (*FindMissingRequest) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{8}
+	return file_delivery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindMissingRequest) GetHashes() []byte {
@@ -702,7 +755,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +767,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[9]
+	mi := &file_delivery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +780,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{9}
+	return file_delivery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkBatch) GetHashes() []byte {
@@ -756,7 +809,7 @@ type ReadCount struct {
 
 func (x *ReadCount) Reset() {
 	*x = ReadCount{}
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +821,7 @@ func (x *ReadCount) String() string {
 func (*ReadCount) ProtoMessage() {}
 
 func (x *ReadCount) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[10]
+	mi := &file_delivery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +834,7 @@ func (x *ReadCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCount.ProtoReflect.Descriptor instead.
 func (*ReadCount) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{10}
+	return file_delivery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadCount) GetVersion() []byte {
@@ -817,7 +870,7 @@ type ReadCounts struct {
 
 func (x *ReadCounts) Reset() {
 	*x = ReadCounts{}
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +882,7 @@ func (x *ReadCounts) String() string {
 func (*ReadCounts) ProtoMessage() {}
 
 func (x *ReadCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[11]
+	mi := &file_delivery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +895,7 @@ func (x *ReadCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCounts.ProtoReflect.Descriptor instead.
 func (*ReadCounts) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{11}
+	return file_delivery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadCounts) GetCounts() []*ReadCount {
@@ -875,13 +928,15 @@ type OriginReplicationStatus struct {
 	// By name, the other stores that have every chunk of this store that they should, and the
 	// generation in which they had them.
 	SynchronizedGenerations map[string]uint64 `protobuf:"bytes,3,rep,name=synchronized_generations,json=synchronizedGenerations,proto3" json:"synchronized_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Where this store's --origin keeps the chunks.
+	Location      string `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OriginReplicationStatus) Reset() {
 	*x = OriginReplicationStatus{}
-	mi := &file_delivery_proto_msgTypes[12]
+	mi := &file_delivery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +948,7 @@ func (x *OriginReplicationStatus) String() string {
 func (*OriginReplicationStatus) ProtoMessage() {}
 
 func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_delivery_proto_msgTypes[12]
+	mi := &file_delivery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +961,7 @@ func (x *OriginReplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginReplicationStatus.ProtoReflect.Descriptor instead.
 func (*OriginReplicationStatus) Descriptor() ([]byte, []int) {
-	return file_delivery_proto_rawDescGZIP(), []int{12}
+	return file_delivery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OriginReplicationStatus) GetGeneration() uint64 {
@@ -930,11 +985,92 @@ func (x *OriginReplicationStatus) GetSynchronizedGenerations() map[string]uint64
 	return nil
 }
 
+func (x *OriginReplicationStatus) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+type OriginAudit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store has every chunk that it should have among the stores with these names.
+	IsComplete bool     `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Stores     []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Why it is incomplete. Empty while the check is running.
+	Problem string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Something for the operator that endangers no chunk.
+	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginAudit) Reset() {
+	*x = OriginAudit{}
+	mi := &file_delivery_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginAudit) ProtoMessage() {}
+
+func (x *OriginAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_delivery_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginAudit.ProtoReflect.Descriptor instead.
+func (*OriginAudit) Descriptor() ([]byte, []int) {
+	return file_delivery_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OriginAudit) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *OriginAudit) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *OriginAudit) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *OriginAudit) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
 var File_delivery_proto protoreflect.FileDescriptor
 
 const file_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x0edelivery.proto\x12\bburst.v1\x1a\fcommon.proto\"\xa8\x01\n" +
+	"\x0edelivery.proto\x12\bburst.v1\x1a\fcommon.proto\"W\n" +
+	"\x0eStoredVersions\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12-\n" +
+	"\bversions\x18\x02 \x03(\v2\x11.burst.v1.VersionR\bversions\"\xa8\x01\n" +
 	"\rChunkRequests\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\tR\x06reader\x122\n" +
 	"\brequests\x18\x02 \x03(\v2\x16.burst.v1.ChunkRequestR\brequests\x12)\n" +
@@ -994,23 +1130,30 @@ const file_delivery_proto_rawDesc = "" +
 	"ReadCounts\x12+\n" +
 	"\x06counts\x18\x01 \x03(\v2\x13.burst.v1.ReadCountR\x06counts\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x16\n" +
-	"\x06format\x18\x03 \x01(\rR\x06format\"\x9c\x02\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\"\xb8\x02\n" +
 	"\x17OriginReplicationStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x06R\n" +
 	"generation\x12\x1a\n" +
 	"\bscrubbed\x18\x02 \x01(\bR\bscrubbed\x12y\n" +
-	"\x18synchronized_generations\x18\x03 \x03(\v2>.burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntryR\x17synchronizedGenerations\x1aJ\n" +
+	"\x18synchronized_generations\x18\x03 \x03(\v2>.burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntryR\x17synchronizedGenerations\x12\x1a\n" +
+	"\blocation\x18\x04 \x01(\tR\blocation\x1aJ\n" +
 	"\x1cSynchronizedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01*\xa9\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"z\n" +
+	"\vOriginAudit\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning*\xa9\x01\n" +
 	"\vChunkStatus\x12\x1c\n" +
 	"\x18CHUNK_STATUS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHUNK_STATUS_OK\x10\x01\x12\x15\n" +
 	"\x11CHUNK_STATUS_MISS\x10\x02\x12\x19\n" +
 	"\x15CHUNK_STATUS_REDIRECT\x10\x03\x12\x17\n" +
 	"\x13CHUNK_STATUS_SEARCH\x10\x04\x12\x1c\n" +
-	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\xe6\x03\n" +
+	"\x18CHUNK_STATUS_UNAVAILABLE\x10\x052\x9d\x04\n" +
 	"\x06Origin\x12;\n" +
 	"\vDecideClaim\x12\x14.burst.v1.ChunkClaim\x1a\x16.burst.v1.ClaimVerdict\x120\n" +
 	"\x06Retain\x12\x12.burst.v1.HashList\x1a\x12.burst.v1.HashList\x121\n" +
@@ -1019,7 +1162,10 @@ const file_delivery_proto_rawDesc = "" +
 	"\fWriteReplica\x12\x14.burst.v1.ChunkBatch\x1a\x0f.burst.v1.Empty\x127\n" +
 	"\vReadReplica\x12\x12.burst.v1.HashList\x1a\x14.burst.v1.ChunkBatch\x12=\n" +
 	"\x0fMergeReadCounts\x12\x14.burst.v1.ReadCounts\x1a\x14.burst.v1.ReadCounts\x12J\n" +
-	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatusB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\x14GetReplicationStatus\x12\x0f.burst.v1.Empty\x1a!.burst.v1.OriginReplicationStatus\x125\n" +
+	"\vAuditChunks\x12\x0f.burst.v1.Empty\x1a\x15.burst.v1.OriginAudit2\\\n" +
+	"\x10VersionInventory\x12H\n" +
+	"\x12ListStoredVersions\x12\x18.burst.v1.StoredVersions\x1a\x18.burst.v1.StoredVersionsB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_delivery_proto_rawDescOnce sync.Once
@@ -1034,55 +1180,63 @@ func file_delivery_proto_rawDescGZIP() []byte {
 }
 
 var file_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_delivery_proto_goTypes = []any{
 	(ChunkStatus)(0),                // 0: burst.v1.ChunkStatus
-	(*ChunkRequests)(nil),           // 1: burst.v1.ChunkRequests
-	(*ChunkRequest)(nil),            // 2: burst.v1.ChunkRequest
-	(*ReaderReport)(nil),            // 3: burst.v1.ReaderReport
-	(*ChunkReply)(nil),              // 4: burst.v1.ChunkReply
-	(*ChunkReplies)(nil),            // 5: burst.v1.ChunkReplies
-	(*ChunkClaim)(nil),              // 6: burst.v1.ChunkClaim
-	(*ClaimVerdict)(nil),            // 7: burst.v1.ClaimVerdict
-	(*HashList)(nil),                // 8: burst.v1.HashList
-	(*FindMissingRequest)(nil),      // 9: burst.v1.FindMissingRequest
-	(*ChunkBatch)(nil),              // 10: burst.v1.ChunkBatch
-	(*ReadCount)(nil),               // 11: burst.v1.ReadCount
-	(*ReadCounts)(nil),              // 12: burst.v1.ReadCounts
-	(*OriginReplicationStatus)(nil), // 13: burst.v1.OriginReplicationStatus
-	nil,                             // 14: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	(*Empty)(nil),                   // 15: burst.v1.Empty
+	(*StoredVersions)(nil),          // 1: burst.v1.StoredVersions
+	(*ChunkRequests)(nil),           // 2: burst.v1.ChunkRequests
+	(*ChunkRequest)(nil),            // 3: burst.v1.ChunkRequest
+	(*ReaderReport)(nil),            // 4: burst.v1.ReaderReport
+	(*ChunkReply)(nil),              // 5: burst.v1.ChunkReply
+	(*ChunkReplies)(nil),            // 6: burst.v1.ChunkReplies
+	(*ChunkClaim)(nil),              // 7: burst.v1.ChunkClaim
+	(*ClaimVerdict)(nil),            // 8: burst.v1.ClaimVerdict
+	(*HashList)(nil),                // 9: burst.v1.HashList
+	(*FindMissingRequest)(nil),      // 10: burst.v1.FindMissingRequest
+	(*ChunkBatch)(nil),              // 11: burst.v1.ChunkBatch
+	(*ReadCount)(nil),               // 12: burst.v1.ReadCount
+	(*ReadCounts)(nil),              // 13: burst.v1.ReadCounts
+	(*OriginReplicationStatus)(nil), // 14: burst.v1.OriginReplicationStatus
+	(*OriginAudit)(nil),             // 15: burst.v1.OriginAudit
+	nil,                             // 16: burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	(*Version)(nil),                 // 17: burst.v1.Version
+	(*Empty)(nil),                   // 18: burst.v1.Empty
 }
 var file_delivery_proto_depIdxs = []int32{
-	2,  // 0: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
-	3,  // 1: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
-	0,  // 2: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
-	4,  // 3: burst.v1.ChunkReplies.replies:type_name -> burst.v1.ChunkReply
-	3,  // 4: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
-	7,  // 5: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
-	11, // 6: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
-	14, // 7: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
-	6,  // 8: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
-	8,  // 9: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
-	10, // 10: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
-	9,  // 11: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
-	10, // 12: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
-	8,  // 13: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
-	12, // 14: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
-	15, // 15: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
-	7,  // 16: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
-	8,  // 17: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
-	15, // 18: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
-	8,  // 19: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
-	15, // 20: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
-	10, // 21: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
-	12, // 22: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
-	13, // 23: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 0: burst.v1.StoredVersions.versions:type_name -> burst.v1.Version
+	3,  // 1: burst.v1.ChunkRequests.requests:type_name -> burst.v1.ChunkRequest
+	4,  // 2: burst.v1.ChunkRequest.report:type_name -> burst.v1.ReaderReport
+	0,  // 3: burst.v1.ChunkReply.status:type_name -> burst.v1.ChunkStatus
+	5,  // 4: burst.v1.ChunkReplies.replies:type_name -> burst.v1.ChunkReply
+	4,  // 5: burst.v1.ChunkClaim.report:type_name -> burst.v1.ReaderReport
+	8,  // 6: burst.v1.ChunkClaim.revoked:type_name -> burst.v1.ClaimVerdict
+	12, // 7: burst.v1.ReadCounts.counts:type_name -> burst.v1.ReadCount
+	16, // 8: burst.v1.OriginReplicationStatus.synchronized_generations:type_name -> burst.v1.OriginReplicationStatus.SynchronizedGenerationsEntry
+	7,  // 9: burst.v1.Origin.DecideClaim:input_type -> burst.v1.ChunkClaim
+	9,  // 10: burst.v1.Origin.Retain:input_type -> burst.v1.HashList
+	11, // 11: burst.v1.Origin.Upload:input_type -> burst.v1.ChunkBatch
+	10, // 12: burst.v1.Origin.FindMissing:input_type -> burst.v1.FindMissingRequest
+	11, // 13: burst.v1.Origin.WriteReplica:input_type -> burst.v1.ChunkBatch
+	9,  // 14: burst.v1.Origin.ReadReplica:input_type -> burst.v1.HashList
+	13, // 15: burst.v1.Origin.MergeReadCounts:input_type -> burst.v1.ReadCounts
+	18, // 16: burst.v1.Origin.GetReplicationStatus:input_type -> burst.v1.Empty
+	18, // 17: burst.v1.Origin.AuditChunks:input_type -> burst.v1.Empty
+	1,  // 18: burst.v1.VersionInventory.ListStoredVersions:input_type -> burst.v1.StoredVersions
+	8,  // 19: burst.v1.Origin.DecideClaim:output_type -> burst.v1.ClaimVerdict
+	9,  // 20: burst.v1.Origin.Retain:output_type -> burst.v1.HashList
+	18, // 21: burst.v1.Origin.Upload:output_type -> burst.v1.Empty
+	9,  // 22: burst.v1.Origin.FindMissing:output_type -> burst.v1.HashList
+	18, // 23: burst.v1.Origin.WriteReplica:output_type -> burst.v1.Empty
+	11, // 24: burst.v1.Origin.ReadReplica:output_type -> burst.v1.ChunkBatch
+	13, // 25: burst.v1.Origin.MergeReadCounts:output_type -> burst.v1.ReadCounts
+	14, // 26: burst.v1.Origin.GetReplicationStatus:output_type -> burst.v1.OriginReplicationStatus
+	15, // 27: burst.v1.Origin.AuditChunks:output_type -> burst.v1.OriginAudit
+	1,  // 28: burst.v1.VersionInventory.ListStoredVersions:output_type -> burst.v1.StoredVersions
+	19, // [19:29] is the sub-list for method output_type
+	9,  // [9:19] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_delivery_proto_init() }
@@ -1097,9 +1251,9 @@ func file_delivery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_delivery_proto_rawDesc), len(file_delivery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_delivery_proto_goTypes,
 		DependencyIndexes: file_delivery_proto_depIdxs,

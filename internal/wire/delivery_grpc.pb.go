@@ -27,6 +27,7 @@ const (
 	Origin_ReadReplica_FullMethodName          = "/burst.v1.Origin/ReadReplica"
 	Origin_MergeReadCounts_FullMethodName      = "/burst.v1.Origin/MergeReadCounts"
 	Origin_GetReplicationStatus_FullMethodName = "/burst.v1.Origin/GetReplicationStatus"
+	Origin_AuditChunks_FullMethodName          = "/burst.v1.Origin/AuditChunks"
 )
 
 // OriginClient is the client API for Origin service.
@@ -52,6 +53,8 @@ type OriginClient interface {
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(ctx context.Context, in *ReadCounts, opts ...grpc.CallOption) (*ReadCounts, error)
 	GetReplicationStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginReplicationStatus, error)
+	// AuditChunks compares this store's chunks with the versions that the catalog has at the time of the call.
+	AuditChunks(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginAudit, error)
 }
 
 type originClient struct {
@@ -145,6 +148,16 @@ func (c *originClient) GetReplicationStatus(ctx context.Context, in *Empty, opts
 	return out, nil
 }
 
+func (c *originClient) AuditChunks(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OriginAudit, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OriginAudit)
+	err := c.cc.Invoke(ctx, Origin_AuditChunks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OriginServer is the server API for Origin service.
 // All implementations must embed UnimplementedOriginServer
 // for forward compatibility.
@@ -168,6 +181,8 @@ type OriginServer interface {
 	// MergeReadCounts merges the given counts, then returns all known counts of the given version.
 	MergeReadCounts(context.Context, *ReadCounts) (*ReadCounts, error)
 	GetReplicationStatus(context.Context, *Empty) (*OriginReplicationStatus, error)
+	// AuditChunks compares this store's chunks with the versions that the catalog has at the time of the call.
+	AuditChunks(context.Context, *Empty) (*OriginAudit, error)
 	mustEmbedUnimplementedOriginServer()
 }
 
@@ -201,6 +216,9 @@ func (UnimplementedOriginServer) MergeReadCounts(context.Context, *ReadCounts) (
 }
 func (UnimplementedOriginServer) GetReplicationStatus(context.Context, *Empty) (*OriginReplicationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReplicationStatus not implemented")
+}
+func (UnimplementedOriginServer) AuditChunks(context.Context, *Empty) (*OriginAudit, error) {
+	return nil, status.Error(codes.Unimplemented, "method AuditChunks not implemented")
 }
 func (UnimplementedOriginServer) mustEmbedUnimplementedOriginServer() {}
 func (UnimplementedOriginServer) testEmbeddedByValue()                {}
@@ -356,6 +374,24 @@ func _Origin_GetReplicationStatus_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Origin_AuditChunks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OriginServer).AuditChunks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Origin_AuditChunks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OriginServer).AuditChunks(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Origin_ServiceDesc is the grpc.ServiceDesc for Origin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -391,6 +427,10 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "GetReplicationStatus",
 			Handler:    _Origin_GetReplicationStatus_Handler,
 		},
+		{
+			MethodName: "AuditChunks",
+			Handler:    _Origin_AuditChunks_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -399,5 +439,113 @@ var Origin_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
+	Metadata: "delivery.proto",
+}
+
+const (
+	VersionInventory_ListStoredVersions_FullMethodName = "/burst.v1.VersionInventory/ListStoredVersions"
+)
+
+// VersionInventoryClient is the client API for VersionInventory service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// VersionInventory is served by the leader of the catalog group.
+type VersionInventoryClient interface {
+	// ListStoredVersions returns the versions whose chunks must exist. It leaves them out if the request has their digest.
+	ListStoredVersions(ctx context.Context, in *StoredVersions, opts ...grpc.CallOption) (*StoredVersions, error)
+}
+
+type versionInventoryClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewVersionInventoryClient(cc grpc.ClientConnInterface) VersionInventoryClient {
+	return &versionInventoryClient{cc}
+}
+
+func (c *versionInventoryClient) ListStoredVersions(ctx context.Context, in *StoredVersions, opts ...grpc.CallOption) (*StoredVersions, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoredVersions)
+	err := c.cc.Invoke(ctx, VersionInventory_ListStoredVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VersionInventoryServer is the server API for VersionInventory service.
+// All implementations must embed UnimplementedVersionInventoryServer
+// for forward compatibility.
+//
+// VersionInventory is served by the leader of the catalog group.
+type VersionInventoryServer interface {
+	// ListStoredVersions returns the versions whose chunks must exist. It leaves them out if the request has their digest.
+	ListStoredVersions(context.Context, *StoredVersions) (*StoredVersions, error)
+	mustEmbedUnimplementedVersionInventoryServer()
+}
+
+// UnimplementedVersionInventoryServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedVersionInventoryServer struct{}
+
+func (UnimplementedVersionInventoryServer) ListStoredVersions(context.Context, *StoredVersions) (*StoredVersions, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListStoredVersions not implemented")
+}
+func (UnimplementedVersionInventoryServer) mustEmbedUnimplementedVersionInventoryServer() {}
+func (UnimplementedVersionInventoryServer) testEmbeddedByValue()                          {}
+
+// UnsafeVersionInventoryServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to VersionInventoryServer will
+// result in compilation errors.
+type UnsafeVersionInventoryServer interface {
+	mustEmbedUnimplementedVersionInventoryServer()
+}
+
+func RegisterVersionInventoryServer(s grpc.ServiceRegistrar, srv VersionInventoryServer) {
+	// If the following call panics, it indicates UnimplementedVersionInventoryServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&VersionInventory_ServiceDesc, srv)
+}
+
+func _VersionInventory_ListStoredVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoredVersions)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VersionInventoryServer).ListStoredVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VersionInventory_ListStoredVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VersionInventoryServer).ListStoredVersions(ctx, req.(*StoredVersions))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// VersionInventory_ServiceDesc is the grpc.ServiceDesc for VersionInventory service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var VersionInventory_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "burst.v1.VersionInventory",
+	HandlerType: (*VersionInventoryServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ListStoredVersions",
+			Handler:    _VersionInventory_ListStoredVersions_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "delivery.proto",
 }

@@ -67,6 +67,9 @@ func (l *Log) appendToSegment(entries []Entry) (count int, err error) {
 		count, byteCount = count+1, byteCount+RecordOverhead+len(entry.Stored)
 	}
 	writtenBytes, err := unix.Pwritev(target.descriptor, parts, target.size)
+	for errors.Is(err, unix.EINTR) {
+		writtenBytes, err = unix.Pwritev(target.descriptor, parts, target.size)
+	}
 	if err == nil && writtenBytes < byteCount {
 		err = unix.ENOSPC // A write to a file is short only for lack of space.
 	}

@@ -27,7 +27,7 @@ func appendTrailer(headers []byte, segmentSize int64) []byte {
 	return binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-// buildIndexFile scans a segment and returns its headers. It fails only if the scan does.
+// buildIndexFile scans a segment and returns its headers. It fails only if the scan does, and then returns the headers before the failure.
 func buildIndexFile(segmentFile *os.File) (headers []byte, err error) {
 	size, err := scanRecords(segmentFile, func(hash chunk.Hash, _ int64, length uint32) error {
 		headers = appendHeader(headers, hash, length)
@@ -55,10 +55,9 @@ func scanIndexedRecords(segmentFile *os.File, visit recordVisitor) (int64, error
 		return 0, err
 	}
 	headers, isValid := readIndexFile(segmentFile, size)
+	var scanErr error
 	if !isValid {
-		if headers, err = buildIndexFile(segmentFile); err != nil {
-			return 0, err
-		}
+		headers, scanErr = buildIndexFile(segmentFile)
 	}
 	offset := int64(0)
 	for header := range slices.Chunk(headers, RecordOverhead) {
@@ -68,5 +67,5 @@ func scanIndexedRecords(segmentFile *os.File, visit recordVisitor) (int64, error
 		}
 		offset += RecordOverhead + int64(length)
 	}
-	return size, nil
+	return size, scanErr
 }

@@ -63,6 +63,14 @@ type SegmentInfo struct {
 	ID        uint64
 	SizeBytes int64
 	LiveBytes int64
+	// HasReadError means that an I/O error hides chunks, which may be readable after the next Open.
+	HasReadError bool
+}
+
+// HasSegments reports whether a log in directory has any file of chunks.
+func HasSegments(directory string) bool {
+	entries, _ := os.ReadDir(directory) // Open reports a directory that cannot be read.
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasSuffix(entry.Name(), segmentSuffix) })
 }
 
 // Open indexes the segments in directory, which it creates if necessary. A new segment is started
@@ -122,6 +130,8 @@ func (l *Log) loadSegment(id uint64) error {
 	scan := scanRecords
 	if l.hasIndexFiles {
 		scan = scanIndexedRecords
+		// After a failed write-back, the kernel keeps pages that the disk lacks, and tells only the process of that time.
+		_ = unix.Fadvise(loaded.descriptor, 0, 0, unix.FADV_DONTNEED)
 	}
 	loaded.size, err = scan(loaded.file, func(hash chunk.Hash, offset int64, length uint32) error {
 		position := location{segmentID: id, offset: offset, length: length}
@@ -135,6 +145,10 @@ func (l *Log) loadSegment(id uint64) error {
 		return nil
 	})
 	l.size += loaded.size
+	if isUnreadable(err) {
+		loaded.hasReadError.Store(true)
+		return nil
+	}
 	return err
 }
 
@@ -237,7 +251,7 @@ func (l *Log) ListSegments() []SegmentInfo {
 	defer l.indexMu.Unlock()
 	infos := make([]SegmentInfo, len(l.segments))
 	for index, listed := range l.segments {
-		infos[index] = SegmentInfo{ID: listed.id, SizeBytes: listed.size, LiveBytes: listed.liveBytes}
+		infos[index] = SegmentInfo{ID: listed.id, SizeBytes: listed.size, LiveBytes: listed.liveBytes, HasReadError: listed.hasReadError.Load()}
 	}
 	return infos
 }

@@ -7,6 +7,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
@@ -29,6 +32,13 @@ type segment struct {
 	syncedSize int64
 	// hashes lists every record of the file, including removed and superseded ones.
 	hashes []chunk.Hash
+	// hasReadError is SegmentInfo.HasReadError.
+	hasReadError atomic.Bool
+}
+
+// isUnreadable reports whether err is that of a bad sector, or of a file system that has found damage.
+func isUnreadable(err error) bool {
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
 func appendHeader(buffer []byte, hash chunk.Hash, length uint32) []byte {
@@ -41,7 +51,7 @@ func appendHeader(buffer []byte, hash chunk.Hash, length uint32) []byte {
 type recordVisitor func(hash chunk.Hash, offset int64, length uint32) error
 
 // scanRecords calls visit for each record, and returns the size of the file. It stops at the first
-// invalid header, such as a write that a crash interrupted.
+// invalid header, such as a write that a crash interrupted. After a failed read, it returns the size and the error.
 func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
@@ -50,7 +60,7 @@ func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
 	var header [RecordOverhead]byte
 	for offset := int64(0); offset+RecordOverhead <= size; {
 		if _, err := file.ReadAt(header[:], offset); err != nil {
-			return 0, err
+			return size, err
 		}
 		offset += RecordOverhead
 		length := binary.LittleEndian.Uint32(header[4:])
@@ -68,6 +78,9 @@ func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
 func (s *segment) read(buffer []byte, hash chunk.Hash, position location) ([]byte, error) {
 	stored := slices.Grow(buffer[:0], int(position.length))[:position.length]
 	if _, err := s.file.ReadAt(stored, position.offset); err != nil {
+		if !errors.Is(err, io.EOF) {
+			s.hasReadError.Store(true)
+		}
 		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
 	}
 	if err := chunk.Verify(hash, stored); err != nil {

@@ -38,6 +38,11 @@ func ListChunks(ctx context.Context, source chunk.Source, version *wire.Version)
 	return append(hashes, dataChunks...), nil
 }
 
+// FormatVersionKey returns a map key that is equal for versions with the same chunks.
+func FormatVersionKey(version *wire.Version) string {
+	return string(version.Manifest) + string(slices.Concat(version.WorkingSets...))
+}
+
 // ChunkSet holds the chunks of some versions. The zero value is empty. It is not safe for concurrent use.
 type ChunkSet struct {
 	hashes map[chunk.Hash]struct{}
@@ -51,12 +56,15 @@ func (s *ChunkSet) Has(hash chunk.Hash) bool {
 	return found
 }
 
+// Len returns the number of distinct chunks.
+func (s *ChunkSet) Len() int { return len(s.hashes) }
+
 // AddVersion adds a version's chunks and returns the new ones. It reads nothing for a version that it has.
 func (s *ChunkSet) AddVersion(ctx context.Context, source chunk.Source, version *wire.Version) (added []chunk.Hash, err error) {
 	if s.hashes == nil {
 		s.hashes, s.versions = map[chunk.Hash]struct{}{}, map[string]struct{}{}
 	}
-	key := string(version.Manifest) + string(slices.Concat(version.WorkingSets...))
+	key := FormatVersionKey(version)
 	if _, found := s.versions[key]; found {
 		return nil, nil
 	}

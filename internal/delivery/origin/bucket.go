@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
+	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -17,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -30,10 +35,14 @@ const (
 	bucketRetryCount = 5
 	// bucketLayout is the first element of every key after the prefix, and carries the format version.
 	bucketLayout = "v1"
+	// keySuffixSeparator precedes the number in the further keys of a chunk; see selectKey.
+	keySuffixSeparator = "."
+	// maxDamagedCount bounds the memory for chunks that could not be read.
+	maxDamagedCount = 4096
 )
 
-// permanentErrorCodes are S3's refusals whose HTTP status is neither 401 nor 403.
-var permanentErrorCodes = []string{minio.NoSuchBucket, "ExpiredToken", "InvalidToken", "PermanentRedirect"}
+// permanentErrorCodes are S3's refusals that can come with another HTTP status than 401 or 403.
+var permanentErrorCodes = []string{minio.NoSuchBucket, minio.AccessDenied, "ExpiredToken", "InvalidToken", "PermanentRedirect"}
 
 // bucket is the backend that keeps each chunk as one object of an S3 bucket.
 type bucket struct {
@@ -42,7 +51,21 @@ type bucket struct {
 	client         *minio.Client
 	name, prefix   string
 	uploadWarnings rate.Sometimes
+
+	singleAttemptClient *minio.Client
+	lockContents        *lru.Cache[string, []string]
+	// owners is nil until this cluster is known to be one of them.
+	owners     atomic.Pointer[ownerList]
+	generation atomic.Uint64
+	// damaged holds the chunks whose last read found no valid object. A listing does not show a corrupt one.
+	damaged *lru.Cache[chunk.Hash, struct{}]
 }
+
+func (b *bucket) getLocation() string { return "s3://" + path.Join(b.name, path.Dir(b.prefix)) }
+
+func (b *bucket) getGeneration() uint64 { return b.generation.Load() }
+
+func (b *bucket) advanceGeneration() { b.generation.Add(1) }
 
 func (b *bucket) getChunkPrefix() string { return b.prefix + "/chunks/" }
 
@@ -52,14 +75,18 @@ func isNoSuchKey(err error) bool {
 	return minio.ToErrorResponse(err).Code == minio.NoSuchKey
 }
 
+func isPermanentRefusal(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden || slices.Contains(permanentErrorCodes, response.Code)
+}
+
 // reportUploadError logs a failed request of an upload. If a retry cannot help, it returns the code PermissionDenied.
 func (b *bucket) reportUploadError(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
 	b.uploadWarnings.Do(func() { b.config.Logger.Warn("upload to the bucket failed", "error", err) })
-	response, _ := errors.AsType[minio.ErrorResponse](err)
-	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden || slices.Contains(permanentErrorCodes, response.Code) {
+	if isPermanentRefusal(err) {
 		return status.Error(codes.PermissionDenied, err.Error())
 	}
 	return err
@@ -72,20 +99,50 @@ func (b *bucket) run(ctx context.Context) error {
 
 func (b *bucket) read(ctx context.Context, _ []byte, hash chunk.Hash) ([]byte, error) {
 	// The read outlives its caller, because the bytes of an abandoned response could not be counted.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bucketTimeout)
+	stored, err := b.readAnyKey(context.WithoutCancel(ctx), hash)
+	if errors.Is(err, chunk.ErrNotFound) {
+		if isKnown, _ := b.damaged.ContainsOrAdd(hash, struct{}{}); !isKnown {
+			b.advanceGeneration()
+		}
+	}
+	return stored, err
+}
+
+// Get implements chunk.Source.
+func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+	stored, err := b.readAnyKey(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return stored, nil
+}
+
+// readAnyKey looks for a chunk's further keys only if its first has no valid object.
+func (b *bucket) readAnyKey(ctx context.Context, hash chunk.Hash) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
-	// Core makes a single GET, and repeats it only before the body has begun.
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getKey(hash), minio.GetObjectOptions{})
-	if isNoSuchKey(err) {
-		err = chunk.ErrNotFound
+	stored, err := b.readChunk(ctx, b.getKey(hash), hash)
+	if errors.Is(err, chunk.ErrNotFound) {
+		for object, listErr := range b.listObjects(ctx, b.getKey(hash)+keySuffixSeparator) {
+			if listErr != nil {
+				return stored, listErr
+			}
+			if stored, err = b.readChunk(ctx, object.Key, hash); !errors.Is(err, chunk.ErrNotFound) {
+				break
+			}
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("get s3://%s/%s: %w", b.name, b.getKey(hash), err)
+	if err == nil {
+		b.damaged.Remove(hash)
 	}
-	defer body.Close()
-	stored, err := io.ReadAll(io.LimitReader(body, chunk.MaxStoredSize))
+	return stored, err
+}
+
+// readChunk reports a corrupt object as not found.
+func (b *bucket) readChunk(ctx context.Context, key string, hash chunk.Hash) ([]byte, error) {
+	stored, err := b.getObject(ctx, key, chunk.MaxStoredSize)
 	if err != nil {
-		return stored, fmt.Errorf("read s3://%s/%s: %w", b.name, b.getKey(hash), err)
+		return stored, err
 	}
 	if err := chunk.Verify(hash, stored); err != nil {
 		b.metrics.hashFailures.Inc()
@@ -94,32 +151,66 @@ func (b *bucket) read(ctx context.Context, _ []byte, hash chunk.Hash) ([]byte, e
 	return stored, nil
 }
 
-// Get implements chunk.Source.
-func (b *bucket) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {
-	stored, err := b.read(ctx, nil, hash)
-	if err != nil {
-		return nil, err
+// newAbsenceFinder lists the bucket at most once. A new version needs no listing, as its deploy has just verified every chunk.
+func (b *bucket) newAbsenceFinder([]*wire.Store) absenceFinder {
+	var present map[chunk.Hash]bool
+	return func(ctx context.Context, hashes []chunk.Hash, isNew bool) ([]chunk.Hash, error) {
+		if isNew {
+			return nil, nil
+		}
+		if present == nil {
+			listed := map[chunk.Hash]bool{}
+			for object, err := range b.listObjects(ctx, b.getChunkPrefix()) {
+				if err != nil {
+					return nil, err
+				}
+				if hash, err := parseKey(object.Key); err == nil {
+					listed[hash] = true
+				}
+			}
+			present = listed
+		}
+		return slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return present[hash] && !b.damaged.Contains(hash) }), nil
 	}
-	return stored, nil
 }
 
-// forEachObject calls visit for the indexes below count, once no sweep is deleting objects.
-func (b *bucket) forEachObject(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
-	if err := b.waitForSweep(ctx); err != nil {
+// recoverChunks can only find that a deploy has uploaded the chunks again.
+func (b *bucket) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
+	_, err := readChunks(ctx, b, hashes)
+	return err
+}
+
+// forEachKey calls visit with the index and the key of each of hashes. No sweep deletes such a key while the caller's intent is open.
+func (b *bucket) forEachKey(ctx context.Context, hashes []chunk.Hash, visit func(ctx context.Context, index int, key string) error) error {
+	// An importer has no cluster yet. That claims the prefix when it starts.
+	if b.config.Endpoint != nil && b.owners.Load() == nil {
+		if _, err := b.claimPrefix(ctx); err != nil {
+			return b.reportUploadError(ctx, err)
+		}
+	}
+	locked, err := b.listLockedKeys(ctx)
+	if err != nil {
 		return b.reportUploadError(ctx, err)
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(bucketWriteConcurrency)
-	for index := range count {
-		group.Go(func() error { return visit(groupCtx, index) })
+	for index, hash := range hashes {
+		group.Go(func() error { return visit(groupCtx, index, b.selectKey(hash, locked)) })
 	}
 	return b.reportUploadError(ctx, group.Wait())
 }
 
+// retain reads each object, so that an upload replaces a corrupt one, and one that cannot be read to its end.
 func (b *bucket) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
 	isPresent := make([]bool, len(hashes))
-	err := b.forEachObject(ctx, len(hashes), func(ctx context.Context, index int) (err error) {
-		isPresent[index], err = b.hasObject(ctx, b.getKey(hashes[index]))
+	err := b.forEachKey(ctx, hashes, func(ctx context.Context, index int, key string) error {
+		stored, err := b.readChunk(ctx, key, hashes[index])
+		for retryCount := 0; errors.Is(err, io.ErrUnexpectedEOF) && retryCount < bucketRetryCount; retryCount++ {
+			stored, err = b.readChunk(ctx, key, hashes[index])
+		}
+		if isPresent[index] = err == nil; stored != nil || errors.Is(err, chunk.ErrNotFound) {
+			return nil
+		}
 		return err
 	})
 	var missing []chunk.Hash
@@ -132,9 +223,45 @@ func (b *bucket) retain(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash,
 }
 
 func (b *bucket) upload(ctx context.Context, chunks []storedChunk) error {
-	return b.forEachObject(ctx, len(chunks), func(ctx context.Context, index int) error {
-		return b.putObject(ctx, b.getKey(chunks[index].hash), chunks[index].stored)
+	return b.forEachKey(ctx, listHashes(chunks), func(ctx context.Context, index int, key string) error {
+		return b.putObject(ctx, key, chunks[index].stored)
 	})
+}
+
+// listObjects yields the objects whose keys start with prefix. An error is the last element.
+func (b *bucket) listObjects(ctx context.Context, prefix string) iter.Seq2[minio.ObjectInfo, error] {
+	return func(yield func(minio.ObjectInfo, error) bool) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+			if object.Err != nil {
+				yield(object, fmt.Errorf("list s3://%s/%s: %w", b.name, prefix, object.Err))
+				return
+			}
+			if !yield(object, nil) {
+				return
+			}
+		}
+		if err := ctx.Err(); err != nil { // A listing that ctx interrupts ends without an error.
+			yield(minio.ObjectInfo{}, err)
+		}
+	}
+}
+
+// getObject reports a missing object with chunk.ErrNotFound. Beside another error it returns the bytes that arrived.
+func (b *bucket) getObject(ctx context.Context, key string, maxBytes int64) ([]byte, error) {
+	// Core makes a single GET, and repeats it only before the body has begun.
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+	if isNoSuchKey(err) {
+		err = chunk.ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get s3://%s/%s: %w", b.name, key, err)
+	}
+	defer body.Close()
+	content, err := io.ReadAll(io.LimitReader(body, maxBytes))
+	if err != nil {
+		return content, fmt.Errorf("read s3://%s/%s: %w", b.name, key, err)
+	}
+	return content, nil
 }
 
 func (b *bucket) hasObject(ctx context.Context, key string) (bool, error) {

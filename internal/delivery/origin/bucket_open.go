@@ -17,9 +17,12 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/time/rate"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 )
 
 // bucketCheckTimeout bounds the search for credentials and the requests at start.
@@ -36,34 +39,42 @@ func openBucket(config Config, metrics *metrics) (*bucket, error) {
 	if err != nil || location.Scheme != "s3" || location.Host == "" || location.User != nil {
 		return nil, errors.New("origin URL must have the form s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]")
 	}
-	client, err := newBucketClient(ctx, location.Query())
+	client, singleAttemptClient, err := newBucketClients(ctx, location.Query())
 	if err != nil {
 		return nil, err
 	}
 	b := &bucket{
-		config: config, metrics: metrics, client: client, uploadWarnings: rate.Sometimes{Interval: 10 * time.Second},
+		config: config, metrics: metrics, client: client, singleAttemptClient: singleAttemptClient, uploadWarnings: rate.Sometimes{Interval: 10 * time.Second},
 		name: location.Host, prefix: path.Join(strings.Trim(location.Path, "/"), bucketLayout),
 	}
 	b.config.Logger = cmp.Or(config.Logger, slog.Default())
+	b.lockContents, _ = lru.New[string, []string](maxCachedLockCount) // fails only for a size below one
+	b.damaged, _ = lru.New[chunk.Hash, struct{}](maxDamagedCount)
+	if config.IsNewCluster {
+		owners, _ := b.listOwners(ctx) // checkSettings reports a failure, and claimPrefix repeats this check.
+		if err := b.checkNoOtherCluster(owners); err != nil {
+			return nil, err
+		}
+	}
 	if err := b.checkSettings(ctx); err != nil {
 		return nil, fmt.Errorf("check access to the bucket at %s: %w", client.EndpointURL(), err)
 	}
 	return b, nil
 }
 
-func newBucketClient(ctx context.Context, query url.Values) (*minio.Client, error) {
+func newBucketClients(ctx context.Context, query url.Values) (client, singleAttemptClient *minio.Client, err error) {
 	for name := range query {
 		if name != "endpoint" && name != "region" {
-			return nil, fmt.Errorf("origin URL has the parameter %q, expected only endpoint and region", name)
+			return nil, nil, fmt.Errorf("origin URL has the parameter %q, expected only endpoint and region", name)
 		}
 	}
 	endpointURL := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(endpointURL)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", endpointURL)
+		return nil, nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", endpointURL)
 	}
 	if strings.Trim(endpoint.Path, "/") != "" || endpoint.RawQuery != "" || endpoint.User != nil {
-		return nil, fmt.Errorf("S3 endpoint %q must have no path, query or user; name the bucket and prefix as s3://BUCKET/PREFIX", endpoint.Redacted())
+		return nil, nil, fmt.Errorf("S3 endpoint %q must have no path, query or user; name the bucket and prefix as s3://BUCKET/PREFIX", endpoint.Redacted())
 	}
 	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	// Exchanging a web identity token needs some region.
@@ -72,21 +83,25 @@ func newBucketClient(ctx context.Context, query url.Values) (*minio.Client, erro
 		_, err = settings.Credentials.Retrieve(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("find credentials for the bucket (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, write ~/.aws/credentials, or attach a role): %w", err)
+		return nil, nil, fmt.Errorf("find credentials for the bucket (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, write ~/.aws/credentials, or attach a role): %w", err)
 	}
 	httpTransport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
-		return nil, fmt.Errorf("create S3 transport: %w", err)
+		return nil, nil, fmt.Errorf("create S3 transport: %w", err)
 	}
 	httpTransport.MaxIdleConnsPerHost = httpTransport.MaxIdleConns
-	client, err := minio.New(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds: credentials.New(credentialProvider{settings.Credentials}), Secure: endpoint.Scheme == "https",
 		Region: region, Transport: httpTransport, MaxRetries: bucketRetryCount,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create S3 client for %s: %w", endpointURL, err)
 	}
-	return client, nil
+	if client, err = minio.New(endpoint.Host, &options); err == nil {
+		options.MaxRetries = 1
+		singleAttemptClient, err = minio.New(endpoint.Host, &options)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("create S3 client for %s: %w", endpointURL, err)
+	}
+	return client, singleAttemptClient, nil
 }
 
 // checkSettings tolerates an outage, because saved results and cached versions do not need the bucket. No response
@@ -122,7 +137,7 @@ func (b *bucket) checkAccess(ctx context.Context) error {
 	if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
 		return fmt.Errorf("delete s3://%s/%s: %w", b.name, key, err)
 	}
-	_, listErr := b.isLocked(ctx)
+	_, listErr := b.listOwners(ctx)
 	_, missingErr := b.hasObject(ctx, key)
 	return cmp.Or(getErr, listErr, missingErr)
 }

@@ -3,7 +3,6 @@
 package origin_test
 
 import (
-	"context"
 	"net/http"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
-	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -40,15 +38,9 @@ func TestBucketCollection(t *testing.T) {
 		<-deleting
 
 		cluster.SetRoots(&wire.Roots{OldestIntentAgeMs: 1})
-		uploader := origin.NewUploader(cluster.Client, cluster)
-		require.NoError(t, uploader.Put(t.Context(), chunks.Hashes[0], chunks.Stored[0]))
-		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		defer cancel()
-		_, err := uploader.Flush(ctx)
+		cluster.Upload(chunks)
 		close(resume)
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		_, err = uploader.Flush(t.Context())
-		require.NoError(t, err)
+		waitForCollections(t, cluster, 0)
 		require.Equal(t, 1, countCopies(t, cluster, 0, chunks.Hashes))
 	})
 }

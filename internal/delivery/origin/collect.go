@@ -2,9 +2,11 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/manifest"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
@@ -46,6 +48,9 @@ func (m *marker) update(ctx context.Context) error {
 	m.hasOpenIntent = roots.OldestIntentAgeMs != 0
 	for _, version := range roots.Versions {
 		if _, err := m.live.AddVersion(ctx, m.service.backend, version); err != nil {
+			if errors.Is(err, chunk.ErrNotFound) {
+				m.service.backend.advanceGeneration() // The audit then names the version.
+			}
 			return fmt.Errorf("mark version %x of function %q: %w", version.Manifest, version.Function, err)
 		}
 	}
@@ -66,7 +71,10 @@ func (s *Service) collect(ctx context.Context) error {
 
 func (s *Service) collectPeriodically(ctx context.Context) {
 	for membership.SleepWithJitter(ctx, s.config.CollectionGrace) {
-		if err := s.collect(ctx); err != nil && ctx.Err() == nil {
+		if err := s.collect(ctx); err == nil {
+			s.metrics.collections.WithLabelValues("completed").Inc()
+		} else if ctx.Err() == nil {
+			s.metrics.collections.WithLabelValues("failed").Inc()
 			s.config.Logger.Warn("chunk collection failed", "error", err)
 		}
 	}

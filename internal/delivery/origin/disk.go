@@ -41,6 +41,7 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	local.checkSpace = func(byteCount int64) error { return checkDiskSpace(config, byteCount) }
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
@@ -103,9 +104,17 @@ func (d *disk) writeTo(ctx context.Context, store *wire.Store, chunks []storedCh
 	return err
 }
 
+// findMissing implements Origin.FindMissing.
+func (d *disk) findMissing(ctx context.Context, hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
+	if retain { // An upload skips a chunk that two replicas have, and the third may have collected it.
+		defer d.repairer.addUnchecked(hashes)
+	}
+	return d.replica.findMissing(ctx, hashes, retain)
+}
+
 func (d *disk) findMissingOn(ctx context.Context, store *wire.Store, hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
 	if store.Name == d.config.Endpoint.Name() {
-		return d.replica.findMissing(ctx, hashes, retain)
+		return d.findMissing(ctx, hashes, retain)
 	}
 	missing, err := newBulkClient(d.config.Endpoint, store).FindMissing(ctx, &wire.FindMissingRequest{Hashes: chunk.JoinHashes(hashes), Retain: retain})
 	if err != nil {
@@ -131,11 +140,49 @@ func (d *disk) upload(ctx context.Context, chunks []storedChunk) error {
 	return err
 }
 
-// sweep also deletes live chunks that have moved to other stores, once all replicas are complete.
+func (d *disk) getGeneration() uint64 { return d.replica.generation.Load() }
+
+func (d *disk) advanceGeneration() { d.replica.generation.Add(1) }
+
+func (d *disk) getLocation() string { return diskLocation }
+
+// checkOwnership has nothing to check, because the chunks lie beside the database that holds the cluster's ID.
+func (d *disk) checkOwnership(context.Context) (string, error) { return "", nil }
+
+func (d *disk) newAbsenceFinder(stores []*wire.Store) absenceFinder {
+	return func(_ context.Context, hashes []chunk.Hash, _ bool) ([]chunk.Hash, error) {
+		return d.replica.renewPresent(slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return !isReplica(stores, d.config.Endpoint.Name(), hash) })), nil
+	}
+}
+
+func (d *disk) recoverChunks(ctx context.Context, hashes []chunk.Hash) error {
+	chunks, err := readChunks(ctx, d.others, d.replica.renewPresent(slices.Clone(hashes)))
+	if err != nil || len(chunks) == 0 {
+		return err
+	}
+	if err := d.writeReplica(ctx, chunks); err != nil {
+		return err
+	}
+	d.replica.metrics.repairedChunks.Add(float64(len(chunks)))
+	return nil
+}
+
+// sweep also deletes live chunks that have moved to other stores, once every replica has been found complete. A store
+// that is not listed keeps them all.
 func (d *disk) sweep(ctx context.Context, marker *marker) error {
-	stores := d.config.Router.Stores()
-	isComplete := len(stores) > replicaCount && checkReplication(ctx, d.config.Endpoint, stores) == nil
-	return d.replica.sweep(ctx, marker.cutoff, func(hash chunk.Hash) bool {
-		return !marker.live.Has(hash) || isComplete && !isReplica(stores, d.config.Endpoint.Name(), hash)
+	stores, self := d.config.Router.Stores(), d.config.Endpoint.Name()
+	isComplete := slices.Contains(listNames(stores), self) && checkReplication(ctx, d.config.Endpoint, stores).IsReplicated
+	hasRemovedLive := false
+	d.replica.removeGarbage(marker.cutoff, func(hash chunk.Hash) bool {
+		if !marker.live.Has(hash) {
+			return true
+		}
+		hasMoved := isComplete && !isReplica(stores, self, hash)
+		hasRemovedLive = hasRemovedLive || hasMoved
+		return hasMoved
 	})
+	if hasRemovedLive { // The list of stores may change back.
+		d.advanceGeneration()
+	}
+	return d.replica.compactSegments(ctx, isComplete)
 }

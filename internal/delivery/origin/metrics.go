@@ -21,6 +21,7 @@ var verdictLabels = map[verdict]string{
 type metrics struct {
 	readBytes, readErrors, hashFailures, repairedChunks, collectedChunks prometheus.Counter
 	verdicts                                                             map[verdict]prometheus.Counter
+	collections                                                          *prometheus.CounterVec
 	readWarnings                                                         rate.Sometimes
 }
 
@@ -38,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		verdicts:        map[verdict]prometheus.Counter{},
 		readWarnings:    rate.Sometimes{Interval: 10 * time.Second},
 	}
+	m.collections = factory.NewCounterVec(prometheus.CounterOpts{Name: "burst_origin_collections_total", Help: "Collections of unreferenced chunks, by outcome."}, []string{"outcome"})
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "burst_origin_requests_total",
 		Help: "Chunk requests by the read budget's verdict. An excess_read means that the fleet lost every copy of a chunk twice.",

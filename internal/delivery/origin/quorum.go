@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -45,7 +48,8 @@ func (d *disk) callReplicas(ctx context.Context, chunks []storedChunk, call repl
 	}
 
 	votes := newTally(listHashes(chunks), min(len(stores), replicaCount)/2+1)
-	var failures error
+	var failures, refusal error
+	refusalCount := 0
 	var stragglers <-chan time.Time
 collect:
 	for range shares {
@@ -53,6 +57,9 @@ collect:
 		case result := <-results:
 			if result.err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", result.store.Name, result.err))
+				if status.Code(result.err) == codes.FailedPrecondition {
+					refusal, refusalCount = result.err, refusalCount+1
+				}
 			} else if votes.add(listHashes(shares[result.store]), result.missing); stragglers == nil && votes.hasQuorum() {
 				stragglers = time.After(stragglerTimeout)
 			}
@@ -62,8 +69,11 @@ collect:
 			break collect
 		}
 	}
-	if !votes.hasQuorum() {
-		return nil, fmt.Errorf("fewer than %d replicas among %d stores answered: %w", votes.quorum, len(stores), errors.Join(failures, ctx.Err()))
+	if !votes.hasQuorum() && refusalCount > min(len(stores), replicaCount)-votes.quorum {
+		return nil, refusalError{errors.New(status.Convert(refusal).Message())}
+	} else if !votes.hasQuorum() {
+		// The failures are not wrapped, because the code of a single refusal would end the retries.
+		return nil, fmt.Errorf("fewer than %d replicas among %d stores answered: %s", votes.quorum, len(stores), fmt.Sprint(errors.Join(failures, ctx.Err())))
 	}
 	return votes.listMissing(), nil
 }

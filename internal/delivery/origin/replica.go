@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -23,10 +23,6 @@ const (
 	maxLivePercent = 75
 	// maxConcurrentRetains leaves processors for Raft.
 	maxConcurrentRetains = 4
-	// verificationLifetime is how long uploads rely on a chunk without reading it again. Versions share
-	// their interpreter, and a repeated read would only verify the page cache.
-	verificationLifetime = time.Minute
-	maxVerifiedCount     = 1 << 15
 )
 
 // replica holds the chunks on this store's disk. A chunk's tag is the time of its last upload, in
@@ -47,8 +43,8 @@ type replica struct {
 	// retains bounds the batches that are being verified for uploads. A caller stops waiting for the
 	// slowest replica, so without a queue that drops cancelled batches, its backlog would only grow.
 	retains *semaphore.Weighted
-	// verifiedTimes holds when uploads last verified the chunks that they share most.
-	verifiedTimes *lru.Cache[chunk.Hash, time.Time]
+	// checkSpace is called under appendMu, before byteCount bytes of new chunks are appended.
+	checkSpace func(byteCount int64) error
 }
 
 func openReplica(directory string, metrics *metrics) (*replica, error) {
@@ -57,7 +53,7 @@ func openReplica(directory string, metrics *metrics) (*replica, error) {
 		return nil, err
 	}
 	r := &replica{log: log, metrics: metrics, openTime: time.Now(), retains: semaphore.NewWeighted(maxConcurrentRetains)}
-	r.verifiedTimes, _ = lru.New[chunk.Hash, time.Time](maxVerifiedCount) // fails only for a size below one
+	r.checkSpace = func(int64) error { return nil }
 	r.generation.Store(rand.Uint64())
 	return r, nil
 }
@@ -81,22 +77,29 @@ func (r *replica) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 	return stored, nil
 }
 
-// retainChunk restarts a chunk's grace period and reports whether it is present and valid.
-func (r *replica) retainChunk(hash chunk.Hash) bool {
-	if _, found := r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() }); !found {
-		return false
-	}
-	if verifiedTime, found := r.verifiedTimes.Get(hash); found && time.Since(verifiedTime) < verificationLifetime {
-		return true
-	}
-	if _, err := r.read(hash); err != nil {
-		return false
-	}
-	r.verifiedTimes.Add(hash, time.Now())
-	return true
+// renewChunk restarts a chunk's grace period and reports whether it is present.
+func (r *replica) renewChunk(hash chunk.Hash) bool {
+	_, found := r.log.UpdateTag(hash, func(uint32) uint32 { return r.getCurrentTag() })
+	return found
 }
 
-// findMissing implements Origin.FindMissing.
+// retainChunk restarts a chunk's grace period and reports whether it is present and valid.
+func (r *replica) retainChunk(hash chunk.Hash) bool {
+	if !r.renewChunk(hash) {
+		return false
+	}
+	_, err := r.read(hash)
+	return err == nil
+}
+
+// renewPresent restarts the grace period of those of hashes that are present, and returns the others in their place. A
+// sweep whose marker is older than the caller's version then keeps what the caller has counted.
+func (r *replica) renewPresent(hashes []chunk.Hash) (absent []chunk.Hash) {
+	r.sweepMu.RLock()
+	defer r.sweepMu.RUnlock()
+	return slices.DeleteFunc(hashes, r.renewChunk)
+}
+
 func (r *replica) findMissing(ctx context.Context, hashes []chunk.Hash, retain bool) ([]chunk.Hash, error) {
 	if !retain {
 		return slices.DeleteFunc(slices.Clone(hashes), r.log.Has), nil
@@ -125,23 +128,33 @@ func (r *replica) findMissing(ctx context.Context, hashes []chunk.Hash, retain b
 func (r *replica) write(chunks []storedChunk) error {
 	r.sweepMu.RLock()
 	defer r.sweepMu.RUnlock()
-	for _, written := range chunks {
-		if !r.retainChunk(written.hash) {
-			if err := r.appendIfAbsent(written); err != nil {
-				return err
-			}
-		}
+	if err := r.appendAbsent(slices.DeleteFunc(slices.Clone(chunks), func(written storedChunk) bool { return r.retainChunk(written.hash) })); err != nil {
+		return err
 	}
 	return r.sync(listHashes(chunks))
 }
 
-func (r *replica) appendIfAbsent(written storedChunk) error {
-	r.appendMu.Lock()
-	defer r.appendMu.Unlock()
-	if r.log.Has(written.hash) {
+func (r *replica) appendAbsent(chunks []storedChunk) error {
+	if len(chunks) == 0 {
 		return nil
 	}
-	return r.log.Append(written.hash, written.stored, r.getCurrentTag())
+	r.appendMu.Lock()
+	defer r.appendMu.Unlock()
+	var byteCount int64
+	for _, written := range chunks {
+		byteCount += int64(len(written.stored))
+	}
+	if err := r.checkSpace(byteCount); err != nil {
+		return err
+	}
+	for _, written := range chunks {
+		if !r.log.Has(written.hash) {
+			if err := r.log.Append(written.hash, written.stored, r.getCurrentTag()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // sync makes the log durable, and fails unless hashes are still in it: a failed sync, including that of
@@ -172,9 +185,8 @@ func (r *replica) listHashes() []chunk.Hash {
 	return hashes
 }
 
-// sweep removes the chunks last uploaded before cutoff for which isGarbage is true, and rewrites the
-// segments that this leaves sparse.
-func (r *replica) sweep(ctx context.Context, cutoff time.Time, isGarbage func(chunk.Hash) bool) error {
+// removeGarbage removes the chunks last uploaded before cutoff for which isGarbage is true.
+func (r *replica) removeGarbage(cutoff time.Time, isGarbage func(chunk.Hash) bool) {
 	for _, segment := range r.log.ListSegments() {
 		r.sweepMu.Lock()
 		for _, record := range r.log.ListRecords(segment.ID) {
@@ -185,11 +197,18 @@ func (r *replica) sweep(ctx context.Context, cutoff time.Time, isGarbage func(ch
 		}
 		r.sweepMu.Unlock()
 	}
-	for _, segment := range r.log.ListSegments() {
+}
+
+// compactSegments rewrites the sparse segments, the emptiest first, as a full disk has no room for the others. One with
+// a read error may hold the only copy of a chunk, so it is kept unless isComplete says that no chunk is missing.
+func (r *replica) compactSegments(ctx context.Context, isComplete bool) error {
+	segments := r.log.ListSegments()
+	slices.SortStableFunc(segments, func(a, b chunklog.SegmentInfo) int { return cmp.Compare(a.LiveBytes, b.LiveBytes) })
+	for _, segment := range segments {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if segment.LiveBytes*100 < segment.SizeBytes*maxLivePercent {
+		if segment.LiveBytes*100 < segment.SizeBytes*maxLivePercent && (isComplete || !segment.HasReadError) {
 			if err := r.rewriteSegment(segment.ID); err != nil {
 				return fmt.Errorf("rewrite segment %d: %w", segment.ID, err)
 			}
@@ -204,8 +223,8 @@ func (r *replica) rewriteSegment(segmentID uint64) error {
 	r.log.SealSegment(segmentID)
 	for _, record := range r.log.ListRecords(segmentID) {
 		stored, err := r.read(record.Hash)
-		if err != nil {
-			continue
+		if err != nil { // The next collection decides about the segment, after a repair.
+			return err
 		}
 		if err := r.log.Append(record.Hash, stored, record.Tag); err != nil {
 			return err

@@ -30,7 +30,7 @@ func TestBusyReplicaDropsACancelledRetain(t *testing.T) {
 	require.Equal(t, hashes, missing)
 }
 
-func TestRetainVerifiesAChunkAgainAfterItsLifetime(t *testing.T) {
+func TestRetainVerifiesAChunkEveryTime(t *testing.T) {
 	hash, stored := chunk.Encode([]byte("shared"))
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
@@ -46,7 +46,6 @@ func TestRetainVerifiesAChunkAgainAfterItsLifetime(t *testing.T) {
 		require.True(t, r.log.IsDurable(hash))
 
 		require.NoError(t, chunklog.Corrupt(directory))
-		time.Sleep(verificationLifetime)
 		missing, err = r.findMissing(t.Context(), hashes, true)
 		require.NoError(t, err)
 		require.Equal(t, hashes, missing)
@@ -67,7 +66,8 @@ func TestRetainOfAVerifiedChunkPostponesItsCollection(t *testing.T) {
 			return missing
 		}
 		sweep := func() {
-			require.NoError(t, r.sweep(t.Context(), time.Now().Add(-time.Second), func(chunk.Hash) bool { return true }))
+			r.removeGarbage(time.Now().Add(-time.Second), func(chunk.Hash) bool { return true })
+			require.NoError(t, r.compactSegments(t.Context(), false))
 		}
 		retain()
 		time.Sleep(5 * time.Second)

@@ -107,7 +107,7 @@ func (s *server) FindMissing(ctx context.Context, request *wire.FindMissingReque
 	if err != nil {
 		return nil, err
 	}
-	missing, err := s.disk.replica.findMissing(ctx, hashes, request.Retain)
+	missing, err := s.disk.findMissing(ctx, hashes, request.Retain)
 	return &wire.HashList{Hashes: chunk.JoinHashes(missing)}, err
 }
 
@@ -149,9 +149,13 @@ func (s *server) GetReplicationStatus(context.Context, *wire.Empty) (*wire.Origi
 		return s.disk.repairer.getStatus(), nil
 	}
 	// A bucket replicates itself, so every store counts as synchronized in generation zero.
-	complete := &wire.OriginReplicationStatus{Scrubbed: true, SynchronizedGenerations: map[string]uint64{}}
+	complete := &wire.OriginReplicationStatus{Scrubbed: true, Location: s.service.backend.getLocation(), SynchronizedGenerations: map[string]uint64{}}
 	for _, store := range s.service.config.Router.Stores() {
 		complete.SynchronizedGenerations[store.Name] = 0
 	}
 	return complete, nil
+}
+
+func (s *server) AuditChunks(ctx context.Context, _ *wire.Empty) (*wire.OriginAudit, error) {
+	return s.service.auditor.requestAudit(ctx), nil
 }

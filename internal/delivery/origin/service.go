@@ -50,6 +50,10 @@ type Config struct {
 	// CollectionGrace is both the interval between collections, and how long after its last upload a
 	// chunk that no version references is kept. The default is one hour.
 	CollectionGrace time.Duration
+	// IsNewCluster means that this store is about to create a cluster, which cannot own a bucket's prefix yet.
+	IsNewCluster bool
+	// GetReservedBytes, if set, returns the free space of the data directory that chunks must leave to other data.
+	GetReservedBytes func() int64
 	// MeasureUtilization, if set, makes the hosts' fills yield to the store's other work.
 	MeasureUtilization func() float64
 	Logger             *slog.Logger
@@ -68,6 +72,16 @@ type backend interface {
 	upload(ctx context.Context, chunks []storedChunk) error
 	// sweep deletes this store's share of the chunks that marker finds to be garbage.
 	sweep(ctx context.Context, marker *marker) error
+	// getGeneration returns a value that changes whenever the backend may have lost chunks. advanceGeneration changes it.
+	getGeneration() uint64
+	advanceGeneration()
+	// checkOwnership fails if this cluster may not keep chunks at getLocation.
+	getLocation() string
+	checkOwnership(ctx context.Context) (warning string, err error)
+	// newAbsenceFinder serves one pass of the audit.
+	newAbsenceFinder(stores []*wire.Store) absenceFinder
+	// recoverChunks returns nil when chunks that were absent are present.
+	recoverChunks(ctx context.Context, hashes []chunk.Hash) error
 	// run does background work until ctx ends, then releases the backend.
 	run(ctx context.Context) error
 }
@@ -79,6 +93,7 @@ type Service struct {
 	backend backend
 	counts  *readCounts
 	arbiter *arbiter
+	auditor *auditor
 }
 
 // New opens the store's chunks or the bucket, and registers the Origin service.
@@ -88,8 +103,12 @@ func New(config Config) (*Service, error) {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
+	if err := checkLocation(config); err != nil {
+		return nil, fmt.Errorf("open origin: %w", err)
+	}
 	s := &Service{config: config, metrics: newMetrics(config.Metrics), arbiter: newArbiter(config)}
 	s.counts = loadReadCounts(filepath.Join(config.DataDirectory, "origin-read-counts"), config)
+	s.auditor = newAuditor(s)
 	handler := newServer(s)
 	var err error
 	if config.URL == "" {
@@ -107,11 +126,12 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run repairs replicas, collects garbage and shares read counts until ctx ends.
+// Run audits and repairs replicas, collects garbage and shares read counts until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.counts.run(ctx) })
+	running.Go(func() { s.auditor.run(ctx) })
 	running.Go(func() { s.collectPeriodically(ctx) })
 	return s.backend.run(ctx)
 }

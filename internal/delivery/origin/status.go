@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
@@ -50,29 +51,65 @@ func getReplicationStatus(ctx context.Context, endpoint *transport.Endpoint, sto
 	return newControlClient(endpoint, store).GetReplicationStatus(ctx, &wire.Empty{})
 }
 
-// IsFullyReplicated reports whether every chunk is valid on all of its replicas. It is false while any
-// store is unreachable, and fails only when ctx ends.
-func IsFullyReplicated(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) (bool, error) {
-	return checkReplication(ctx, endpoint, router.Stores()) == nil, ctx.Err()
+// Replication is the state of the whole origin.
+type Replication struct {
+	// IsReplicated means that every chunk of every version is valid on all of its replicas. It is false while any
+	// store is unreachable.
+	IsReplicated bool
+	// Problems holds the causes that may need an operator, and Warnings what needs one but endangers no chunk.
+	Problems, Warnings []string
 }
 
-// checkReplication returns the reason why the origin is not fully replicated, or nil.
-func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store) error {
+// GetReplication compares the stores with each other and with the catalog.
+func GetReplication(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) Replication {
+	return checkReplication(ctx, endpoint, router.Stores())
+}
+
+func checkReplication(ctx context.Context, endpoint *transport.Endpoint, stores []*wire.Store) Replication {
 	statuses, err := askStores(stores, func(store *wire.Store) (*wire.OriginReplicationStatus, error) {
 		return getReplicationStatus(ctx, endpoint, store)
 	})
 	if err != nil {
-		return err
+		return Replication{}
 	}
+	for index, status := range statuses {
+		if status.Location != statuses[0].Location {
+			return Replication{Problems: []string{fmt.Sprintf("store %s keeps chunks in %s, and store %s in %s; give every store the same --origin",
+				stores[0].Name, statuses[0].Location, stores[index].Name, status.Location)}}
+		}
+	}
+	audits, _ := askStores(stores, func(store *wire.Store) (*wire.OriginAudit, error) { // A store that fails counts as incomplete.
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		return newControlClient(endpoint, store).AuditChunks(ctx, &wire.Empty{})
+	})
+	replication := Replication{IsReplicated: areSynchronized(stores, statuses)}
+	for _, audit := range audits {
+		replication.IsReplicated = replication.IsReplicated && audit.GetIsComplete() && slices.Equal(audit.GetStores(), listNames(stores))
+		replication.Problems = appendDistinct(replication.Problems, audit.GetProblem())
+		replication.Warnings = appendDistinct(replication.Warnings, audit.GetWarning())
+	}
+	return replication
+}
+
+func appendDistinct(texts []string, text string) []string {
+	if text == "" || slices.Contains(texts, text) {
+		return texts
+	}
+	return append(texts, text)
+}
+
+// areSynchronized reports whether every store has verified its chunks, and has copied them to the others.
+func areSynchronized(stores []*wire.Store, statuses []*wire.OriginReplicationStatus) bool {
 	for source, status := range statuses {
 		if !status.Scrubbed {
-			return fmt.Errorf("%s is verifying its chunks", stores[source].Name)
+			return false
 		}
 		for target, store := range stores {
 			if generation, found := status.SynchronizedGenerations[store.Name]; target != source && (!found || generation != statuses[target].Generation) {
-				return fmt.Errorf("%s may lack chunks of %s", store.Name, stores[source].Name)
+				return false
 			}
 		}
 	}
-	return nil
+	return true
 }

@@ -151,7 +151,7 @@ func (u *Uploader) sendBatch(ctx context.Context, client wire.OriginClient, batc
 }
 
 // callAnyStore makes an idempotent call on one store after another, until an attempt succeeds, ctx ends,
-// or the bucket has denied most stores. Each store has at most one attempt open.
+// or most stores have refused it for good. Each store has at most one attempt open.
 func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context.Context, wire.OriginClient) (*Reply, error)) (*Reply, error) {
 	type outcome struct {
 		store string
@@ -182,7 +182,7 @@ func callAnyStore[Reply any](ctx context.Context, u *Uploader, call func(context
 				u.slowStores.Delete(ended.store)
 				return ended.reply, ended.err
 			}
-			if status.Code(ended.err) == codes.PermissionDenied {
+			if code := status.Code(ended.err); code == codes.PermissionDenied || code == codes.FailedPrecondition {
 				if isDenied[ended.store] = true; 2*len(isDenied) > len(u.router.Stores()) {
 					return nil, fmt.Errorf("%s: %s", ended.store, status.Convert(ended.err).Message())
 				}

@@ -27,6 +27,8 @@ type Observation struct {
 	AreGroupsReplicated, AreChunksReplicated bool
 	StoreProblems, SpaceProblems             []string
 	Functions                                activity.Summaries
+	// OriginFindings names missing chunks, and a wrong or shared --origin.
+	OriginFindings []string
 	// OverflowingCells is the result of ListOverflowingCells.
 	OverflowingCells []string
 	// DuplicateNodes describes the processes that wait for the name of another live one.
@@ -106,7 +108,7 @@ func (a *assessment) checkStores() {
 	for _, problem := range slices.Sorted(slices.Values(a.SpaceProblems)) {
 		a.addFinding(api.StateFailing, "%s", problem)
 	}
-	for _, problem := range a.StoreProblems {
+	for _, problem := range slices.Concat(a.StoreProblems, a.OriginFindings) {
 		a.addFinding(api.StateDegraded, "%s", problem)
 	}
 }

@@ -65,6 +65,7 @@ type server struct {
 	wire.UnimplementedRosterServer
 	wire.UnimplementedTokensServer
 	wire.UnimplementedVersionAgeServer
+	wire.UnimplementedVersionInventoryServer
 	*Service
 }
 
@@ -86,6 +87,7 @@ func New(config Config) (*Service, error) {
 	}
 	services := server{Service: s}
 	wire.RegisterVersionAgeServer(config.Endpoint, services)
+	wire.RegisterVersionInventoryServer(config.Endpoint, services)
 	wire.RegisterRosterServer(config.Endpoint, services)
 	wire.RegisterFunctionsServer(config.Endpoint, services)
 	wire.RegisterTokensServer(config.Endpoint, services)

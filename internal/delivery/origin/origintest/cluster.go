@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -32,13 +33,18 @@ type Config struct {
 	MeasureUtilization func() float64
 	URL                string
 	CollectionGrace    time.Duration
+	GetReservedBytes   func() int64
+	// Roots is the first argument of SetRoots, before any store starts.
+	Roots *wire.Roots
 }
 
-// Cluster implements origin.Router. Its catalog answers only ListRoots.
+// Cluster implements origin.Router. Its catalog answers only ListRoots and ListStoredVersions.
 type Cluster struct {
 	// Client is an endpoint that belongs to no store.
 	Client *transport.Endpoint
 	Nodes  []*Node
+	// ID is the cluster ID of the stores.
+	ID uint64
 
 	t                 testing.TB
 	config            Config
@@ -58,6 +64,7 @@ type Node struct {
 
 type catalog struct {
 	wire.UnimplementedCatalogServer
+	wire.UnimplementedVersionInventoryServer
 	roots atomic.Pointer[wire.Roots]
 }
 
@@ -68,11 +75,19 @@ func (c *catalog) ListRoots(context.Context, *wire.Empty) (*wire.Roots, error) {
 	return nil, context.DeadlineExceeded
 }
 
+func (c *catalog) ListStoredVersions(context.Context, *wire.StoredVersions) (*wire.StoredVersions, error) {
+	stored := &wire.StoredVersions{Versions: c.roots.Load().GetVersions()}
+	stored.Digest = fmt.Append([]byte("digest"), stored.Versions)
+	return stored, nil
+}
+
 // StartCluster starts three stores, which stop when the test ends.
 func StartCluster(t testing.TB, config Config) *Cluster {
-	c := &Cluster{t: t, config: config, Client: transporttest.NewEndpoint(t, "client")}
+	c := &Cluster{t: t, config: config, ID: rand.Uint64() | 1, Client: transporttest.NewEndpoint(t, "client")}
+	c.SetRoots(config.Roots)
 	c.stores.Store(new([]*wire.Store))
 	wire.RegisterCatalogServer(c.Client, &c.catalog)
+	wire.RegisterVersionInventoryServer(c.Client, &c.catalog)
 	transporttest.Start(t, c.Client.Serve)
 	for range 3 {
 		c.AddStore()
@@ -111,17 +126,30 @@ func (c *Cluster) listOtherStores(name string) []*wire.Store {
 // Restart starts a stopped store on its directory. It gets a new port, as another test may have taken
 // the old one.
 func (c *Cluster) Restart(index int) {
+	c.RestartUnlisted(index)
+	endpoint := c.Nodes[index].Endpoint
+	stores := c.listOtherStores(endpoint.Name())
+	stores = slices.Insert(stores, min(index, len(stores)), &wire.Store{Name: endpoint.Name(), Address: endpoint.Address()})
+	c.stores.Store(&stores)
+}
+
+// SetURL sets Config.URL for the stores that start from now on.
+func (c *Cluster) SetURL(url string) { c.config.URL = url }
+
+// SetCollectionGrace sets Config.CollectionGrace for the stores that start from now on.
+func (c *Cluster) SetCollectionGrace(grace time.Duration) { c.config.CollectionGrace = grace }
+
+// RestartUnlisted starts a removed store, as one runs after its drain.
+func (c *Cluster) RestartUnlisted(index int) {
 	node := c.Nodes[index]
 	node.Endpoint = transporttest.NewEndpoint(c.t, fmt.Sprintf("store-%d", index), transporttest.WithLinkRate(c.linkBitsPerSecond))
+	node.Endpoint.SetClusterID(c.ID)
 	node.Metrics = prometheus.NewRegistry()
 	service, err := origin.New(origin.Config{
 		Endpoint: node.Endpoint, Router: c, DataDirectory: node.Directory, URL: c.config.URL, CollectionGrace: c.config.CollectionGrace, MeasureUtilization: c.config.MeasureUtilization,
-		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics,
+		Logger: slog.New(slog.DiscardHandler), Metrics: node.Metrics, GetReservedBytes: c.config.GetReservedBytes,
 	})
 	require.NoError(c.t, err)
-	stores := c.listOtherStores(node.Endpoint.Name())
-	stores = slices.Insert(stores, min(index, len(stores)), &wire.Store{Name: node.Endpoint.Name(), Address: node.Endpoint.Address()})
-	c.stores.Store(&stores)
 	node.Stop = transporttest.Start(c.t, node.Endpoint.Serve, service.Run)
 }
 
@@ -158,11 +186,13 @@ func UploadSets(ctx context.Context, uploader *origin.Uploader, sets ...chunktes
 	return uploader.Flush(ctx)
 }
 
-// IsFullyReplicated calls origin.IsFullyReplicated.
-func (c *Cluster) IsFullyReplicated() bool {
-	isComplete, err := origin.IsFullyReplicated(c.t.Context(), c.Client, c)
-	return isComplete && err == nil
+// GetReplication calls origin.GetReplication.
+func (c *Cluster) GetReplication() origin.Replication {
+	return origin.GetReplication(c.t.Context(), c.Client, c)
 }
+
+// IsFullyReplicated reports whether every chunk is on all of its replicas.
+func (c *Cluster) IsFullyReplicated() bool { return c.GetReplication().IsReplicated }
 
 // WaitFullyReplicated waits until every chunk is on all of its replicas.
 func (c *Cluster) WaitFullyReplicated() {

@@ -28,16 +28,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	bucketName = "burst-test"
-	accessKey  = "test-access-key"
-	secretKey  = "test-secret-key"
-)
+const bucketName = "burst-test"
 
 var sentBytesPattern = regexp.MustCompile(`(?m)^SeaweedFS_s3_bucket_traffic_sent_bytes_total\{bucket="` + bucketName + `"\} (\S+)$`)
-
-// Interceptor handles a request to the bucket. It may pass the request to server.
-type Interceptor func(writer http.ResponseWriter, request *http.Request, server http.Handler)
 
 // Bucket is an empty bucket of a SeaweedFS server on loopback, behind a proxy that injects faults.
 type Bucket struct {
@@ -50,11 +43,7 @@ type Bucket struct {
 // StartBucket starts SeaweedFS, which must be on PATH as weed, and sets the test's AWS environment to
 // dummy keys with the instance metadata service off.
 func StartBucket(t testing.TB) *Bucket {
-	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	setDummyEnvironment(t)
 	ports := startSeaweedFS(t)
 	address := "127.0.0.1:" + ports["s3.port"]
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})
