@@ -44,6 +44,9 @@ type statusCollector struct {
 	replicationViews []*wire.StoreClusterStatus
 	rosters          []*wire.RosterReport
 	unfinishedCounts map[string]uint64
+	storeWarnings    []string
+	// deadStores holds the stores that others have replaced, and that no operator has removed.
+	deadStores []*wire.StoreEntry
 	// activityReports has an entry for each store that answered, by name.
 	activityReports map[string]*wire.ActivityReport
 }
@@ -106,6 +109,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 		s.status.Problems = append(s.status.Problems, fmt.Sprintf("%d hosts have no session with a scheduler", missingCount))
 	}
 	s.status.Problems = slices.Concat(s.status.Problems, s.observation.StoreProblems, s.observation.SpaceProblems)
+	s.observation.StoreProblems = slices.Concat(s.observation.StoreProblems, s.storeWarnings) // A drain does not wait for these.
 	slices.Sort(s.status.Problems)
 	s.status.Problems = slices.Compact(s.status.Problems)
 	for _, name := range slices.SortedFunc(maps.Keys(s.nodes), compareNames) {
@@ -172,7 +176,11 @@ func (s *statusCollector) addReplication() {
 	s.observation.HasCatalogLeader = slices.ContainsFunc(view.Groups, func(group *wire.GroupStatus) bool {
 		return group.Group == router.CatalogGroup && group.Leader != ""
 	})
+	s.storeWarnings = view.Warnings
 	for _, store := range view.Stores {
+		if store.Entry.State == wire.StoreState_STORE_STATE_DEAD {
+			s.deadStores = append(s.deadStores, store.Entry)
+		}
 		if node := s.nodes[store.Entry.GetName()]; node != nil {
 			node.Draining = node.Draining || store.Entry.State == wire.StoreState_STORE_STATE_DRAINING
 			node.SupportedVersion = clusterversion.Latest
@@ -208,6 +216,13 @@ func (s *statusCollector) addAbsentNodes() {
 			s.status.AbsentNodes = append(s.status.AbsentNodes, node)
 		} else if listed.Down {
 			listed.DownSince = node.DownSince
+		}
+	}
+	for _, store := range s.deadStores {
+		if index := slices.IndexFunc(s.status.AbsentNodes, func(node api.Node) bool { return node.Name == store.Name }); index >= 0 {
+			s.status.AbsentNodes[index].Roles = append(s.status.AbsentNodes[index].Roles, api.RoleStore)
+		} else {
+			s.status.AbsentNodes = append(s.status.AbsentNodes, api.Node{Name: store.Name, Roles: []string{api.RoleStore}, Address: store.Address, Down: true})
 		}
 	}
 	slices.SortFunc(s.status.AbsentNodes, func(a, b api.Node) int { return compareNames(a.Name, b.Name) })

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -70,6 +71,7 @@ func (n *node) addStore() error {
 	replicationNode, err = replication.New(replication.Config{
 		Endpoint: n.endpoint, DataDirectory: n.config.DataDirectory, Stores: n.stores, ShardCount: n.config.ShardCount,
 		FailureTimeout: n.config.FailureTimeout, TrustDisk: n.config.TrustDisk, Logger: n.logger, Metrics: n.metrics,
+		ResultRetention: cmp.Or(n.config.ResultRetention, dispatch.DefaultResultRetention),
 		NewStateMachine: func(groupID uint32) replication.StateMachine {
 			if groupID == router.CatalogGroup {
 				return catalogService.NewStateMachine(groupID)

@@ -42,3 +42,6 @@ func newTLSConfig(credentials *pki.Credentials, logger *slog.Logger, protocols .
 	}
 	return config
 }
+
+// GetCertificateError returns the error of the last reload of the node's certificate.
+func (e *Endpoint) GetCertificateError() error { return e.config.Credentials.GetReloadError() }

@@ -26,9 +26,9 @@ type StoreState int32
 const (
 	StoreState_STORE_STATE_UNSPECIFIED StoreState = 0
 	StoreState_STORE_STATE_ACTIVE      StoreState = 1
-	// Its replicas are moving to other stores.
+	// Its replicas are moving to other stores. It stays so until no group needs it, unless it is lost.
 	StoreState_STORE_STATE_DRAINING StoreState = 2
-	// Replaced after a long silence. It becomes active again when it returns.
+	// Replaced after a long silence. Its voters are still polled, and it becomes active again when it returns.
 	StoreState_STORE_STATE_DEAD StoreState = 3
 	// Removed by an operator. It becomes active again only when it starts with an empty disk.
 	StoreState_STORE_STATE_REMOVED StoreState = 4
@@ -447,10 +447,14 @@ func (x *ClusterIdentity) GetRestoredDiskIds() []uint64 {
 }
 
 type StoreEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	State         StoreState             `protobuf:"varint,3,opt,name=state,proto3,enum=burst.v1.StoreState" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	State   StoreState             `protobuf:"varint,3,opt,name=state,proto3,enum=burst.v1.StoreState" json:"state,omitempty"`
+	// An operator has drained the store while it was down, and it has not returned since.
+	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// The joining_id with which a removed store stays removed.
+	JoiningId     uint64 `protobuf:"fixed64,5,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +508,20 @@ func (x *StoreEntry) GetState() StoreState {
 		return x.State
 	}
 	return StoreState_STORE_STATE_UNSPECIFIED
+}
+
+func (x *StoreEntry) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *StoreEntry) GetJoiningId() uint64 {
+	if x != nil {
+		return x.JoiningId
+	}
+	return 0
 }
 
 type GroupPlacement struct {
@@ -625,6 +643,8 @@ type AppliedState struct {
 	Checksum *StateChecksum `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The store whose state this one descends from through snapshots. Zero means the store that holds it.
 	SourceStoreId uint64 `protobuf:"fixed64,6,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
+	// The first applied entry of each recent term, oldest first. Cluster version 4.
+	TermStarts    []*LogPosition `protobuf:"bytes,7,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +721,65 @@ func (x *AppliedState) GetSourceStoreId() uint64 {
 	return 0
 }
 
+func (x *AppliedState) GetTermStarts() []*LogPosition {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // StateChecksum holds sums of the hashes of records.
 type StateChecksum struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +792,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +804,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +817,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateChecksum) GetUnbucketed() uint64 {
@@ -766,7 +845,7 @@ type ChecksumSample struct {
 
 func (x *ChecksumSample) Reset() {
 	*x = ChecksumSample{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +857,7 @@ func (x *ChecksumSample) String() string {
 func (*ChecksumSample) ProtoMessage() {}
 
 func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +870,7 @@ func (x *ChecksumSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumSample.ProtoReflect.Descriptor instead.
 func (*ChecksumSample) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChecksumSample) GetIndex() uint64 {
@@ -823,7 +902,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +914,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +927,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerFrame) GetHello() *PeerHello {
@@ -886,14 +965,15 @@ type PeerHello struct {
 	// The sender's, which identifies its cluster.
 	Directory *StoreDirectory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Random for each start of the sender.
-	RunId         uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunId             uint64 `protobuf:"fixed64,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	ResultRetentionNs int64  `protobuf:"varint,6,opt,name=result_retention_ns,json=resultRetentionNs,proto3" json:"result_retention_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerHello) Reset() {
 	*x = PeerHello{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +985,7 @@ func (x *PeerHello) String() string {
 func (*PeerHello) ProtoMessage() {}
 
 func (x *PeerHello) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +998,7 @@ func (x *PeerHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHello.ProtoReflect.Descriptor instead.
 func (*PeerHello) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerHello) GetSender() *Store {
@@ -949,6 +1029,13 @@ func (x *PeerHello) GetRunId() uint64 {
 	return 0
 }
 
+func (x *PeerHello) GetResultRetentionNs() int64 {
+	if x != nil {
+		return x.ResultRetentionNs
+	}
+	return 0
+}
+
 // ShutdownRecord is the last write of a store that stops in order.
 type ShutdownRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -962,7 +1049,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1061,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1074,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShutdownRecord) GetRunId() uint64 {
@@ -1019,8 +1106,8 @@ type PeerHeartbeat struct {
 	IsReceiverSilent bool `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"`
 	// Log writes have made no progress for so long that the sender counts as failed.
 	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	// The sender started with an empty disk and has not been an active store since.
-	IsJoining bool `protobuf:"varint,4,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	// Random if the sender started with an empty disk and has not been an active store since, and else zero.
+	JoiningId uint64 `protobuf:"fixed64,4,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
 	// Set on every few heartbeats.
 	Report *StoreReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// The last two runs of the receiver that have connected to this run of the sender, in order.
@@ -1040,7 +1127,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1139,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1152,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerHeartbeat) GetDirectoryVersion() uint64 {
@@ -1089,11 +1176,11 @@ func (x *PeerHeartbeat) GetIsDiskStalled() bool {
 	return false
 }
 
-func (x *PeerHeartbeat) GetIsJoining() bool {
+func (x *PeerHeartbeat) GetJoiningId() uint64 {
 	if x != nil {
-		return x.IsJoining
+		return x.JoiningId
 	}
-	return false
+	return 0
 }
 
 func (x *PeerHeartbeat) GetReport() *StoreReport {
@@ -1157,7 +1244,7 @@ type GroupHeartbeat struct {
 
 func (x *GroupHeartbeat) Reset() {
 	*x = GroupHeartbeat{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1256,7 @@ func (x *GroupHeartbeat) String() string {
 func (*GroupHeartbeat) ProtoMessage() {}
 
 func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1269,7 @@ func (x *GroupHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeat.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeat) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupHeartbeat) GetGroup() uint32 {
@@ -1220,14 +1307,21 @@ type StoreReport struct {
 	// The live stores to which the sender cannot connect.
 	UnreachableStores []*Store `protobuf:"bytes,22,rep,name=unreachable_stores,json=unreachableStores,proto3" json:"unreachable_stores,omitempty"`
 	// What needs an operator and is known only to this store, with the remedy.
-	Problems      []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The same for what does not endanger a drain.
+	Warnings         []string `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	DirectoryVersion uint64   `protobuf:"varint,15,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// The other stores that the sender hears.
+	LiveStoreIds []uint64 `protobuf:"fixed64,16,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
+	// The sender's files hold a certificate with which it could not connect to the others after a restart.
+	HasRefusedCertificate bool `protobuf:"varint,17,opt,name=has_refused_certificate,json=hasRefusedCertificate,proto3" json:"has_refused_certificate,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1333,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1346,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreReport) GetReplicas() []*ReplicaReport {
@@ -1304,6 +1398,34 @@ func (x *StoreReport) GetProblems() []string {
 	return nil
 }
 
+func (x *StoreReport) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StoreReport) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *StoreReport) GetLiveStoreIds() []uint64 {
+	if x != nil {
+		return x.LiveStoreIds
+	}
+	return nil
+}
+
+func (x *StoreReport) GetHasRefusedCertificate() bool {
+	if x != nil {
+		return x.HasRefusedCertificate
+	}
+	return false
+}
+
 type ReplicaReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1326,7 +1448,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1460,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1473,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1434,7 +1556,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1568,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1581,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1517,13 +1639,17 @@ type RecoveryPoll struct {
 	HasFourVoters bool `protobuf:"varint,7,opt,name=has_four_voters,json=hasFourVoters,proto3" json:"has_four_voters,omitempty"`
 	// The voters of the configurations that are in the log and not applied.
 	PendingVoters []uint64 `protobuf:"fixed64,8,rep,packed,name=pending_voters,json=pendingVoters,proto3" json:"pending_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a poll: the last entry that the replica knows to be committed.
+	Committed *LogPosition `protobuf:"bytes,9,opt,name=committed,proto3" json:"committed,omitempty"`
+	// In an answer: the replica has applied a history without that entry.
+	LacksCommitted bool `protobuf:"varint,10,opt,name=lacks_committed,json=lacksCommitted,proto3" json:"lacks_committed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1661,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1674,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -1600,6 +1726,20 @@ func (x *RecoveryPoll) GetPendingVoters() []uint64 {
 	return nil
 }
 
+func (x *RecoveryPoll) GetCommitted() *LogPosition {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *RecoveryPoll) GetLacksCommitted() bool {
+	if x != nil {
+		return x.LacksCommitted
+	}
+	return false
+}
+
 // SnapshotPart is one message of a snapshot stream: a header, any number of records, and an end mark.
 type SnapshotPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1613,7 +1753,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1765,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[20]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1778,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{20}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -1673,7 +1813,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1825,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[21]
+	mi := &file_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1838,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{21}
+	return file_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1733,7 +1873,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1885,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[22]
+	mi := &file_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1898,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{22}
+	return file_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -1795,7 +1935,7 @@ type ExportGroupRequest struct {
 
 func (x *ExportGroupRequest) Reset() {
 	*x = ExportGroupRequest{}
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1947,7 @@ func (x *ExportGroupRequest) String() string {
 func (*ExportGroupRequest) ProtoMessage() {}
 
 func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[23]
+	mi := &file_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1960,7 @@ func (x *ExportGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGroupRequest.ProtoReflect.Descriptor instead.
 func (*ExportGroupRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{23}
+	return file_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportGroupRequest) GetGroup() uint32 {
@@ -1845,15 +1985,17 @@ func (x *ExportGroupRequest) GetMaxBytes() int64 {
 }
 
 type RemoveStoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The store was down when the operator asked, so replicas may stop waiting for it.
+	IsLost        bool `protobuf:"varint,2,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2007,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[24]
+	mi := &file_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2020,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{24}
+	return file_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -1888,6 +2030,13 @@ func (x *RemoveStoreRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveStoreRequest) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 type StoreClusterStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stores []*StoreStatus         `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -1895,14 +2044,16 @@ type StoreClusterStatus struct {
 	// Every group has three current replicas, so any one store can be lost.
 	FullyReplicated bool `protobuf:"varint,3,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
 	// What needs an operator, with the remedy.
-	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The same for what does not endanger a drain.
+	Warnings      []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreClusterStatus) Reset() {
 	*x = StoreClusterStatus{}
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2065,7 @@ func (x *StoreClusterStatus) String() string {
 func (*StoreClusterStatus) ProtoMessage() {}
 
 func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[25]
+	mi := &file_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2078,7 @@ func (x *StoreClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreClusterStatus.ProtoReflect.Descriptor instead.
 func (*StoreClusterStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{25}
+	return file_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreClusterStatus) GetStores() []*StoreStatus {
@@ -1958,6 +2109,13 @@ func (x *StoreClusterStatus) GetProblems() []string {
 	return nil
 }
 
+func (x *StoreClusterStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Entry           *StoreEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -1972,7 +2130,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2142,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[26]
+	mi := &file_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2155,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{26}
+	return file_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreStatus) GetEntry() *StoreEntry {
@@ -2055,7 +2213,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2225,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[27]
+	mi := &file_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2238,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{27}
+	return file_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -2160,19 +2318,22 @@ const file_replication_proto_rawDesc = "" +
 	"\tbackup_id\x18\x03 \x01(\x06R\bbackupId\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12$\n" +
 	"\x0esole_start_ids\x18\x05 \x03(\x06R\fsoleStartIds\x12*\n" +
-	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"f\n" +
+	"\x11restored_disk_ids\x18\x06 \x03(\x06R\x0frestoredDiskIds\"\x9e\x01\n" +
 	"\n" +
 	"StoreEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x14.burst.v1.StoreStateR\x05state\"-\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x14.burst.v1.StoreStateR\x05state\x12\x17\n" +
+	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12\x1d\n" +
+	"\n" +
+	"joining_id\x18\x05 \x01(\x06R\tjoiningId\"-\n" +
 	"\x0eGroupPlacement\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"V\n" +
 	"\n" +
 	"ReplicaSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x06R\blearners\"\xe7\x01\n" +
+	"\blearners\x18\x03 \x03(\x06R\blearners\"\x9f\x02\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
@@ -2181,7 +2342,12 @@ const file_replication_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x123\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x17.burst.v1.StateChecksumR\bchecksum\x12&\n" +
-	"\x0fsource_store_id\x18\x06 \x01(\x06R\rsourceStoreId\"\xab\x01\n" +
+	"\x0fsource_store_id\x18\x06 \x01(\x06R\rsourceStoreId\x126\n" +
+	"\vterm_starts\x18\a \x03(\v2\x15.burst.v1.LogPositionR\n" +
+	"termStarts\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xab\x01\n" +
 	"\rStateChecksum\x12\x1e\n" +
 	"\n" +
 	"unbucketed\x18\x01 \x01(\x06R\n" +
@@ -2199,12 +2365,13 @@ const file_replication_proto_rawDesc = "" +
 	"\bmessages\x18\x03 \x03(\v2\x16.burst.v1.GroupMessageR\bmessages\x127\n" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x17.burst.v1.PeerHeartbeatR\n" +
-	"heartbeats\"\xa8\x01\n" +
+	"heartbeats\"\xd8\x01\n" +
 	"\tPeerHello\x12'\n" +
 	"\x06sender\x18\x01 \x01(\v2\x0f.burst.v1.StoreR\x06sender\x12#\n" +
 	"\rreceiver_name\x18\x02 \x01(\tR\freceiverName\x126\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x18.burst.v1.StoreDirectoryR\tdirectory\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x06R\x05runId\"\xd9\x01\n" +
+	"\x06run_id\x18\x05 \x01(\x06R\x05runId\x12.\n" +
+	"\x13result_retention_ns\x18\x06 \x01(\x03R\x11resultRetentionNs\"\xd9\x01\n" +
 	"\x0eShutdownRecord\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12E\n" +
 	"\twitnesses\x18\x02 \x03(\v2'.burst.v1.ShutdownRecord.WitnessesEntryR\twitnesses\x12+\n" +
@@ -2217,7 +2384,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12&\n" +
 	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12\x1d\n" +
 	"\n" +
-	"is_joining\x18\x04 \x01(\bR\tisJoining\x12-\n" +
+	"joining_id\x18\x04 \x01(\x06R\tjoiningId\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x15.burst.v1.StoreReportR\x06report\x12(\n" +
 	"\x10receiver_run_ids\x18\x06 \x03(\x06R\x0ereceiverRunIds\x120\n" +
 	"\x14is_directory_settled\x18\a \x01(\bR\x12isDirectorySettled\x12:\n" +
@@ -2229,7 +2396,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\xe1\x02\n" +
+	"\x10replicated_index\x18\x03 \x01(\x04R\x0freplicatedIndex\"\x88\x04\n" +
 	"\vStoreReport\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.burst.v1.ReplicaReportR\breplicas\x120\n" +
 	"\x14has_damaged_database\x18\x02 \x01(\bR\x12hasDamagedDatabase\x12*\n" +
@@ -2238,7 +2405,11 @@ const file_replication_proto_rawDesc = "" +
 	"disk_space\x18\x14 \x01(\v2\x14.burst.v1.StoreSpaceR\tdiskSpace\x12.\n" +
 	"\x13has_declined_writes\x18\x15 \x01(\bR\x11hasDeclinedWrites\x12>\n" +
 	"\x12unreachable_stores\x18\x16 \x03(\v2\x0f.burst.v1.StoreR\x11unreachableStores\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"\xd6\x02\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12\x1a\n" +
+	"\bwarnings\x18\x0e \x03(\tR\bwarnings\x12+\n" +
+	"\x11directory_version\x18\x0f \x01(\x04R\x10directoryVersion\x12$\n" +
+	"\x0elive_store_ids\x18\x10 \x03(\x06R\fliveStoreIds\x126\n" +
+	"\x17has_refused_certificate\x18\x11 \x01(\bR\x15hasRefusedCertificate\"\xd6\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2257,7 +2428,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04poll\x18\x04 \x01(\v2\x16.burst.v1.RecoveryPollR\x04poll\x127\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x16.burst.v1.RecoveryPollR\n" +
 	"pollAnswer\x12%\n" +
-	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xf5\x01\n" +
+	"\x0eends_fragments\x18\x06 \x01(\bR\rendsFragments\"\xd3\x02\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2266,7 +2437,10 @@ const file_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x120\n" +
 	"\breplicas\x18\x05 \x01(\v2\x14.burst.v1.ReplicaSetR\breplicas\x12&\n" +
 	"\x0fhas_four_voters\x18\a \x01(\bR\rhasFourVoters\x12%\n" +
-	"\x0epending_voters\x18\b \x03(\x06R\rpendingVoters\"s\n" +
+	"\x0epending_voters\x18\b \x03(\x06R\rpendingVoters\x123\n" +
+	"\tcommitted\x18\t \x01(\v2\x15.burst.v1.LogPositionR\tcommitted\x12'\n" +
+	"\x0flacks_committed\x18\n" +
+	" \x01(\bR\x0elacksCommitted\"s\n" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
@@ -2285,14 +2459,16 @@ const file_replication_proto_rawDesc = "" +
 	"\x05hello\x18\x03 \x01(\v2\x13.burst.v1.PeerHelloR\x05hello\x12 \n" +
 	"\tmax_bytes\x18\x14 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
 	"\n" +
-	"_max_bytes\"(\n" +
+	"_max_bytes\"A\n" +
 	"\x12RemoveStoreRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb9\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xd5\x01\n" +
 	"\x12StoreClusterStatus\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.burst.v1.StoreStatusR\x06stores\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.burst.v1.GroupStatusR\x06groups\x12)\n" +
 	"\x10fully_replicated\x18\x03 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"\xed\x01\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x1a\n" +
+	"\bwarnings\x18\x06 \x03(\tR\bwarnings\"\xed\x01\n" +
 	"\vStoreStatus\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.burst.v1.StoreEntryR\x05entry\x12\x17\n" +
 	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12&\n" +
@@ -2336,7 +2512,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2348,89 +2524,92 @@ var file_replication_proto_goTypes = []any{
 	(*GroupPlacement)(nil),      // 7: burst.v1.GroupPlacement
 	(*ReplicaSet)(nil),          // 8: burst.v1.ReplicaSet
 	(*AppliedState)(nil),        // 9: burst.v1.AppliedState
-	(*StateChecksum)(nil),       // 10: burst.v1.StateChecksum
-	(*ChecksumSample)(nil),      // 11: burst.v1.ChecksumSample
-	(*PeerFrame)(nil),           // 12: burst.v1.PeerFrame
-	(*PeerHello)(nil),           // 13: burst.v1.PeerHello
-	(*ShutdownRecord)(nil),      // 14: burst.v1.ShutdownRecord
-	(*PeerHeartbeat)(nil),       // 15: burst.v1.PeerHeartbeat
-	(*GroupHeartbeat)(nil),      // 16: burst.v1.GroupHeartbeat
-	(*StoreReport)(nil),         // 17: burst.v1.StoreReport
-	(*ReplicaReport)(nil),       // 18: burst.v1.ReplicaReport
-	(*GroupMessage)(nil),        // 19: burst.v1.GroupMessage
-	(*RecoveryPoll)(nil),        // 20: burst.v1.RecoveryPoll
-	(*SnapshotPart)(nil),        // 21: burst.v1.SnapshotPart
-	(*SnapshotHeader)(nil),      // 22: burst.v1.SnapshotHeader
-	(*BackupHeader)(nil),        // 23: burst.v1.BackupHeader
-	(*ExportGroupRequest)(nil),  // 24: burst.v1.ExportGroupRequest
-	(*RemoveStoreRequest)(nil),  // 25: burst.v1.RemoveStoreRequest
-	(*StoreClusterStatus)(nil),  // 26: burst.v1.StoreClusterStatus
-	(*StoreStatus)(nil),         // 27: burst.v1.StoreStatus
-	(*GroupStatus)(nil),         // 28: burst.v1.GroupStatus
-	nil,                         // 29: burst.v1.LeaderAnnouncement.TermsEntry
-	nil,                         // 30: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
-	nil,                         // 31: burst.v1.StoreDirectory.PlacementsEntry
-	nil,                         // 32: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 33: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 34: burst.v1.ShutdownRecord.WitnessesEntry
-	(*Store)(nil),               // 35: burst.v1.Store
-	(*StoreSpace)(nil),          // 36: burst.v1.StoreSpace
-	(*Empty)(nil),               // 37: burst.v1.Empty
+	(*LogPosition)(nil),         // 10: burst.v1.LogPosition
+	(*StateChecksum)(nil),       // 11: burst.v1.StateChecksum
+	(*ChecksumSample)(nil),      // 12: burst.v1.ChecksumSample
+	(*PeerFrame)(nil),           // 13: burst.v1.PeerFrame
+	(*PeerHello)(nil),           // 14: burst.v1.PeerHello
+	(*ShutdownRecord)(nil),      // 15: burst.v1.ShutdownRecord
+	(*PeerHeartbeat)(nil),       // 16: burst.v1.PeerHeartbeat
+	(*GroupHeartbeat)(nil),      // 17: burst.v1.GroupHeartbeat
+	(*StoreReport)(nil),         // 18: burst.v1.StoreReport
+	(*ReplicaReport)(nil),       // 19: burst.v1.ReplicaReport
+	(*GroupMessage)(nil),        // 20: burst.v1.GroupMessage
+	(*RecoveryPoll)(nil),        // 21: burst.v1.RecoveryPoll
+	(*SnapshotPart)(nil),        // 22: burst.v1.SnapshotPart
+	(*SnapshotHeader)(nil),      // 23: burst.v1.SnapshotHeader
+	(*BackupHeader)(nil),        // 24: burst.v1.BackupHeader
+	(*ExportGroupRequest)(nil),  // 25: burst.v1.ExportGroupRequest
+	(*RemoveStoreRequest)(nil),  // 26: burst.v1.RemoveStoreRequest
+	(*StoreClusterStatus)(nil),  // 27: burst.v1.StoreClusterStatus
+	(*StoreStatus)(nil),         // 28: burst.v1.StoreStatus
+	(*GroupStatus)(nil),         // 29: burst.v1.GroupStatus
+	nil,                         // 30: burst.v1.LeaderAnnouncement.TermsEntry
+	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
+	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
+	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
+	(*Store)(nil),               // 36: burst.v1.Store
+	(*StoreSpace)(nil),          // 37: burst.v1.StoreSpace
+	(*Empty)(nil),               // 38: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	35, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
-	29, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
-	30, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
+	36, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
+	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
-	31, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
-	32, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
+	32, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
+	33, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
 	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
 	8,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	33, // 10: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	13, // 11: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 12: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	19, // 13: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	15, // 14: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	35, // 15: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 16: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	34, // 17: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	17, // 18: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	16, // 19: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	18, // 20: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	36, // 21: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	36, // 22: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	35, // 23: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	11, // 24: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	20, // 25: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	20, // 26: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 27: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	22, // 28: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 29: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	13, // 30: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	27, // 31: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	28, // 32: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 33: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 34: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 35: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 36: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	37, // 37: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	37, // 38: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	37, // 39: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	25, // 40: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	24, // 41: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 42: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	37, // 43: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 44: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	26, // 45: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	37, // 46: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	21, // 47: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	42, // [42:48] is the sub-list for method output_type
-	36, // [36:42] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	10, // 10: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	34, // 11: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	14, // 12: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 13: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	20, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	16, // 15: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	36, // 16: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 17: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	35, // 18: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	18, // 19: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 20: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	19, // 21: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	37, // 22: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	37, // 23: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	36, // 24: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	12, // 25: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 26: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 27: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 28: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 29: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	23, // 30: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 31: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 32: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	28, // 33: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 34: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 35: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 36: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 37: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 38: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	38, // 39: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	38, // 40: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	38, // 41: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 42: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 43: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 44: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	38, // 45: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 46: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 47: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	38, // 48: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 49: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	44, // [44:50] is the sub-list for method output_type
+	38, // [38:44] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2440,14 +2619,14 @@ func file_replication_proto_init() {
 	}
 	file_common_proto_init()
 	file_ledger_proto_init()
-	file_replication_proto_msgTypes[23].OneofWrappers = []any{}
+	file_replication_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

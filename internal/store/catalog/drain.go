@@ -25,35 +25,49 @@ func (s server) SetDraining(ctx context.Context, request *wire.SetDrainingReques
 	}
 	if !l.group.IsStore(request.Name) {
 		_, err = s.commitChange(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_SetDraining{SetDraining: request}})
-	} else if err = l.commitStoreDrain(ctx, request); err == nil {
-		l.removeStores(ctx)
+	} else {
+		err = l.drainStore(ctx, request)
 	}
 	return &wire.Empty{}, err
 }
 
+// drainStore gives up a store's disk only if the store is down during this request. A removal that is carried out
+// later may meet a store that is merely late after a power loss.
+func (l *leader) drainStore(ctx context.Context, request *wire.SetDrainingRequest) error {
+	changeID, isDown, err := l.commitStoreDrain(ctx, request)
+	if err != nil {
+		return err
+	}
+	if l.removeStores(ctx); isDown && request.Draining {
+		return replication.RemoveLostStore(change.WithID(ctx, changeID), l.config.Router, request.Name)
+	}
+	return nil
+}
+
 // commitStoreDrain proposes request with the directory's state. No removal is marked finished meanwhile, so
 // Apply sees each earlier removal in that state or in storeRemovals.
-func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDrainingRequest) error {
+func (l *leader) commitStoreDrain(ctx context.Context, request *wire.SetDrainingRequest) (changeID uint64, isDown bool, err error) {
 	if err := l.storeDrains.Acquire(ctx, 1); err != nil {
-		return err
+		return 0, false, err
 	}
 	defer l.storeDrains.Release(1)
 	cluster, err := router.CallMethod(ctx, l.config.Router, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.GetStatus, &wire.Empty{})
 	if err != nil {
-		return err
+		return 0, false, err
 	}
 	drain := &wire.CatalogCommand_DrainStore{Request: request, MinStoreCount: replication.MinStoreCount}
 	command := &wire.CatalogCommand{Operation: &wire.CatalogCommand_DrainStore_{DrainStore: drain}}
 	for _, store := range cluster.Stores {
+		isDown = isDown || store.Entry.Name == request.Name && !store.IsLive
 		if store.Entry.State == wire.StoreState_STORE_STATE_ACTIVE {
 			drain.ActiveStores = append(drain.ActiveStores, store.Entry.Name)
 		}
 	}
 	if err := l.setChangeID(ctx, command); err != nil {
-		return err
+		return 0, false, err
 	}
 	_, err = l.propose(ctx, command)
-	return err
+	return command.ChangeId, isDown, err
 }
 
 func (s *state) drainStore(store kv.ReadWriter, changeID uint64, drain *wire.CatalogCommand_DrainStore) outcome {

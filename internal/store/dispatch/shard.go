@@ -60,16 +60,23 @@ func (s *shard) Lead(ctx context.Context, group *replication.Group, term uint64)
 	})
 }
 
+// getResultRetention returns the longest retention of any store.
+func (l *leader) getResultRetention() time.Duration {
+	return max(l.service.config.ResultRetention, l.group.GetResultRetention())
+}
+
 // advanceTime reports elapsed time to the ledger until the term ends. Each interval starts after
 // the previous command was applied, so a bucket is never credited with time before it was closed.
 func (l *leader) advanceTime() {
-	retention := l.service.config.ResultRetention
-	interval := min(retention/ticksPerRetention, maxTickInterval)
-	advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(retention)}
-	for clock.Sleep(l.ctx, interval) {
+	for {
+		interval := min(l.getResultRetention()/ticksPerRetention, maxTickInterval)
+		if !clock.Sleep(l.ctx, interval) {
+			return
+		}
 		if !l.ledger.HasResults() {
 			continue
 		}
+		advance := &wire.LedgerCommand_AdvanceTime{ElapsedNs: int64(interval), RetentionNs: int64(l.getResultRetention())}
 		if err := l.commitCommand(l.ctx, &wire.LedgerCommand{Kind: &wire.LedgerCommand_AdvanceTime_{AdvanceTime: advance}}); err != nil {
 			return
 		}

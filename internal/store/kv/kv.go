@@ -3,7 +3,8 @@
 package kv
 
 // A bucket is the records whose keys start with BucketTable and the same big-endian 64-bit ID. Buckets are
-// for bulk deletion, and a group should have few. Every key outside BucketTable takes memory.
+// for bulk deletion, and a group should have few. A record leaves a bucket only with the whole bucket, and buckets
+// are deleted in the order of their IDs; a replica relies on that to recognize a snapshot that lacks records. Every key outside BucketTable takes memory.
 const (
 	BucketTable       = 'r'
 	BucketPrefixBytes = 1 + 8

@@ -13,10 +13,20 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// RemoveStore starts moving all replicas off a store, live or dead. The store may be shut down once
-// the status shows it as removed and the cluster as fully replicated.
+// RemoveStore starts moving all replicas off a store. The store may be shut down once the status shows it as
+// removed and the cluster as fully replicated. If it fails before that, restarted replicas wait for it as before.
 func RemoveStore(ctx context.Context, routes *router.Router, name string) error {
-	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.RemoveStore, &wire.RemoveStoreRequest{Name: name})
+	return requestRemoval(ctx, routes, &wire.RemoveStoreRequest{Name: name})
+}
+
+// RemoveLostStore is RemoveStore for a store that an operator gives up while it is down. Unless it returns at
+// once, replicas stop waiting for its answers.
+func RemoveLostStore(ctx context.Context, routes *router.Router, name string) error {
+	return requestRemoval(ctx, routes, &wire.RemoveStoreRequest{Name: name, IsLost: true})
+}
+
+func requestRemoval(ctx context.Context, routes *router.Router, request *wire.RemoveStoreRequest) error {
+	_, err := router.CallMethod(ctx, routes, router.DirectoryGroup, wire.NewStoreAdminClient, wire.StoreAdminClient.RemoveStore, request)
 	return err
 }
 
@@ -56,7 +66,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *wire.Empty) (*wire.Stor
 func (s *adminService) RemoveStore(ctx context.Context, request *wire.RemoveStoreRequest) (*wire.Empty, error) {
 	var proposal *Proposal
 	err := s.node.callEngine(func(e *engine) (err error) {
-		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx))
+		proposal, err = e.submitRemoval(request.Name, change.GetID(ctx), request.IsLost)
 		return err
 	})
 	if proposal == nil {

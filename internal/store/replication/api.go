@@ -57,8 +57,10 @@ type Config struct {
 	// FailureTimeout is the shortest silence after which a leader is replaced. The default is 140 ms.
 	FailureTimeout time.Duration
 	// DeadStoreTimeout is the silence after which a store's replicas are rebuilt on other stores, if
-	// three others are live. The default is 2 minutes.
+	// three others are live. It ends no replica's wait for that store. The default is 2 minutes.
 	DeadStoreTimeout time.Duration
+	// ResultRetention is this store's proposal for Group.GetResultRetention.
+	ResultRetention time.Duration
 	// MaxLogBytes bounds the log that a group keeps for a lagging replica. The default is 64 MiB.
 	MaxLogBytes int
 	// ScrubInterval is the idle time in one background pass over all records. The default is 1 hour.

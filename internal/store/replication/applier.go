@@ -119,13 +119,14 @@ func (a *applier) applyJobs(jobs []applyJob) (isSaveDue bool, err error) {
 		a.startIndexing(records)
 	}
 	state := &wire.AppliedState{Index: previous.Index, Term: previous.Term, Replicas: previous.Replicas, Generation: previous.Generation, SourceStoreId: previous.SourceStoreId}
+	state.TermStarts = previous.TermStarts
 	for _, job := range jobs {
 		isSaveDue = isSaveDue || job.isSaveDue
 		for _, entry := range job.entries {
 			if entry.GetIndex() != state.Index+1 {
 				continue // The state was replaced after the entry was queued.
 			}
-			state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
+			advanceState(state, entry)
 			if entry.GetType() == raftpb.EntryConfChange {
 				_, state.Replicas = decodeConfChange(entry)
 				isSaveDue = true

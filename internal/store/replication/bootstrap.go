@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -296,7 +297,7 @@ func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID ui
 			}
 		}
 		writeMessage(batch, directoryKey, directory)
-		mustSucceed(batch.Set(joiningKey, []byte{1}, nil))
+		mustSucceed(batch.Set(joiningKey, binary.BigEndian.AppendUint64(nil, drawID()), nil))
 	})
 }
 
@@ -304,4 +305,12 @@ func initializeDatabase(db *database, directory *wire.StoreDirectory, storeID ui
 func writeFirstState(batch *pebble.Batch, groupID uint32, placement *wire.GroupPlacement, state *wire.AppliedState) {
 	state.Replicas = &wire.ReplicaSet{Index: state.Index, Voters: placement.StoreIds}
 	writeBaseState(batch, groupID, state, &raftpb.HardState{Term: &state.Term, Commit: &state.Index})
+}
+
+// readJoiningID returns the value of joiningKey, which has one byte below cluster version 4, or zero.
+func readJoiningID(db *database) uint64 {
+	var id [8]byte
+	value, _ := readValue(db, joiningKey)
+	copy(id[:], value)
+	return binary.BigEndian.Uint64(id[:])
 }

@@ -73,7 +73,7 @@ func (s *peerService) admit(hello *wire.PeerHello) (*engine, error) {
 
 func (e *engine) makeHello(receiverName string) *wire.PeerHello {
 	sender := &wire.Store{Name: e.config.Endpoint.Name(), Address: e.config.Endpoint.Address()}
-	return &wire.PeerHello{Sender: sender, ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID}
+	return &wire.PeerHello{Sender: sender, ReceiverName: receiverName, Directory: e.published.Load(), RunId: e.runID, ResultRetentionNs: int64(e.config.ResultRetention)}
 }
 
 // serveStream runs one side of a stream. The side that has dialed has sent its hello, and the other answers it.

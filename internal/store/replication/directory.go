@@ -140,8 +140,8 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 // endJoiningIfActive waits for the active state, because a store that has been removed may still be draining in
 // the directory that a peer gave it.
 func (e *engine) endJoiningIfActive() {
-	if e.isJoining && isActive(findEntry(e.directory, e.storeID)) {
-		e.isJoining = false
+	if e.joiningID != 0 && isActive(findEntry(e.directory, e.storeID)) {
+		e.joiningID = 0
 		e.queueWrite(&logWrite{key: joiningKey})
 	}
 }
@@ -158,14 +158,14 @@ func (e *engine) reconcileDirectory() {
 		l.group.Submit(mustMarshal(next))
 		return
 	}
-	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.isJoining, e.report)
+	changed := e.reviewStore(e.config.Endpoint.Name(), e.config.Endpoint.Address(), e.joiningID, e.report)
 	for _, id := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[id]
 		if changed != nil {
 			break
 		}
 		if p.isLive() && p.report != nil {
-			changed = e.reviewStore(p.name, p.address, p.heartbeat.GetIsJoining(), p.report)
+			changed = e.reviewStore(p.name, p.address, p.heartbeat.GetJoiningId(), p.report)
 		} else {
 			changed = e.reviewSilentStore(p)
 		}
@@ -184,17 +184,22 @@ func (e *engine) needsMoreReplicas(groupID uint32) bool {
 }
 
 // reviewStore returns the entry that a live store should have, or nil if it has it.
-func (e *engine) reviewStore(name, address string, isJoining bool, report *wire.StoreReport) *wire.StoreEntry {
+func (e *engine) reviewStore(name, address string, joiningID uint64, report *wire.StoreReport) *wire.StoreEntry {
 	entry := findEntry(e.directory, getStoreID(name))
 	next := &wire.StoreEntry{Name: name, Address: address, State: wire.StoreState_STORE_STATE_ACTIVE}
 	switch entry.GetState() {
 	case wire.StoreState_STORE_STATE_DRAINING:
 		next.State = wire.StoreState_STORE_STATE_DRAINING
-		if len(report.Replicas) == 0 {
+		// A stalled disk cannot delete its replicas.
+		if len(report.Replicas) == 0 || !e.isHealthy(getStoreID(name)) && e.isFullyReplicated() {
 			next.State = wire.StoreState_STORE_STATE_REMOVED
 		}
+		// A disk that was emptied during the drain of a running store does not undo the drain.
+		if len(report.Replicas) == 0 && !entry.IsLost {
+			next.JoiningId = joiningID
+		}
 	case wire.StoreState_STORE_STATE_REMOVED:
-		if !isJoining {
+		if joiningID == 0 || joiningID == entry.JoiningId {
 			return nil
 		}
 	}
@@ -204,7 +209,13 @@ func (e *engine) reviewStore(name, address string, isJoining bool, report *wire.
 	return next
 }
 
-// reviewSilentStore returns the entry that retires a silent store, or nil if that is not due.
+func (e *engine) listLivePeerIDs() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.peers)), func(id uint64) bool { return !e.peers[id].isLive() })
+}
+
+// reviewSilentStore returns the entry that retires a silent store, or nil if that is not due. A timeout only moves
+// replicas, and only if most stores find the store silent. Removal ends the wait for its answers, so it needs an
+// operator who has given the store up, or groups that no longer include it.
 func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	entry := findEntry(e.directory, p.id)
 	if !isMember(entry) || p.isLive() {
@@ -212,10 +223,14 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 	}
 	next := &wire.StoreEntry{Name: entry.Name, Address: entry.Address}
 	liveIDs := slices.DeleteFunc(listActiveIDs(e.directory), func(id uint64) bool { return !e.isHealthy(id) })
+	hearingIDs := slices.DeleteFunc(slices.Clone(liveIDs), func(id uint64) bool { return !slices.Contains(e.getReport(id).GetLiveStoreIds(), p.id) })
 	switch {
-	case !isActive(entry) && p.getSilentTicks() >= stableTicks:
+	case !isActive(entry):
+		if isLost := entry.IsLost && len(hearingIDs) == 0; p.getSilentTicks() < stableTicks || !isLost && !e.isFullyReplicated() {
+			return nil
+		}
 		next.State = wire.StoreState_STORE_STATE_REMOVED
-	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount:
+	case p.getSilentTicks() >= int(e.config.DeadStoreTimeout/tickInterval) && len(liveIDs) >= replicaCount && 2*len(hearingIDs) < len(liveIDs):
 		next.State = wire.StoreState_STORE_STATE_DEAD
 	default:
 		return nil
@@ -225,7 +240,7 @@ func (e *engine) reviewSilentStore(p *peer) *wire.StoreEntry {
 
 // submitRemoval proposes to drain a store. It proposes nothing for a repeat of the change with changeID or of an
 // earlier one, because the store may have joined again since.
-func (e *engine) submitRemoval(name string, changeID uint64) (*Proposal, error) {
+func (e *engine) submitRemoval(name string, changeID uint64, isLost bool) (*Proposal, error) {
 	l := e.replicas[router.DirectoryGroup].leadership
 	if l == nil {
 		return nil, router.NotLeaderError(router.DirectoryGroup)
@@ -234,12 +249,13 @@ func (e *engine) submitRemoval(name string, changeID uint64) (*Proposal, error) 
 	switch {
 	case entry == nil:
 		return nil, status.Errorf(codes.NotFound, "no store is named %q", name)
+	case isLost && changeID == last.GetChangeId() && entry.State == wire.StoreState_STORE_STATE_DRAINING:
 	case changeID != 0 && changeID <= last.GetChangeId():
 		return nil, nil
 	case isActive(entry) && len(listActiveIDs(e.directory)) <= MinStoreCount:
 		return nil, NewTooFewStoresError(name)
 	}
-	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING}
+	next := &wire.StoreEntry{Name: name, Address: entry.Address, State: wire.StoreState_STORE_STATE_DRAINING, IsLost: isLost || entry.IsLost, JoiningId: entry.JoiningId}
 	if !isMember(entry) {
 		next.State = wire.StoreState_STORE_STATE_REMOVED
 	}

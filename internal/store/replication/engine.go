@@ -64,8 +64,10 @@ type engine struct {
 	rounds    roundPacer
 	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
 	foreignCallerTicks map[string]int
-	// isJoining is set from a start with an empty disk until the directory lists the store as active.
-	isJoining          bool
+	// resultRetention is the result of Group.GetResultRetention.
+	resultRetention atomic.Int64
+	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.
+	joiningID          uint64
 	hasDamagedDatabase bool
 	needsAnnouncement  bool
 	tickCount          int
@@ -107,8 +109,8 @@ func newEngine(ctx context.Context, n *Node, db *database, wasEmpty bool) *engin
 	e.tasks, e.ctx = errgroup.WithContext(ctx)
 	e.spawn = func(function func()) { e.tasks.Go(func() error { function(); return nil }) }
 	e.config.TrustDisk = n.config.TrustDisk && !wasEmpty
-	mark, _ := readValue(db, joiningKey)
-	e.isJoining = len(mark) > 0
+	e.joiningID = readJoiningID(db)
+	e.updateResultRetention()
 	e.endJoiningIfActive()
 	e.writer = &logWriter{db: db, queue: newMailbox[*logWrite](), metrics: n.metrics, logger: n.config.Logger}
 	e.writer.slowWriteLog.Interval = time.Second
@@ -211,6 +213,7 @@ func (e *engine) tick() {
 		report = e.reconcileGroups()
 		e.report = report
 		e.reconcileDirectory()
+		e.updateResultRetention()
 		e.reclaimDamagedDatabase()
 		e.metrics.observeReport(report, e.isDiskStalled())
 	}
@@ -224,9 +227,11 @@ func (e *engine) tick() {
 
 // reconcileGroups lets each leader work toward its placement, and describes the replicas.
 func (e *engine) reconcileGroups() *wire.StoreReport {
-	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space, Problems: e.describeForeignCallers()}
+	report := &wire.StoreReport{HasDamagedDatabase: e.hasDamagedDatabase, Space: e.space}
+	report.DirectoryVersion, report.Problems, report.Warnings = e.directory.Version, e.describeLostCommits(), e.listOwnWarnings()
 	report.DiskSpace, report.HasDeclinedWrites = e.disk.measured, e.tickCount < e.disk.declinedUntilTick
-	report.UnreachableStores = e.listUnreachableStores()
+	report.UnreachableStores, report.LiveStoreIds = e.listUnreachableStores(), e.listLivePeerIDs()
+	e.reportRefusedCertificate(report)
 	for _, r := range e.orderedReplicas {
 		if r.isHeld() {
 			r.resolveConflicts()

@@ -98,3 +98,13 @@ func RemoveClusterID(disk vfs.FS) error {
 	db.write(pebble.Sync, func(batch *pebble.Batch) { writeMessage(batch, directoryKey, directory) })
 	return db.close()
 }
+
+// HasCompactedLog reports whether a group has compacted its log to less than MaxLogBytes.
+func (n *Node) HasCompactedLog(groupID uint32) bool {
+	var isCompacted bool
+	err := n.callEngine(func(e *engine) error {
+		isCompacted = e.replicas[groupID].byteCount < e.config.MaxLogBytes && e.replicas[groupID].baseIndex > 2
+		return nil
+	})
+	return err == nil && isCompacted
+}

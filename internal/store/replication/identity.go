@@ -89,15 +89,15 @@ func newForkError(name string, entries []*wire.StoreEntry) error {
 const foreignCallerTicks = 250
 
 // describeForeignCallers describes the stores of other clusters that have called recently.
-func (e *engine) describeForeignCallers() (problems []string) {
+func (e *engine) describeForeignCallers() (warnings []string) {
 	for name, tick := range e.foreignCallerTicks {
 		if e.tickCount-tick > foreignCallerTicks {
 			delete(e.foreignCallerTicks, name)
 			continue
 		}
-		problems = append(problems, fmt.Sprintf("%s runs with the disk of another cluster or of another restore, and is ignored. "+
+		warnings = append(warnings, fmt.Sprintf("%s runs with the disk of another cluster or of another restore, and is ignored. "+
 			"Stop it; if it should be a store of this cluster, start it with an empty data directory", name))
 	}
-	slices.Sort(problems)
-	return problems
+	slices.Sort(warnings)
+	return warnings
 }

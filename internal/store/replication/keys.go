@@ -11,7 +11,7 @@ const (
 	kindDirectory = 'd' // -> wire.StoreDirectory
 	kindFormat    = 'f' // -> the cluster version, in one byte
 	kindHardState = 'h' // group -> raftpb.HardState
-	kindJoining   = 'j' // -> one byte from a start with an empty disk until the store is active, then nothing
+	kindJoining   = 'j' // -> a random ID from a start with an empty disk until the store is active, then nothing
 	kindLog       = 'l' // group, index -> term, entry type, data
 	kindShutdown  = 'o' // -> wire.ShutdownRecord
 	kindRecord    = 's' // group, generation, state machine key -> value

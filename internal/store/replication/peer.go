@@ -15,6 +15,8 @@ import (
 const (
 	// forgetPeerTicks is the silence after which a store that is not expected back is disconnected.
 	forgetPeerTicks = 500
+	// otherAddressTicks is the head start of a peer's first address, so that two names of one machine make one link.
+	otherAddressTicks = 10
 	// maxPeerTimeout bounds the timeout for a peer that is often slow. A longer silence also starts a new connection,
 	// which TCP's backoff does not delay.
 	maxPeerTimeout = 1500 * time.Millisecond
@@ -28,11 +30,16 @@ type peer struct {
 	address string
 	// link is the one connection whose frames count, or nil. Frames of an earlier process must not follow a poll.
 	link *peerLink
+	// dialOtherAddresses is set until a dial has lasted for otherAddressTicks, which dialTicks counts.
+	dialOtherAddresses func()
+	dialTicks          int
 	// cancelDial is set while the peer is being dialed.
 	cancelDial      context.CancelFunc
 	connectionCount uint32
 	// runIDs holds the runs of the peer that have connected, in order.
 	runIDs []uint64
+	// resultRetention is that of the last connection, or zero.
+	resultRetention time.Duration
 
 	// heartbeat and report are the last ones of link, or nil.
 	heartbeat    *wire.PeerHeartbeat
@@ -44,8 +51,8 @@ type peer struct {
 	isProbing        bool
 }
 
-// connectMembers connects to the stores of the directory. An address in Config.Stores takes
-// precedence, because all stores may have moved since the directory was saved.
+// connectMembers connects to the stores of the directory. An address in Config.Stores is
+// dialed first, because all stores may have moved since the directory was saved.
 func (e *engine) connectMembers() {
 	addresses := map[string]string{}
 	for _, entry := range e.directory.Entries {
@@ -85,13 +92,30 @@ func (p *peer) startDialing() {
 		var ctx context.Context
 		ctx, p.cancelDial = context.WithCancel(e.ctx)
 		e.spawn(func() { e.network.dial(ctx, e, p, address) })
+		p.dialTicks, p.dialOtherAddresses = 0, func() {
+			for _, other := range p.listOtherAddresses() {
+				e.spawn(func() { e.network.dial(ctx, e, p, other) })
+			}
+		}
 	}
+}
+
+// listOtherAddresses returns the addresses in Config.Stores and in the directory, apart from the one that is dialed.
+// Either may be outdated.
+func (p *peer) listOtherAddresses() []string {
+	addresses := []string{findEntry(p.engine.directory, p.id).GetAddress()}
+	for _, store := range p.engine.config.Stores {
+		if store.Name == p.name {
+			addresses = append(addresses, store.Address)
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" || address == p.address })
 }
 
 func (p *peer) stopDialing() {
 	if p.cancelDial != nil {
 		p.cancelDial()
-		p.cancelDial = nil
+		p.cancelDial, p.dialOtherAddresses = nil, nil
 	}
 }
 
@@ -152,6 +176,9 @@ func (p *peer) tick(report *wire.StoreReport) {
 	if p.link == nil || p.detector.GetSilence(e.getTickTime()) > maxPeerTimeout {
 		p.startDialing()
 	}
+	if p.dialTicks++; p.dialTicks == otherAddressTicks && p.dialOtherAddresses != nil {
+		p.dialOtherAddresses()
+	}
 	heartbeat := &wire.PeerHeartbeat{
 		DirectoryVersion:   e.directory.Version,
 		IsReceiverSilent:   p.getSilentTicks() > p.getTimeoutTicks()+1 || p.isUnreachable(),
@@ -159,7 +186,7 @@ func (p *peer) tick(report *wire.StoreReport) {
 		WriteDelayNs:       int64(e.writeDelay),
 		Tick:               int64(e.tickCount),
 		AcknowledgedTick:   p.heartbeat.GetTick(),
-		IsJoining:          e.isJoining,
+		JoiningId:          e.joiningID,
 		ReceiverRunIds:     p.listLastRunIDs(),
 		IsDirectorySettled: e.isDirectorySettled(),
 		Report:             report,
@@ -189,6 +216,8 @@ func (e *engine) attachLink(link *peerLink) {
 		p.resetDetector()
 	}
 	p.link, p.healthyTicks, p.failedProbeCount = link, 0, 0
+	p.resultRetention = time.Duration(link.hello.ResultRetentionNs)
+	e.updateResultRetention()
 	p.stopDialing()
 	p.connectionCount++
 	link.sendDirectory(e.directory)

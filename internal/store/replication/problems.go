@@ -45,12 +45,12 @@ func (e *engine) describeWaits(name string, report *wire.StoreReport) (problems 
 	}
 	for _, id := range slices.Sorted(maps.Keys(groupCounts)) {
 		awaited := findEntry(e.directory, id)
-		if !isMember(awaited) || e.getReport(id) != nil {
+		if !isExpected(awaited) || e.getReport(id) != nil {
 			continue
 		}
 		remedy := fmt.Sprintf("Start %s; if its disk is lost, start it with an empty data directory, on any machine", awaited.Name)
-		if len(listActiveIDs(e.directory)) > replicaCount {
-			remedy += fmt.Sprintf(". Or run `burst drain %s`; it is replaced without that after %v of silence", awaited.Name, e.config.DeadStoreTimeout)
+		if !isActive(awaited) || len(listActiveIDs(e.directory)) > replicaCount {
+			remedy += fmt.Sprintf(". Or, only if its disk is lost, run `burst drain %s`", awaited.Name)
 		}
 		problems = append(problems, fmt.Sprintf("%s has restarted and waits for %s in %d groups. %s. Or, if you know that its disk was not rolled back, restart %[1]s once with --trust-disk",
 			name, awaited.Name, groupCounts[id], remedy))

@@ -72,6 +72,10 @@ func (r *replica) considerTransfer(currentVoters []uint64, isPlaced bool) bool {
 		return true
 	}
 	placement := r.getPlacement()
+	if others := subtract(currentVoters, []uint64{e.storeID}); len(others) > 0 && !isMember(findEntry(e.directory, e.storeID)) {
+		r.startTransfer(slices.Min(others), "routers do not find a store that is no member")
+		return true
+	}
 	isDisplaced := isPlaced && !slices.Contains(placement, e.storeID)
 	fasterVoters := slices.DeleteFunc(slices.Clone(currentVoters), func(id uint64) bool { return id == e.storeID || !e.peers[id].hasMuchFasterDisk() })
 	for rank, id := range placement {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -32,7 +34,8 @@ const (
 // Granting those votes is what lets several stores recover at once: the one with the best log is at
 // its floor already, and the others elect it.
 //
-// One answer may be missing in the two cases of canSkip.
+// No timeout ends the wait for an answer. One may be missing only in the cases of canSkip, or if an operator
+// has removed its store or has set TrustDisk.
 type recovery struct {
 	nonce   uint64
 	answers map[uint64]*wire.RecoveryPoll
@@ -68,7 +71,7 @@ func (r *replica) tickRecovery() {
 		return
 	}
 	r.recovery.observeReplicas(r.replicas)
-	if r.isRemoved() {
+	if r.isRemoved() && r.lostCommit == nil {
 		r.logger.Info("deleting a replica that has moved to another store")
 		r.discard()
 		return
@@ -82,7 +85,11 @@ func (r *replica) tickRecovery() {
 	}
 	// A store whose answer was skipped is still polled. If it leads an idle group, nothing else would tell it
 	// that this replica has lost entries.
-	for _, id := range r.listPollTargets() {
+	targetIDs := r.listPollTargets()
+	if len(r.recovery.newestReplicas.GetVoters()) == 0 && isPeriodDue {
+		targetIDs = slices.Sorted(maps.Keys(r.engine.peers)) // All of the placement may be new to the group.
+	}
+	for _, id := range targetIDs {
 		if isRepollDue || r.recovery.answers[id] == nil {
 			r.engine.peers[id].link.send(&wire.GroupMessage{Group: r.groupID, Poll: r.describe(r.recovery.nonce)})
 		}
@@ -90,8 +97,8 @@ func (r *replica) tickRecovery() {
 	r.evaluateAnswers()
 }
 
-// listPollTargets returns the other stores that vote in the group or are about to. Stores that have
-// left the directory count as lost.
+// listPollTargets returns the other stores that vote in the group or are about to. A removed store counts as
+// lost while it is silent.
 func (r *replica) listPollTargets() []uint64 {
 	ids := slices.Concat(r.recovery.newestReplicas.GetVoters(), r.getPlacement(), r.listPendingVoters())
 	for _, answer := range r.recovery.answers {
@@ -99,12 +106,16 @@ func (r *replica) listPollTargets() []uint64 {
 	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
-		return id == r.engine.storeID || !isMember(findEntry(r.engine.directory, id))
+		p := r.engine.peers[id]
+		return p == nil || !isExpected(findEntry(r.engine.directory, id)) && !p.isLive()
 	})
 }
 
 func (r *replica) describe(nonce uint64) *wire.RecoveryPoll {
-	return &wire.RecoveryPoll{Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas, PendingVoters: r.listPendingVoters()}
+	return &wire.RecoveryPoll{
+		Nonce: nonce, Term: r.getTerm(), LastTerm: r.last.term, LastIndex: r.last.index, Replicas: r.recovery.newestReplicas,
+		PendingVoters: r.listPendingVoters(), Committed: r.getCommitted(),
+	}
 }
 
 // getAnsweredPosition returns the floor that this replica asks of others: the end of its log, or for a learner the
@@ -135,6 +146,7 @@ func (r *replica) answerPoll(sender *peer, poll *wire.RecoveryPoll) {
 	answer := r.describe(poll.Nonce)
 	last := r.getAnsweredPosition()
 	answer.LastTerm, answer.LastIndex, answer.HasFourVoters = last.term, last.index, r.hasFourVoters()
+	answer.LacksCommitted = lacksEntry(r.applier.state.Load(), poll.Committed)
 	sender.link.send(&wire.GroupMessage{Group: r.groupID, PollAnswer: answer})
 }
 
@@ -149,6 +161,9 @@ func (r *replica) restartTerm(followerID uint64) {
 
 func (r *replica) receiveAnswer(sender *peer, answer *wire.RecoveryPoll) {
 	if answer.Nonce == r.recovery.nonce {
+		if answer.LacksCommitted && r.last.term < answer.LastTerm {
+			r.keepLostCommit(sender.name, math.MaxUint64)
+		}
 		r.recovery.answers[sender.id] = answer
 		r.recovery.observeReplicas(answer.Replicas)
 		r.evaluateAnswers()
@@ -163,16 +178,36 @@ func (r *replica) listAwaitedStores() []uint64 {
 	return slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool { return r.recovery.answers[id] != nil })
 }
 
-// canSkip reports whether the replica is safe without the answer of one silent store. It is if its disk is
-// proven, or if the group has four voters: two quorums of three then share a store besides this one.
-func (r *replica) canSkip(silentID uint64) bool {
-	if !r.engine.peers[silentID].isSuspected() {
+// canSkip reports whether the replica is safe without the answers of silent stores. It is if it only replaces them.
+// For one store it is also safe if its disk is proven, or if the group has four voters: two quorums of three then
+// share a store besides this one.
+func (r *replica) canSkip(silentIDs []uint64) bool {
+	if slices.ContainsFunc(silentIDs, func(id uint64) bool { return !r.engine.peers[id].isSuspected() }) {
 		return false
 	}
+	if isReplacement := r.isReplacementOf(silentIDs); isReplacement || len(silentIDs) > 1 {
+		return isReplacement
+	}
+	silentID := silentIDs[0]
 	others := subtract(r.recovery.newestReplicas.Voters, []uint64{r.engine.storeID, silentID})
 	isQuorumRedundant := len(r.getPlacement()) == 4 && len(others) == 2 &&
 		!slices.ContainsFunc(others, func(id uint64) bool { return !r.recovery.answers[id].GetHasFourVoters() })
 	return isQuorumRedundant || r.isDiskProven(silentID)
+}
+
+// isReplacementOf reports whether the silent stores are leaving, and a majority of the voters shows that this replica
+// is no voter and is not about to become one. No commit can then have depended on it.
+func (r *replica) isReplacementOf(silentIDs []uint64) bool {
+	voters, pendingVoters := r.recovery.newestReplicas.Voters, r.listPendingVoters()
+	answerCount := 0
+	for id, answer := range r.recovery.answers {
+		pendingVoters = append(pendingVoters, answer.PendingVoters...)
+		if slices.Contains(voters, id) {
+			answerCount++
+		}
+	}
+	return 2*answerCount > len(voters) && !slices.Contains(voters, r.engine.storeID) && len(subtract(pendingVoters, voters)) == 0 &&
+		!slices.ContainsFunc(silentIDs, func(id uint64) bool { return isActive(findEntry(r.engine.directory, id)) })
 }
 
 // hasFourVoters reports whether the group has four voters and the log holds no further change of them.
@@ -197,7 +232,7 @@ func (r *replica) evaluateAnswers() {
 		return
 	}
 	isTrusted := r.engine.config.TrustDisk && r.engine.tickCount >= trustDiskTicks
-	if awaited := r.listAwaitedStores(); !isTrusted && (len(awaited) > 1 || len(awaited) == 1 && !r.canSkip(awaited[0])) {
+	if awaited := r.listAwaitedStores(); !isTrusted && len(awaited) > 0 && !r.canSkip(awaited) {
 		return
 	}
 	term, floor := r.getTerm(), position{}
@@ -209,7 +244,7 @@ func (r *replica) evaluateAnswers() {
 		}
 	}
 	r.recovery.floor = floor
-	if r.raw != nil || r.pendingApplyCount > 0 {
+	if r.raw != nil || r.pendingApplyCount > 0 || r.lostCommit != nil {
 		return
 	}
 	// A vote for itself, without a campaign, is a vote that nobody can use.

@@ -44,7 +44,7 @@ func TestStoreThatStartsEmptyWhileDrainingJoinsAgain(t *testing.T) {
 	c.writeAll(1, savedValue)
 	c.Kill(0)
 	c.Wipe(0)
-	require.NoError(t, replication.RemoveStore(t.Context(), c.routes, "store-0"))
+	require.NoError(t, replication.RemoveLostStore(t.Context(), c.routes, "store-0"))
 	for _, address := range c.Addresses()[1:] {
 		peer := wire.NewStorePeerClient(c.Store(1).Endpoint.Conn(address, transport.ClassControl))
 		require.Eventually(t, func() bool {

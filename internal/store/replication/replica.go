@@ -61,6 +61,8 @@ type replica struct {
 	election   election
 	comparison comparison
 	leadership *leadership
+	// lostCommit is set while the replica must be neither replaced nor deleted.
+	lostCommit *lostCommit
 	// leadDone is closed when the last call of Lead has returned.
 	leadDone chan struct{}
 }

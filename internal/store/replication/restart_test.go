@@ -20,18 +20,18 @@ import (
 func (c *testCluster) waitForProblem(expected string) {
 	c.t.Helper()
 	c.WaitForStatus("a problem says: "+expected, func(status *wire.StoreClusterStatus) bool {
-		return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, expected) })
+		return slices.ContainsFunc(slices.Concat(status.Problems, status.Warnings), func(problem string) bool { return strings.Contains(problem, expected) })
 	})
 }
 
 func TestLostStoreIsReplacedAlthoughAnotherHasRestarted(t *testing.T) {
 	t.Parallel()
 	for _, storeCount := range []int{4, 5} {
-		for _, remedy := range []string{"drain", "timeout"} {
+		for _, remedy := range []string{"drain", "drain after the timeout"} {
 			t.Run(fmt.Sprint(storeCount, " stores/", remedy), func(t *testing.T) {
 				t.Parallel()
 				c := startCluster(t, replicationtest.Config{StoreCount: storeCount, ShardCount: 6}, func(store *replicationtest.Store) {
-					if useShortTimeout(store); remedy == "timeout" {
+					if useShortTimeout(store); remedy != "drain" {
 						store.Config.DeadStoreTimeout = 5 * time.Second
 					}
 				})
@@ -44,9 +44,12 @@ func TestLostStoreIsReplacedAlthoughAnotherHasRestarted(t *testing.T) {
 				c.Restart(restarted)
 				_, err := c.execute(testTimeout, router.CatalogGroup, operationWrite, 2, savedValue)
 				require.NoError(t, err)
-				if remedy == "drain" {
-					require.NoError(t, replication.RemoveStore(t.Context(), c.routes, getStoreName(lost)))
+				if remedy != "drain" {
+					c.WaitForStatus("the timeout has passed", func(status *wire.StoreClusterStatus) bool {
+						return status.Stores[lost].Entry.State == wire.StoreState_STORE_STATE_DEAD
+					})
 				}
+				require.NoError(t, replication.RemoveLostStore(t.Context(), c.routes, getStoreName(lost)))
 				c.WaitFullyReplicated()
 				c.requireAll(1, savedValue)
 			})

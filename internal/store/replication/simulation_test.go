@@ -39,6 +39,10 @@ type simulation struct {
 	oldDisks [simulatedStoreCount][]*vfs.MemFS
 	// canLoseData is set once the cluster was fully replicated after the last loss.
 	canLoseData bool
+	// lossKindCount is the number of kinds from which loseData draws.
+	lossKindCount int
+	// foreignDisks holds the disks of an earlier cluster with the same flags, by store.
+	foreignDisks [simulatedStoreCount]*vfs.MemFS
 	// acknowledgedKeys holds the writes of each group that have succeeded.
 	acknowledgedKeys    [simulatedShardCount + 1][][]byte
 	keyCount, readCount uint64
@@ -107,7 +111,7 @@ func (s *simulation) advanceDrain() {
 		}
 		switch entry := findEntry(store.engine.directory, getStoreID(s.draining.endpoint.Name())); {
 		case isActive(entry) && s.tickCount%10 == 0:
-			_, _ = store.engine.submitRemoval(entry.Name, 0)
+			_, _ = store.engine.submitRemoval(entry.Name, 0, false)
 		case entry.GetState() == wire.StoreState_STORE_STATE_REMOVED && store.engine.makeStatus().FullyReplicated:
 			s.logf("%s is removed", entry.Name)
 			s.stop(s.draining, true)
@@ -225,7 +229,7 @@ func (s *simulation) loseData() {
 	s.canLoseData = false
 	order := s.shuffleMembers()
 	store, oldDisks := order[0], s.oldDisks[order[0].index]
-	switch kind := s.random.IntN(8); {
+	switch kind := s.random.IntN(s.lossKindCount); {
 	case kind < 4 && len(oldDisks) > 0:
 		index := s.random.IntN(len(oldDisks)) * s.random.IntN(2)
 		s.logf("store-%d returns to its disk %d of %d", store.index, index, len(oldDisks))
@@ -243,10 +247,67 @@ func (s *simulation) loseData() {
 		if slices.Contains(s.members, store) {
 			s.start(store)
 		}
+	case kind == 8 || kind == 9:
+		s.logf("store-%d is wiped in a power loss, and store-%d is late", store.index, order[2].index)
+		s.loseDiskWhileAnotherIsLate(order)
+	case kind == 10:
+		s.logf("store-%d starts with the disk of an earlier cluster", store.index)
+		s.runWithForeignDisk(store)
 	default:
 		s.logf("store-%d is wiped", store.index)
 		s.restart(order, func() { store.disk = vfs.NewCrashableMem() })
 	}
+}
+
+// loseDiskWhileAnotherIsLate cuts the power of order[1], and then of all. order[0] loses its disk, and order[2]
+// returns after every timeout.
+func (s *simulation) loseDiskWhileAnotherIsLate(order []*simulatedStore) {
+	s.stop(order[1], false)
+	s.run(2 * maxOutageTicks)
+	for _, store := range order {
+		s.stop(store, false)
+	}
+	order[0].disk = vfs.NewCrashableMem()
+	for _, store := range order {
+		if store != order[2] && slices.Contains(s.members, store) {
+			s.start(store)
+		}
+	}
+	if s.run(simulatedDeadTicks + 150); slices.Contains(s.members, order[2]) {
+		s.start(order[2])
+	}
+}
+
+// runWithForeignDisk lets a store run on the disk of an earlier cluster, and then empties it.
+func (s *simulation) runWithForeignDisk(store *simulatedStore) {
+	if s.stop(store, false); s.foreignDisks[store.index] != nil {
+		store.disk = s.foreignDisks[store.index].CrashClone(vfs.CrashCloneCfg{})
+		s.start(store)
+		s.run(4 * maxOutageTicks)
+		s.stop(store, false)
+	}
+	if store.disk = vfs.NewCrashableMem(); slices.Contains(s.members, store) {
+		s.start(store)
+	}
+}
+
+// runEarlierCluster fills foreignDisks from a cluster whose terms are high, and leaves all stores empty.
+func (s *simulation) runEarlierCluster() {
+	for range 8 {
+		for _, member := range s.members {
+			s.start(member)
+		}
+		s.settle()
+		s.run(maxOutageTicks)
+		for _, member := range s.members {
+			s.stop(member, true)
+		}
+	}
+	for _, member := range s.members {
+		s.foreignDisks[member.index], member.disk = member.disk, vfs.NewCrashableMem()
+	}
+	clear(s.acknowledgedKeys[:])
+	s.canLoseData = false
 }
 
 func (s *simulation) injectFault() {
@@ -274,28 +335,46 @@ func (s *simulation) copyDisk(store *simulatedStore) {
 	s.oldDisks[store.index] = append(s.oldDisks[store.index], store.disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
-// TestSimulation uses all processors without ever blocking, so it does not run beside the tests that use real time.
-func TestSimulation(t *testing.T) {
-	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationCount; seed++ {
+func (s *simulation) runFaults(faultCount int) {
+	for _, member := range s.members {
+		s.start(member)
+	}
+	s.run(2 * callerRoundCount)
+	for range faultCount {
+		s.copyDisk(s.shuffleMembers()[0])
+		s.injectFault()
+		if len(s.members) < replicaCount && s.random.IntN(2) == 0 {
+			s.grow()
+		}
+	}
+	s.settle()
+	readCount := s.readCount
+	s.run(200)
+	require.Greater(s.t, s.readCount, readCount+simulatedShardCount, "the groups must answer in the end")
+}
+
+// runSeeds uses all processors without ever blocking, so it does not run beside the tests that use real time.
+func runSeeds(t *testing.T, count uint64, run func(s *simulation, seed uint64)) {
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{world: newWorld(t, seed)}
-			s.setMembers(slices.Clone(s.stores[:[]int{1, 1, 3, 4}[seed%4]]))
-			for _, member := range s.members {
-				s.start(member)
-			}
-			s.run(2 * callerRoundCount)
-			for range simulatedFaultCount {
-				s.copyDisk(s.shuffleMembers()[0])
-				s.injectFault()
-				if len(s.members) < replicaCount && s.random.IntN(2) == 0 {
-					s.grow()
-				}
-			}
-			s.settle()
-			readCount := s.readCount
-			s.run(200)
-			require.Greater(t, s.readCount, readCount+simulatedShardCount, "the groups must answer in the end")
+			run(&simulation{world: newWorld(t, seed), lossKindCount: 8}, seed)
 		})
 	}
+}
+
+func TestSimulation(t *testing.T) {
+	runSeeds(t, *simulationCount, func(s *simulation, seed uint64) {
+		s.setMembers(slices.Clone(s.stores[:[]int{1, 1, 3, 4}[seed%4]]))
+		s.runFaults(simulatedFaultCount)
+	})
+}
+
+func TestSimulationWithLateStoresAndForeignDisks(t *testing.T) {
+	runSeeds(t, *simulationCount/2, func(s *simulation, seed uint64) {
+		s.setMembers(slices.Clone(s.stores[:[]int{4, 6, 4, 3}[seed%4]]))
+		s.lossKindCount = 11
+		s.runEarlierCluster()
+		s.runFaults(simulatedFaultCount)
+	})
 }

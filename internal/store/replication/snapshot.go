@@ -50,6 +50,7 @@ func (e *engine) exportState(groupID uint32, send func(*wire.SnapshotPart) error
 	}
 	// The receiver computes its own checksum.
 	exported := &wire.AppliedState{Index: state.Index, Term: state.Term, Replicas: state.Replicas, SourceStoreId: cmp.Or(state.SourceStoreId, e.storeID)}
+	exported.TermStarts = state.TermStarts
 	if err := send(&wire.SnapshotPart{Header: &wire.SnapshotHeader{Group: groupID, State: exported, ClusterVersion: clusterversion.Latest}}); err != nil {
 		return err
 	}
@@ -134,12 +135,13 @@ func importPart(db *database, header *wire.SnapshotHeader, records []byte) error
 // startSnapshotFetch fetches the state of the leader that has sent message, unless a fetch is running or has just failed.
 func (r *replica) startSnapshotFetch(leader *peer, message *raftpb.Message) {
 	e, source := r.engine, leader.describe()
-	if e.tickCount < r.nextFetchTick || message.GetTerm() < r.getTerm() {
+	if e.tickCount < r.nextFetchTick || message.GetTerm() < r.getTerm() || r.lostCommit != nil && message.GetTerm() <= r.lostCommit.term {
 		return
 	}
 	r.nextFetchTick = math.MaxInt
 	e.spawn(func() {
 		state, err := e.fetchState(r.groupID, source, message.GetSnapshot().GetMetadata().GetIndex())
+		lacksRecords := err == nil && r.applier.lacksBucketRecords(state)
 		e.postEvent(func() {
 			r.nextFetchTick = e.tickCount + reportIntervalTicks
 			if errors.Is(err, errNoSpace) {
@@ -147,9 +149,17 @@ func (r *replica) startSnapshotFetch(leader *peer, message *raftpb.Message) {
 				r.declineWrite()
 			} else if err != nil {
 				r.logger.Warn("snapshot transfer failed", "store", source.Name, "error", err)
-			} else if !r.offerSnapshot(message, state) {
-				e.spawn(func() { e.deleteState(r.groupID, state) })
 			}
+			if err != nil {
+				return
+			}
+			if r.processReady(); lacksRecords || lacksEntry(state, r.getCommitted()) {
+				r.keepLostCommit(source.Name, message.GetTerm())
+			} else if r.offerSnapshot(message, state) {
+				r.lostCommit = nil
+				return
+			}
+			e.spawn(func() { e.deleteState(r.groupID, state) })
 		})
 	})
 }

@@ -1,6 +1,10 @@
 package replication
 
-import "github.com/burst-runtime/burst/internal/wire"
+import (
+	"slices"
+
+	"github.com/burst-runtime/burst/internal/wire"
+)
 
 // havePeersAcknowledged reports whether every peer with a working link has answered the heartbeat of tick or a later one.
 func (e *engine) havePeersAcknowledged(tick int) bool {
@@ -37,12 +41,13 @@ func (e *engine) getReport(storeID uint64) *wire.StoreReport {
 }
 
 func (e *engine) makeStatus() *wire.StoreClusterStatus {
-	cluster := &wire.StoreClusterStatus{FullyReplicated: true, Problems: e.listProblems()}
+	cluster := &wire.StoreClusterStatus{FullyReplicated: true, Problems: e.listProblems(), Warnings: e.listWarnings()}
 	for _, entry := range e.directory.Entries {
 		id := getStoreID(entry.Name)
 		report := e.getReport(id)
 		store := summarizeReport(report)
 		store.Entry, store.IsLive = entry, report != nil
+		cluster.FullyReplicated = cluster.FullyReplicated && !report.GetHasRefusedCertificate()
 		if id == e.storeID {
 			store.IsDiskStalled = e.isDiskStalled()
 		} else if p := e.peers[id]; p != nil {
@@ -58,11 +63,17 @@ func (e *engine) makeStatus() *wire.StoreClusterStatus {
 	return cluster
 }
 
+func (e *engine) isFullyReplicated() bool {
+	return !slices.ContainsFunc(e.orderedReplicas, func(r *replica) bool { return !e.makeGroupStatus(r).FullyReplicated })
+}
+
 func (e *engine) makeGroupStatus(r *replica) *wire.GroupStatus {
 	group := &wire.GroupStatus{Group: r.groupID}
 	for _, entry := range e.directory.Entries {
-		if report := findReplicaReport(e.getReport(getStoreID(entry.Name)), r.groupID); report.GetIsLeader() && report.Term > group.Term {
-			group.Leader, group.Term, group.FullyReplicated = entry.Name, report.Term, report.IsFullyReplicated
+		storeReport := e.getReport(getStoreID(entry.Name))
+		if report := findReplicaReport(storeReport, r.groupID); report.GetIsLeader() && report.Term > group.Term {
+			group.Leader, group.Term = entry.Name, report.Term
+			group.FullyReplicated = report.IsFullyReplicated && storeReport.DirectoryVersion == e.directory.Version
 		}
 	}
 	group.FullyReplicated = group.FullyReplicated && !e.needsMoreReplicas(r.groupID)

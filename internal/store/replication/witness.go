@@ -30,7 +30,7 @@ func (e *engine) recordShutdown() {
 	for _, r := range e.orderedReplicas {
 		r.applier.save()
 		candidates := slices.DeleteFunc(r.listPollTargets(), func(id uint64) bool {
-			return !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
+			return !isActive(findEntry(e.directory, id)) || !slices.Contains(e.peers[id].heartbeat.GetReceiverRunIds(), record.RunId)
 		})
 		if r.isRecovered() && r.pendingInstallCount == 0 && len(candidates) > 0 && e.isDirectorySettled() {
 			record.Witnesses[r.groupID] = slices.MinFunc(candidates, func(a, b uint64) int { return e.peers[a].getSilentTicks() - e.peers[b].getSilentTicks() })
@@ -47,7 +47,7 @@ func (r *replica) isDiskProven(silentID uint64) bool {
 	if r.recovery.answers[witnessID] == nil || e.peers[witnessID] == nil || e.lastShutdown.DirectoryVersion != e.directory.Version {
 		return false
 	}
-	// A run does start without a witness that has left the directory, or that is one of four voters. Both
+	// A run does start without a witness that is no longer active, or that is one of four voters. Both
 	// matter only after a change of the directory. Its quorum includes a member that answers here, unless the
 	// change was in this store's log at the shutdown.
 	for _, entry := range e.directory.Entries {
@@ -75,7 +75,8 @@ func (e *engine) isDirectorySettled() bool {
 	if !r.isRecovered() || r.pendingInstallCount > 0 || len(r.replicas.GetVoters()) < min(memberCount, replicaCount+1) {
 		return false
 	}
-	// An entry that is being written has not been acknowledged. A leader's first entry is empty.
+	// An entry that is being written has not been acknowledged. A leader's first entry is empty. An entry is nil
+	// if the writer has just truncated it.
 	entries, err := r.Entries(min(r.appliedIndex, r.getLast().index)+1, r.getLast().index+1, math.MaxUint64)
-	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
+	return err == nil && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry == nil || len(entry.Data) > 0 })
 }

@@ -1,0 +1,31 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+func TestLongestRetentionOfAnyStoreHolds(t *testing.T) {
+	const shortRetention, resultCount = 200 * time.Millisecond, 20
+	f := startFixture(t, shortRetention, 0, func(store *replicationtest.Store) {
+		if store.Config.ResultRetention = shortRetention; store.Index == 0 {
+			store.Config.ResultRetention = time.Hour
+		}
+	})
+	close(f.gate)
+	f.cluster.WaitForStatus("a warning names the difference", func(status *wire.StoreClusterStatus) bool { return len(status.Warnings) == 1 })
+	f.cluster.Kill(0)
+	for index := range resultCount {
+		require.Equal(t, statusCompleted, f.submit(fmt.Sprint(index), nil, true).Status)
+	}
+	time.Sleep(10 * shortRetention)
+	for index := range resultCount {
+		require.Equal(t, statusCompleted, f.get(fmt.Sprint(index), 0).Status)
+	}
+}
