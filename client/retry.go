@@ -53,7 +53,7 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 		refused, isRefused := errors.AsType[*RefusedError](err)
 		hasConnected = hasConnected || !isConnectError(err)
 		if !isRefused || refused.Status != http.StatusTooManyRequests {
-			mayBeAccepted = mayBeAccepted || !isConnectError(err)
+			mayBeAccepted = mayBeAccepted || err == nil || isTemporaryError(err) && !isConnectError(err)
 		} else if mayBeAccepted {
 			err = &RefusedError{ID: request.ID, RetryAfter: refused.RetryAfter, Problem: &api.Problem{
 				Title: http.StatusText(http.StatusServiceUnavailable), Status: http.StatusServiceUnavailable,
@@ -72,6 +72,8 @@ func (c *Client) submitWithRetries(ctx context.Context, request Request, wait ti
 			continue
 		case isRefused:
 			unreachableSince, delay = time.Time{}, refused.RetryAfter
+		case !isTemporaryError(err) && mayBeAccepted:
+			return nil, fmt.Errorf("an earlier try of invocation %s may have been accepted; the last one failed: %w", request.ID, err)
 		case !isTemporaryError(err):
 			return nil, err
 		case unreachableSince.IsZero():

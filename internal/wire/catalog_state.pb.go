@@ -403,7 +403,7 @@ type CatalogCommand_FinishPrewarm struct {
 }
 
 type CatalogCommand_BeginChange struct {
-	// Only in logs of cluster version 2.
+	// Only in logs of cluster versions 2 and 3.
 	BeginChange *Change `protobuf:"bytes,16,opt,name=begin_change,json=beginChange,proto3,oneof"`
 }
 
@@ -521,8 +521,10 @@ type CatalogCounters struct {
 	LastChangeId uint64 `protobuf:"varint,6,opt,name=last_change_id,json=lastChangeId,proto3" json:"last_change_id,omitempty"`
 	// Counts changes to the tokens.
 	TokenRevision uint64 `protobuf:"varint,7,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the first issue_change. Until then, changes follow the rules of cluster versions 2 and 3.
+	HasIssuedChange bool `protobuf:"varint,20,opt,name=has_issued_change,json=hasIssuedChange,proto3" json:"has_issued_change,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogCounters) Reset() {
@@ -602,6 +604,13 @@ func (x *CatalogCounters) GetTokenRevision() uint64 {
 		return x.TokenRevision
 	}
 	return 0
+}
+
+func (x *CatalogCounters) GetHasIssuedChange() bool {
+	if x != nil {
+		return x.HasIssuedChange
+	}
+	return false
 }
 
 // CatalogNode is what the catalog remembers about a node name between epochs.
@@ -1291,7 +1300,7 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1c.burst.v1.SetDrainingRequestR\arequest\x12#\n" +
 	"\ractive_stores\x18\x02 \x03(\tR\factiveStores\x12&\n" +
 	"\x0fmin_store_count\x18\x03 \x01(\rR\rminStoreCountB\v\n" +
-	"\toperation\"\x8b\x02\n" +
+	"\toperation\"\xb7\x02\n" +
 	"\x0fCatalogCounters\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
@@ -1300,7 +1309,8 @@ const file_catalog_state_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\x12$\n" +
 	"\x0elast_intent_id\x18\x05 \x01(\x04R\flastIntentId\x12$\n" +
 	"\x0elast_change_id\x18\x06 \x01(\x04R\flastChangeId\x12%\n" +
-	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\"\x96\x01\n" +
+	"\x0etoken_revision\x18\a \x01(\x04R\rtokenRevision\x12*\n" +
+	"\x11has_issued_change\x18\x14 \x01(\bR\x0fhasIssuedChange\"\x96\x01\n" +
 	"\vCatalogNode\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x123\n" +

@@ -80,11 +80,8 @@ func describeDrain(id uint64, request *wire.SetDrainingRequest) changeRequest {
 }
 
 func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
-	if len(s.changeOwners.rows) == 0 { // The IDs of earlier releases expire now.
-		for id := range s.changes.rows {
-			s.changes.delete(store, id)
-		}
-		clear(s.fences)
+	if !s.counters.HasIssuedChange {
+		s.adoptEarlierChanges(store)
 	}
 	s.counters.LastChangeId++
 	s.changeOwners.set(store, s.counters.LastChangeId, request)
@@ -98,13 +95,6 @@ func (s *state) issueChange(store kv.ReadWriter, request *wire.Change) outcome {
 		s.deleteChangeIfUnused(store, ids[0])
 	}
 	s.changeIDs[owner] = ids
-	return outcome{changeID: s.counters.LastChangeId}
-}
-
-// beginChange applies a command of cluster version 2, whose IDs have no owner and share one limit.
-func (s *state) beginChange(store kv.ReadWriter) outcome {
-	s.counters.LastChangeId++
-	s.changes.delete(store, s.counters.LastChangeId-min(s.counters.LastChangeId, retainedChangeCount))
 	return outcome{changeID: s.counters.LastChangeId}
 }
 
@@ -127,14 +117,14 @@ func (s *state) indexChanges() {
 }
 
 func (s *state) isExpired(id uint64) bool {
-	if len(s.changeOwners.rows) == 0 { // Only commands of earlier releases have been applied.
-		return id != 0 && id+retainedChangeCount <= s.counters.LastChangeId
+	if !s.counters.HasIssuedChange {
+		return id != 0 && id <= s.getLastExpiredChangeID()
 	}
 	return s.changeOwners.rows[id] == nil
 }
 
 func (s *state) deleteChangeIfUnused(store kv.ReadWriter, id uint64) {
-	if s.isExpired(id) && !slices.ContainsFunc(s.changes.rows[id].GetFencedSubjects(), func(subject string) bool { return s.fences[subject] == id }) {
+	if s.changes.rows[id] != nil && s.isExpired(id) && !slices.ContainsFunc(s.changes.rows[id].GetFencedSubjects(), func(subject string) bool { return s.fences[subject] == id }) {
 		s.changes.delete(store, id)
 	}
 }
@@ -249,6 +239,9 @@ func (s server) BeginChange(ctx context.Context, request *wire.Change) (*wire.Ch
 	if request.Id == 0 {
 		id, err := s.issueChangeID(ctx, request)
 		return &wire.Change{Id: id}, err
+	}
+	if err := s.endEarlierRules(ctx); err != nil {
+		return nil, err
 	}
 	response := &wire.Change{Id: request.Id}
 	return response, s.readLatestState(ctx, func(state *state) error {

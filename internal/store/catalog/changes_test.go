@@ -125,7 +125,7 @@ func TestChangeIsRefusedOnceItsAnswerIsDropped(t *testing.T) {
 }
 
 // A replica that applies the end of its log after an upgrade must reach the state of those that applied it before.
-func TestChangesOfAnEarlierReleaseKeepTheirOrderUntilTheFirstNewID(t *testing.T) {
+func TestChangesOfAnEarlierReleaseKeepTheirOrderAndTheirAnswers(t *testing.T) {
 	m := newMachine()
 	begin := &wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{}}}
 	earlier, later := newDeletion(m.apply(begin).changeID), newDeletion(m.apply(begin).changeID)
@@ -134,8 +134,36 @@ func TestChangesOfAnEarlierReleaseKeepTheirOrderUntilTheFirstNewID(t *testing.T)
 	require.ErrorContains(t, m.apply(earlier).err, "is superseded")
 	require.Len(t, m.store, 2, "expected the counters and one answer")
 	m.issueID()
+	require.Equal(t, codes.NotFound, status.Code(m.apply(later).err))
+	require.ErrorContains(t, m.apply(earlier).err, "is superseded")
+	for range retainedChangeCount {
+		m.issueID()
+	}
 	require.ErrorContains(t, m.apply(later).err, "has expired")
+}
+
+func TestScopedChangesOfAnEarlierReleaseApplyAsTheyDid(t *testing.T) {
+	m := newMachine()
+	begin := func(tokenID uint64) uint64 {
+		return m.apply(&wire.CatalogCommand{Operation: &wire.CatalogCommand_BeginChange{BeginChange: &wire.Change{TokenId: tokenID}}}).changeID
+	}
+	tokenID := begin(0)
+	require.Equal(t, codes.OK, m.tryTokenCreation(tokenID, 1))
+	scopedID := begin(tokenID)
+	require.Equal(t, encodeRow(&wire.Change{TokenId: tokenID}), m.store[string(m.changeOwners.encodeKey(scopedID))])
+	require.NoError(t, m.commitConfig(scopedID, "", 1, &wire.FunctionConfig{AllowInvoke: []string{"foreign"}}).err)
+	require.NoError(t, m.Load(m.store))
+	require.NoError(t, m.commitConfig(begin(0), "", 2, nil).err)
+
+	openID := begin(tokenID)
+	require.NoError(t, m.apply(&wire.CatalogCommand{ChangeId: begin(0), Operation: &wire.CatalogCommand_RevokeToken{RevokeToken: tokenID}}).err)
+	require.Equal(t, codes.Unauthenticated, status.Code(m.commitConfig(openID, "", 3, nil).err))
+	for range retainedChangeCount {
+		begin(0)
+	}
+	require.Empty(t, m.changeOwners.rows)
 	require.Empty(t, m.changes.rows)
+	require.NoError(t, m.commitConfig(0, "", 4, nil).err, "an expired change is no fence")
 }
 
 func TestIDsOfARevokedTokenExpireWithTheAdministrators(t *testing.T) {

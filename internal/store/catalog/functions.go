@@ -122,6 +122,9 @@ func (s *state) makeCurrent(store kv.ReadWriter, changeID uint64, version *wire.
 // checkCallees keeps a scoped token from reaching other functions through one that it changes. It may keep the
 // callees of the current version.
 func (s *state) checkCallees(changeID uint64, version *wire.Version) error {
+	if !s.counters.HasIssuedChange { // The gateways of earlier releases made this check.
+		return nil
+	}
 	token := s.tokens.rows[s.changeOwners.rows[changeID].GetTokenId()]
 	current, _ := s.getVersionLocked(&wire.VersionKey{Function: version.Function}) // nil has no callees
 	for _, callee := range version.GetConfig().GetAllowInvoke() {

@@ -152,7 +152,7 @@ func (s *state) applyLocked(store kv.ReadWriter, command *wire.CatalogCommand) o
 	case *wire.CatalogCommand_FinishStoreRemoval:
 		return s.finishStoreRemoval(store, id, operation.FinishStoreRemoval)
 	case *wire.CatalogCommand_BeginChange:
-		return s.beginChange(store)
+		return s.beginChange(store, operation.BeginChange.TokenId)
 	case *wire.CatalogCommand_IssueChange:
 		return s.issueChange(store, operation.IssueChange)
 	case *wire.CatalogCommand_RefuseChange:
