@@ -109,7 +109,7 @@ func (d *discovery) evaluateRound(targets []*wire.Store, answers []*wire.StoreDi
 	case d.isEmpty && isConfirmed && !slices.ContainsFunc(answers, hasData) && d.listsItself():
 		if hasDamagedDatabase(config) {
 			return false, fmt.Errorf("no store has a usable database, and this one's damaged database is in %s; "+
-				"restore a backup, or delete that directory to bootstrap an empty cluster", getDamagedPath(config))
+				"each start checks it again, so repair the disk and restart, or restore a backup into another data directory", getDamagedPath(config))
 		}
 		// One store draws the cluster's ID, and the others join it.
 		if slices.ContainsFunc(config.Stores, func(store *wire.Store) bool { return store.Name < name }) {

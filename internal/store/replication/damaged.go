@@ -24,8 +24,13 @@ func hasDamagedDatabase(config Config) bool {
 // starts empty. Such a store can only join its cluster, and never bootstraps one.
 func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error) {
 	db, err := openDatabase(ctx, config)
-	if err == nil || !isDamage(err) {
-		return db, err
+	if errors.Is(err, syscall.EIO) { // The error may be transient.
+		db, err = openDatabase(ctx, config)
+	}
+	if err == nil {
+		return reinstateIfIntact(ctx, config, db)
+	} else if !isDamage(err) {
+		return nil, err
 	}
 	path := config.FileSystem.PathJoin(config.DataDirectory, databaseName)
 	keptPath := getDamagedPath(config)
@@ -35,6 +40,27 @@ func openOrReplaceDatabase(ctx context.Context, config Config) (*database, error
 	config.Logger.Error("store database is damaged; rebuilding it from the other stores", "error", err, "kept_at", keptPath)
 	if err := config.FileSystem.Rename(path, keptPath); err != nil {
 		return nil, fmt.Errorf("set aside damaged database %s: %w", path, err)
+	}
+	return openDatabase(ctx, config)
+}
+
+// reinstateIfIntact returns current, unless that is still empty and the database that was set aside now passes
+// its verification, as it does once a disk works again.
+func reinstateIfIntact(ctx context.Context, config Config, current *database) (*database, error) {
+	if _, hasJoined := readValue(current, directoryKey); hasJoined || !hasDamagedDatabase(config) {
+		return current, nil
+	}
+	keptPath := getDamagedPath(config)
+	if contents, err := verifyDatabase(ctx, config, keptPath); err != nil || contents.clusterVersion == 0 {
+		config.Logger.Error("the database that was set aside is still unusable", "path", keptPath, "error", err)
+		return current, nil
+	}
+	config.Logger.Warn("the database that was set aside is intact; using it again", "path", keptPath)
+	if err := errors.Join(current.close(), config.FileSystem.RemoveAll(current.path)); err != nil {
+		return nil, fmt.Errorf("delete empty database %s: %w", current.path, err)
+	}
+	if err := config.FileSystem.Rename(keptPath, current.path); err != nil {
+		return nil, fmt.Errorf("reinstate database %s: %w", keptPath, err)
 	}
 	return openDatabase(ctx, config)
 }

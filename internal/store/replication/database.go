@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,7 +58,15 @@ func openDatabase(ctx context.Context, config Config) (*database, error) {
 	db := &database{chain: writeChain{number: contents.chainNumber}, fileSystem: config.FileSystem, path: path}
 	options := makePebbleOptions(&spaceWaitingFS{FS: config.FileSystem, ctx: ctx, logger: config.Logger}, config.Logger)
 	options.MemTableStopWritesThreshold = countMemTables(config)
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) }}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { panic(db.markCorrupt(errors.New(info.String()))) },
+		// Pebble would repeat the compaction for ever. The next start finds out whether the error lasts.
+		BackgroundError: func(err error) {
+			if config.Logger.Error("background error in the store database", "error", err); errors.Is(err, syscall.EIO) {
+				mustSucceed(err)
+			}
+		},
+	}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		return nil, fmt.Errorf("open database %s: %w", path, err)
 	}
@@ -84,7 +93,7 @@ func (d *database) markCorrupt(cause error) error {
 
 func makePebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    fileSystem,
+		FS:                    blockCheckingFS{fileSystem},
 		Logger:                pebbleLogger{logger},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		CacheSize:             512 << 20,

@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"crypto/rand"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// failTableReads returns a disk on which the reads of tables fail with EIO while isFailing returns true.
+func failTableReads(disk vfs.FS, isFailing func() bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && isFailing() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+var testKey = []byte("x")
+
+// writeTable returns the open database of disk after it has flushed a value of byteCount random bytes.
+func writeTable(t *testing.T, disk vfs.FS, byteCount int) *database {
+	db, err := openDatabase(t.Context(), makeOfflineConfig(disk))
+	require.NoError(t, err)
+	value := make([]byte, byteCount)
+	_, _ = rand.Read(value) // never fails
+	require.NoError(t, db.Set(testKey, value, pebble.Sync))
+	require.NoError(t, db.Flush())
+	return db
+}
+
+func TestTransientReadErrorAtStartLosesNoDatabase(t *testing.T) {
+	for name, failureCount := range map[string]int64{"one read": 1, "one whole start": 1 << 40} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			require.NoError(t, writeTable(t, disk, 100).close())
+			var remainingCount atomic.Int64
+			remainingCount.Store(failureCount)
+			_, isReplaced, err := DumpDatabase(failTableReads(disk, func() bool { return remainingCount.Add(-1) >= 0 }))
+			require.NoError(t, err)
+			require.Equal(t, failureCount > 1, isReplaced)
+
+			contents, isReplaced, err := DumpDatabase(disk)
+			require.NoError(t, err)
+			require.False(t, isReplaced)
+			require.Contains(t, contents, string(testKey))
+		})
+	}
+}
+
+func TestReadErrorInACompactionStopsTheProcess(t *testing.T) {
+	const childVariable = "BURST_TEST_FAIL_COMPACTION"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "store database failed")
+		return
+	}
+	var isFailing atomic.Bool
+	db := writeTable(t, failTableReads(vfs.NewMem(), isFailing.Load), 100)
+	require.NoError(t, db.Set(testKey, nil, pebble.Sync))
+	require.NoError(t, db.Flush())
+	isFailing.Store(true)
+	_ = db.Compact(t.Context(), []byte{0}, []byte{0xff}, false) // The error reaches the listener too.
+	_ = db.close()
+}
+
+func TestLargeDamagedBlockFailsWithoutASearchForTheBit(t *testing.T) {
+	disk := vfs.NewMem()
+	require.NoError(t, writeTable(t, disk, 2*minCheckedBlockBytes).close())
+	const path = "/data/" + databaseName
+	_, err := verifyDatabase(t.Context(), makeOfflineConfig(disk), path)
+	require.NoError(t, err)
+
+	names, err := disk.List(path)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".sst") {
+			file, err := disk.OpenReadWrite(path+"/"+name, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			data, err := io.ReadAll(file)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{data[len(data)/2] ^ 1}, int64(len(data)/2))
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+	}
+	_, err = verifyDatabase(t.Context(), makeOfflineConfig(disk), path)
+	require.True(t, pebble.IsCorruptionError(err), "%v", err)
+	require.ErrorContains(t, err, "bytes at offset", "expected the error of blockCheckingFS")
+}
