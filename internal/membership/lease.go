@@ -55,7 +55,9 @@ type LeaseConfig struct {
 // Lease registers one role of this process and keeps its epoch alive.
 type Lease struct {
 	config LeaseConfig
-	relay  relayClient // used only by Run
+	// relay and relayIndex, which selects among the cell's schedulers, are used only by Run.
+	relay      relayClient
+	relayIndex int
 
 	// changeMu orders the calls of OnChange. It is taken before stateMu.
 	changeMu sync.Mutex
@@ -181,7 +183,8 @@ func (l *Lease) renew(ctx context.Context, request *wire.RenewRequest, cell stri
 	return directResponse, err
 }
 
-// renewAtRelay fails if the member has no relay. The stream that it opens lasts as long as streamCtx.
+// renewAtRelay fails if the member has no relay. After a failure, the next call asks the cell's other scheduler.
+// The stream that it opens lasts as long as streamCtx.
 func (l *Lease) renewAtRelay(streamCtx, callCtx context.Context, request *wire.RenewRequest, cell string) (*wire.RenewResponse, bool) {
 	if cell == "" || l.config.Members == nil {
 		return nil, false
@@ -192,7 +195,10 @@ func (l *Lease) renewAtRelay(streamCtx, callCtx context.Context, request *wire.R
 	}
 	callCtx, cancel := context.WithTimeout(callCtx, relayTimeout)
 	defer cancel()
-	response, err := l.relay.renew(streamCtx, callCtx, relays[0].Address, request)
+	response, err := l.relay.renew(streamCtx, callCtx, relays[l.relayIndex%len(relays)].Address, request)
+	if err != nil {
+		l.relayIndex++
+	}
 	return response, err == nil
 }
 

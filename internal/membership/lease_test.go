@@ -140,6 +140,25 @@ func TestHostWithoutAPathToTheCatalogReturnsToItsRelay(t *testing.T) {
 	require.Eventually(t, func() bool { return relay.renewalCount.Load() >= 2 }, time.Minute, 10*time.Millisecond)
 }
 
+func TestHostWithoutAPathToTheCatalogOrOneRelayUsesTheOther(t *testing.T) {
+	for silentRank := range schedulersPerCell {
+		relay, catalog := new(flakyRelay), new(fakeCatalog)
+		schedulers := []*wire.Member{{Role: wire.Role_ROLE_SCHEDULER, Name: "a", Epoch: 8}, {Role: wire.Role_ROLE_SCHEDULER, Name: "b", Epoch: 9}}
+		for rank, member := range NewView(schedulers).SchedulersFor("cell-0") {
+			endpoint := transporttest.NewEndpoint(t, member.Name)
+			if member.Address = endpoint.Address(); rank != silentRank {
+				wire.RegisterLeaseRelayServer(endpoint, relay)
+				transporttest.Start(t, endpoint.Serve)
+			}
+		}
+		transporttest.Start(t, NewLease(LeaseConfig{
+			Endpoint: transporttest.NewEndpoint(t, "host"), Router: catalog, Members: NewStaticWatcher(schedulers), Member: &wire.Member{},
+			OnChange: func(State) { catalog.update(func() { catalog.responseDelay = time.Hour }) },
+		}).Run)
+		require.Eventually(t, func() bool { return relay.renewalCount.Load() >= 2 }, time.Minute, 10*time.Millisecond)
+	}
+}
+
 func TestRelayMergesRenewalsAndSplitsTheAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		catalog := &fakeCatalog{liveEpoch: 7}

@@ -46,6 +46,10 @@ type leaseTable struct {
 	lastLateAt, congestedUntil time.Time
 	// contenders is keyed by the epoch whose name they wait for.
 	contenders map[uint64]*contender
+	// probeFailures holds the epochs whose last probe has failed, with the time of their first renewal since, or zero.
+	probeFailures map[uint64]time.Time
+	// revoked holds the epochs that are no longer renewed.
+	revoked map[uint64]bool
 }
 
 // contender is a process that waits for the name of a live epoch. That is the successor of a dead process,
@@ -58,12 +62,14 @@ type contender struct {
 
 func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
 	return &leaseTable{
-		duration:    duration,
-		deadlines:   make(map[uint64]time.Time),
-		expired:     make(map[uint64]struct{}),
-		contenders:  make(map[uint64]*contender),
-		checkedAt:   now,
-		lastRenewal: now,
+		duration:      duration,
+		deadlines:     make(map[uint64]time.Time),
+		expired:       make(map[uint64]struct{}),
+		contenders:    make(map[uint64]*contender),
+		probeFailures: make(map[uint64]time.Time),
+		revoked:       make(map[uint64]bool),
+		checkedAt:     now,
+		lastRenewal:   now,
 	}
 }
 
@@ -80,16 +86,37 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 		if deadline, found := t.deadlines[epoch]; found && deadline.Sub(now) < t.duration/2 {
 			t.recordLateRenewalLocked(epoch, now)
 		}
-		if _, isExpired := t.expired[epoch]; isExpired || !isLive(epoch) {
+		if _, isExpired := t.expired[epoch]; isExpired || t.revoked[epoch] || !isLive(epoch) {
 			ended = append(ended, epoch)
 		} else {
 			t.deadlines[epoch] = t.getDeadline(now)
+		}
+		if renewalTime, hasFailed := t.probeFailures[epoch]; hasFailed && renewalTime.IsZero() {
+			t.probeFailures[epoch] = now
 		}
 		if waiting := t.contenders[epoch]; waiting != nil {
 			waiting.isDuplicate = true
 		}
 	}
 	return ended
+}
+
+// recordProbe reports whether it has revoked the lease: the epoch was renewed after a failed probe, and the next one
+// that began has failed too. A partition that heals does not do that.
+func (t *leaseTable) recordProbe(epoch uint64, isReachable bool, startTime time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, isLive := t.deadlines[epoch]
+	switch renewalTime, hasFailed := t.probeFailures[epoch]; {
+	case isReachable || !isLive || t.revoked[epoch]:
+		delete(t.probeFailures, epoch)
+	case !hasFailed:
+		t.probeFailures[epoch] = time.Time{}
+	case !renewalTime.IsZero() && renewalTime.Before(startTime):
+		t.revoked[epoch] = true
+		return true
+	}
+	return false
 }
 
 // recordContender notes a refused registration. Like a renewal, it shows that members can reach this leader.
@@ -157,6 +184,8 @@ func (t *leaseTable) forgetEnded(isLive func(uint64) bool) {
 			delete(t.deadlines, epoch)
 			delete(t.expired, epoch)
 			delete(t.contenders, epoch)
+			delete(t.probeFailures, epoch)
+			delete(t.revoked, epoch)
 		}
 	}
 }

@@ -41,6 +41,9 @@ func (s server) Register(ctx context.Context, request *wire.RegisterRequest) (*w
 		l.leases.recordContender(holder.Member.Epoch, member, time.Now())
 		return nil, cmp.Or(l.group.ConfirmLeader(ctx), newNameInUseError(holder.Member))
 	}
+	if err := l.checkReachable(ctx, member); err != nil {
+		return nil, err
+	}
 	command := &wire.CatalogCommand_Register{Request: request, CellSize: uint32(min(s.config.CellSize, math.MaxInt32)), IsExclusive: true}
 	result, err := l.propose(ctx, &wire.CatalogCommand{Operation: &wire.CatalogCommand_Register_{Register: command}})
 	if err != nil {
