@@ -2568,6 +2568,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_GrantTokens_
 	//	*LedgerCommand_AdvanceTime_
 	//	*LedgerCommand_SplitResult_
+	//	*LedgerCommand_Retry_
 	//	*LedgerCommand_MarkReplayed
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -2674,6 +2675,15 @@ func (x *LedgerCommand) GetSplitResult() *LedgerCommand_SplitResult {
 	return nil
 }
 
+func (x *LedgerCommand) GetRetry() *LedgerCommand_Retry {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Retry_); ok {
+			return x.Retry
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetMarkReplayed() *MarkReplayedRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_MarkReplayed); ok {
@@ -2715,6 +2725,10 @@ type LedgerCommand_SplitResult_ struct {
 	SplitResult *LedgerCommand_SplitResult `protobuf:"bytes,7,opt,name=split_result,json=splitResult,proto3,oneof"`
 }
 
+type LedgerCommand_Retry_ struct {
+	Retry *LedgerCommand_Retry `protobuf:"bytes,12,opt,name=retry,proto3,oneof"`
+}
+
 type LedgerCommand_MarkReplayed struct {
 	// Since cluster version 4.
 	MarkReplayed *MarkReplayedRequest `protobuf:"bytes,8,opt,name=mark_replayed,json=markReplayed,proto3,oneof"`
@@ -2733,6 +2747,8 @@ func (*LedgerCommand_GrantTokens_) isLedgerCommand_Kind() {}
 func (*LedgerCommand_AdvanceTime_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_SplitResult_) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Retry_) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_MarkReplayed) isLedgerCommand_Kind() {}
 
@@ -3053,6 +3069,67 @@ func (x *LedgerCommand_Complete) GetTracksReplay() bool {
 	return false
 }
 
+// Retry is a Move with retry_unix_ns. It is only in logs of cluster version 3.
+type LedgerCommand_Retry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *RunID                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	DueUnixNs     int64                  `protobuf:"varint,2,opt,name=due_unix_ns,json=dueUnixNs,proto3" json:"due_unix_ns,omitempty"`
+	StartedUnixNs int64                  `protobuf:"varint,3,opt,name=started_unix_ns,json=startedUnixNs,proto3" json:"started_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCommand_Retry) Reset() {
+	*x = LedgerCommand_Retry{}
+	mi := &file_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCommand_Retry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCommand_Retry) ProtoMessage() {}
+
+func (x *LedgerCommand_Retry) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCommand_Retry.ProtoReflect.Descriptor instead.
+func (*LedgerCommand_Retry) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
+}
+
+func (x *LedgerCommand_Retry) GetRun() *RunID {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LedgerCommand_Retry) GetDueUnixNs() int64 {
+	if x != nil {
+		return x.DueUnixNs
+	}
+	return 0
+}
+
+func (x *LedgerCommand_Retry) GetStartedUnixNs() int64 {
+	if x != nil {
+		return x.StartedUnixNs
+	}
+	return 0
+}
+
 // SplitResult rewrites a large result that was saved without use_parts. Since cluster version 2.
 type LedgerCommand_SplitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3064,7 +3141,7 @@ type LedgerCommand_SplitResult struct {
 
 func (x *LedgerCommand_SplitResult) Reset() {
 	*x = LedgerCommand_SplitResult{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3153,7 @@ func (x *LedgerCommand_SplitResult) String() string {
 func (*LedgerCommand_SplitResult) ProtoMessage() {}
 
 func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3166,7 @@ func (x *LedgerCommand_SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_SplitResult.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_SplitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 3}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
 }
 
 func (x *LedgerCommand_SplitResult) GetFunction() string {
@@ -3116,7 +3193,7 @@ type LedgerCommand_GrantTokens struct {
 
 func (x *LedgerCommand_GrantTokens) Reset() {
 	*x = LedgerCommand_GrantTokens{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3205,7 @@ func (x *LedgerCommand_GrantTokens) String() string {
 func (*LedgerCommand_GrantTokens) ProtoMessage() {}
 
 func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3218,7 @@ func (x *LedgerCommand_GrantTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_GrantTokens.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_GrantTokens) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 4}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
 }
 
 func (x *LedgerCommand_GrantTokens) GetRequest() *AcquireTokensRequest {
@@ -3169,7 +3246,7 @@ type LedgerCommand_AdvanceTime struct {
 
 func (x *LedgerCommand_AdvanceTime) Reset() {
 	*x = LedgerCommand_AdvanceTime{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3258,7 @@ func (x *LedgerCommand_AdvanceTime) String() string {
 func (*LedgerCommand_AdvanceTime) ProtoMessage() {}
 
 func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3271,7 @@ func (x *LedgerCommand_AdvanceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCommand_AdvanceTime.ProtoReflect.Descriptor instead.
 func (*LedgerCommand_AdvanceTime) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32, 5}
+	return file_ledger_proto_rawDescGZIP(), []int{32, 6}
 }
 
 func (x *LedgerCommand_AdvanceTime) GetElapsedNs() int64 {
@@ -3435,7 +3512,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"H\n" +
 	"\x12LedgerTokenAccount\x122\n" +
-	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xae\v\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.burst.v1.TokenHoldingR\bholdings\"\xd9\f\n" +
 	"\rLedgerCommand\x128\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1e.burst.v1.LedgerCommand.AcceptH\x00R\x06accept\x122\n" +
 	"\x04move\x18\x02 \x01(\v2\x1c.burst.v1.LedgerCommand.MoveH\x00R\x04move\x12>\n" +
@@ -3443,7 +3520,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fset_function\x18\x04 \x01(\v2\x1c.burst.v1.SetFunctionRequestH\x00R\vsetFunction\x12H\n" +
 	"\fgrant_tokens\x18\x05 \x01(\v2#.burst.v1.LedgerCommand.GrantTokensH\x00R\vgrantTokens\x12H\n" +
 	"\fadvance_time\x18\x06 \x01(\v2#.burst.v1.LedgerCommand.AdvanceTimeH\x00R\vadvanceTime\x12H\n" +
-	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x12D\n" +
+	"\fsplit_result\x18\a \x01(\v2#.burst.v1.LedgerCommand.SplitResultH\x00R\vsplitResult\x125\n" +
+	"\x05retry\x18\f \x01(\v2\x1d.burst.v1.LedgerCommand.RetryH\x00R\x05retry\x12D\n" +
 	"\rmark_replayed\x18\b \x01(\v2\x1d.burst.v1.MarkReplayedRequestH\x00R\fmarkReplayed\x1a\xae\x01\n" +
 	"\x06Accept\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.burst.v1.LedgerRecordR\x06record\x12\x14\n" +
@@ -3465,7 +3543,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\vkeeps_event\x18\x04 \x01(\bR\n" +
 	"keepsEvent\x12!\n" +
 	"\fcounts_usage\x18\x05 \x01(\bR\vcountsUsage\x12#\n" +
-	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x1aN\n" +
+	"\rtracks_replay\x18\x06 \x01(\bR\ftracksReplay\x1ar\n" +
+	"\x05Retry\x12!\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.burst.v1.RunIDR\x03run\x12\x1e\n" +
+	"\vdue_unix_ns\x18\x02 \x01(\x03R\tdueUnixNs\x12&\n" +
+	"\x0fstarted_unix_ns\x18\x03 \x01(\x03R\rstartedUnixNs\x1aN\n" +
 	"\vSplitResult\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rinvocation_id\x18\x02 \x01(\tR\finvocationId\x1a{\n" +
@@ -3525,7 +3607,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ledger_proto_goTypes = []any{
 	(CallerKind)(0),                   // 0: burst.v1.CallerKind
 	(InvocationStatus)(0),             // 1: burst.v1.InvocationStatus
@@ -3569,14 +3651,15 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerCommand_Accept)(nil),      // 39: burst.v1.LedgerCommand.Accept
 	(*LedgerCommand_Move)(nil),        // 40: burst.v1.LedgerCommand.Move
 	(*LedgerCommand_Complete)(nil),    // 41: burst.v1.LedgerCommand.Complete
-	(*LedgerCommand_SplitResult)(nil), // 42: burst.v1.LedgerCommand.SplitResult
-	(*LedgerCommand_GrantTokens)(nil), // 43: burst.v1.LedgerCommand.GrantTokens
-	(*LedgerCommand_AdvanceTime)(nil), // 44: burst.v1.LedgerCommand.AdvanceTime
-	(*FunctionURL)(nil),               // 45: burst.v1.FunctionURL
-	(*Result)(nil),                    // 46: burst.v1.Result
-	(*Version)(nil),                   // 47: burst.v1.Version
-	(*RunID)(nil),                     // 48: burst.v1.RunID
-	(*Empty)(nil),                     // 49: burst.v1.Empty
+	(*LedgerCommand_Retry)(nil),       // 42: burst.v1.LedgerCommand.Retry
+	(*LedgerCommand_SplitResult)(nil), // 43: burst.v1.LedgerCommand.SplitResult
+	(*LedgerCommand_GrantTokens)(nil), // 44: burst.v1.LedgerCommand.GrantTokens
+	(*LedgerCommand_AdvanceTime)(nil), // 45: burst.v1.LedgerCommand.AdvanceTime
+	(*FunctionURL)(nil),               // 46: burst.v1.FunctionURL
+	(*Result)(nil),                    // 47: burst.v1.Result
+	(*Version)(nil),                   // 48: burst.v1.Version
+	(*RunID)(nil),                     // 49: burst.v1.RunID
+	(*Empty)(nil),                     // 50: burst.v1.Empty
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: burst.v1.LedgerCalls.calls:type_name -> burst.v1.LedgerCall
@@ -3585,19 +3668,19 @@ var file_ledger_proto_depIdxs = []int32{
 	6,  // 3: burst.v1.LedgerReplies.replies:type_name -> burst.v1.LedgerReply
 	20, // 4: burst.v1.LedgerReply.state:type_name -> burst.v1.InvocationState
 	0,  // 5: burst.v1.SubmitRequest.caller_kind:type_name -> burst.v1.CallerKind
-	45, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
+	46, // 6: burst.v1.CurrentURL.url:type_name -> burst.v1.FunctionURL
 	36, // 7: burst.v1.StoreSpace.function_bytes:type_name -> burst.v1.StoreSpace.FunctionBytesEntry
 	17, // 8: burst.v1.ListInvocationsRequest.after:type_name -> burst.v1.InvocationSummary
 	17, // 9: burst.v1.InvocationList.summaries:type_name -> burst.v1.InvocationSummary
 	19, // 10: burst.v1.ActivityReport.functions:type_name -> burst.v1.FunctionActivity
 	1,  // 11: burst.v1.InvocationState.status:type_name -> burst.v1.InvocationStatus
-	46, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
+	47, // 12: burst.v1.InvocationState.result:type_name -> burst.v1.Result
 	11, // 13: burst.v1.InvocationState.body_reference:type_name -> burst.v1.BodyReference
 	2,  // 14: burst.v1.InvocationState.wait_cause:type_name -> burst.v1.WaitCause
-	47, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
+	48, // 15: burst.v1.SetFunctionRequest.version:type_name -> burst.v1.Version
 	37, // 16: burst.v1.ShardStatus.unfinished_counts:type_name -> burst.v1.ShardStatus.UnfinishedCountsEntry
 	24, // 17: burst.v1.AcquireTokensRequest.holding:type_name -> burst.v1.TokenHolding
-	47, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
+	48, // 18: burst.v1.LedgerRecord.version:type_name -> burst.v1.Version
 	29, // 19: burst.v1.LedgerRecord.slot:type_name -> burst.v1.LedgerSlot
 	20, // 20: burst.v1.LedgerResult.state:type_name -> burst.v1.InvocationState
 	38, // 21: burst.v1.LedgerMetadata.buckets:type_name -> burst.v1.LedgerMetadata.Bucket
@@ -3606,45 +3689,47 @@ var file_ledger_proto_depIdxs = []int32{
 	40, // 24: burst.v1.LedgerCommand.move:type_name -> burst.v1.LedgerCommand.Move
 	41, // 25: burst.v1.LedgerCommand.complete:type_name -> burst.v1.LedgerCommand.Complete
 	21, // 26: burst.v1.LedgerCommand.set_function:type_name -> burst.v1.SetFunctionRequest
-	43, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
-	44, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
-	42, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
-	27, // 30: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
-	30, // 31: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
-	0,  // 32: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
-	48, // 33: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
-	29, // 34: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
-	48, // 35: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
-	46, // 36: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
-	25, // 37: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
-	24, // 38: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
-	15, // 39: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
-	12, // 40: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
-	10, // 41: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
-	27, // 42: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
-	8,  // 43: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
-	49, // 44: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
-	21, // 45: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
-	22, // 46: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
-	25, // 47: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
-	28, // 48: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
-	25, // 49: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
-	16, // 50: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
-	13, // 51: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
-	31, // 52: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
-	49, // 53: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
-	9,  // 54: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
-	18, // 55: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
-	49, // 56: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
-	23, // 57: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
-	26, // 58: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
-	24, // 59: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
-	49, // 60: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
-	50, // [50:61] is the sub-list for method output_type
-	39, // [39:50] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	44, // 27: burst.v1.LedgerCommand.grant_tokens:type_name -> burst.v1.LedgerCommand.GrantTokens
+	45, // 28: burst.v1.LedgerCommand.advance_time:type_name -> burst.v1.LedgerCommand.AdvanceTime
+	43, // 29: burst.v1.LedgerCommand.split_result:type_name -> burst.v1.LedgerCommand.SplitResult
+	42, // 30: burst.v1.LedgerCommand.retry:type_name -> burst.v1.LedgerCommand.Retry
+	27, // 31: burst.v1.LedgerCommand.mark_replayed:type_name -> burst.v1.MarkReplayedRequest
+	30, // 32: burst.v1.LedgerCommand.Accept.record:type_name -> burst.v1.LedgerRecord
+	0,  // 33: burst.v1.LedgerCommand.Accept.caller_kind:type_name -> burst.v1.CallerKind
+	49, // 34: burst.v1.LedgerCommand.Move.run:type_name -> burst.v1.RunID
+	29, // 35: burst.v1.LedgerCommand.Move.slot:type_name -> burst.v1.LedgerSlot
+	49, // 36: burst.v1.LedgerCommand.Complete.run:type_name -> burst.v1.RunID
+	47, // 37: burst.v1.LedgerCommand.Complete.result:type_name -> burst.v1.Result
+	49, // 38: burst.v1.LedgerCommand.Retry.run:type_name -> burst.v1.RunID
+	25, // 39: burst.v1.LedgerCommand.GrantTokens.request:type_name -> burst.v1.AcquireTokensRequest
+	24, // 40: burst.v1.LedgerCommand.GrantTokens.recalled:type_name -> burst.v1.TokenHolding
+	15, // 41: burst.v1.Ledger.ListInvocations:input_type -> burst.v1.ListInvocationsRequest
+	12, // 42: burst.v1.Ledger.ReadResultPart:input_type -> burst.v1.ReadResultPartRequest
+	10, // 43: burst.v1.Ledger.ReadFailedEvent:input_type -> burst.v1.GetRequest
+	27, // 44: burst.v1.Ledger.MarkReplayed:input_type -> burst.v1.MarkReplayedRequest
+	8,  // 45: burst.v1.Ledger.GetFunctionURL:input_type -> burst.v1.GetFunctionURLRequest
+	50, // 46: burst.v1.Ledger.GetActivity:input_type -> burst.v1.Empty
+	21, // 47: burst.v1.Ledger.SetFunction:input_type -> burst.v1.SetFunctionRequest
+	22, // 48: burst.v1.Ledger.GetShardStatus:input_type -> burst.v1.ShardStatusRequest
+	25, // 49: burst.v1.Ledger.AcquireTokens:input_type -> burst.v1.AcquireTokensRequest
+	28, // 50: burst.v1.Ledger.RecallTokens:input_type -> burst.v1.RecallTokensRequest
+	25, // 51: burst.v1.Ledger.DeclareTokens:input_type -> burst.v1.AcquireTokensRequest
+	16, // 52: burst.v1.Ledger.ListInvocations:output_type -> burst.v1.InvocationList
+	13, // 53: burst.v1.Ledger.ReadResultPart:output_type -> burst.v1.ResultPart
+	31, // 54: burst.v1.Ledger.ReadFailedEvent:output_type -> burst.v1.FailedEvent
+	50, // 55: burst.v1.Ledger.MarkReplayed:output_type -> burst.v1.Empty
+	9,  // 56: burst.v1.Ledger.GetFunctionURL:output_type -> burst.v1.CurrentURL
+	18, // 57: burst.v1.Ledger.GetActivity:output_type -> burst.v1.ActivityReport
+	50, // 58: burst.v1.Ledger.SetFunction:output_type -> burst.v1.Empty
+	23, // 59: burst.v1.Ledger.GetShardStatus:output_type -> burst.v1.ShardStatus
+	26, // 60: burst.v1.Ledger.AcquireTokens:output_type -> burst.v1.TokenGrant
+	24, // 61: burst.v1.Ledger.RecallTokens:output_type -> burst.v1.TokenHolding
+	50, // 62: burst.v1.Ledger.DeclareTokens:output_type -> burst.v1.Empty
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3662,6 +3747,7 @@ func file_ledger_proto_init() {
 		(*LedgerCommand_GrantTokens_)(nil),
 		(*LedgerCommand_AdvanceTime_)(nil),
 		(*LedgerCommand_SplitResult_)(nil),
+		(*LedgerCommand_Retry_)(nil),
 		(*LedgerCommand_MarkReplayed)(nil),
 	}
 	type x struct{}
@@ -3670,7 +3756,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,7 +36,7 @@ const (
 type build struct{ binary, exampleDirectory string }
 
 var (
-	firstRelease, lastRelease, current build
+	firstRelease, secondRelease, lastRelease, current build
 	// releasedExamples has one example for each runtime.
 	releasedExamples = []examples.Example{examples.SeatHold, examples.SeatHoldNode, examples.Payment}
 )
@@ -55,8 +55,17 @@ func TestMain(m *testing.M) {
 		mustRun(directory, "tar", "-xf", archivePath)
 		return mustBuild(commit, filepath.Join(directory, source), directory)
 	}
-	firstRelease, lastRelease, current = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), mustBuild("current", checkout, directory)
+	firstRelease, secondRelease, lastRelease = buildRelease("5f5ce0b"), buildRelease("2f3ee6b"), buildRelease("21284de")
+	current = mustBuild("current", checkout, directory)
 	m.Run()
+}
+
+// runForReleases runs test in parallel for each release.
+func runForReleases(t *testing.T, test func(*testing.T, build), releases ...build) {
+	t.Parallel()
+	for _, released := range releases {
+		t.Run(filepath.Base(filepath.Dir(released.binary)), func(t *testing.T) { test(t, released) })
+	}
 }
 
 func mustRun(directory string, arguments ...string) {

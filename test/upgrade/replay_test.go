@@ -3,7 +3,9 @@
 package upgrade
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,38 +19,54 @@ import (
 // A store that lags at the upgrade applies a release's commands with this binary. It must reach the very state that
 // the others reached with the release's.
 func TestCommandsOfAReleaseHaveTheSameEffectHere(t *testing.T) {
-	t.Parallel()
-	for name, released := range map[string]build{"first release": firstRelease, "last release": lastRelease} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const lagging = "store-2"
-			c := released.startCluster(t, t.TempDir(), "--hosts", "2")
-			require.NoError(t, c.Kill(t.Context(), lagging))
-			c.deployExample(t, released, examples.SeatHold, 1)
-			d := c.deployExample(t, released, examples.SeatHold, 2, "--max-concurrency", "2")
-			results := c.checkCurrent(t, d)
-			failing := client.Request{Function: d.Function, ID: "failing", Event: []byte("[]")}
-			results = append(results, savedResult{failing, c.invoke(t, failing)})
-			commands := [][]string{{"rollback", d.Function}, {"prewarm", d.Function, "--concurrency", "1"}}
-			if released == lastRelease {
-				require.NoError(t, c.client.SetDraining(newContext(t), "host-1", true))
-				require.NoError(t, c.client.SetDraining(newContext(t), "host-1", false))
-				commands = append(commands, []string{"update", d.Function, "--timeout", "1m"}, []string{"token", "create", "--function", d.Function, "--scope", api.ScopeInvoke})
-			}
-			for _, command := range append(commands, []string{"delete", d.Function}) {
-				released.run(t, c.environment, command...)
-			}
-			require.NoError(t, c.Down())
+	runForReleases(t, checkCommandsHaveTheSameEffect, firstRelease, secondRelease, lastRelease)
+}
 
-			c = current.startCluster(t, c.Directory())
-			require.Eventually(t, func() bool {
-				status, err := c.client.GetStatus(t.Context())
-				return err == nil && status.FullyReplicated // That needs equal checksums.
-			}, waitTimeout, 50*time.Millisecond)
-			log, err := os.ReadFile(c.LogPath(lagging))
-			require.NoError(t, err)
-			require.NotContains(t, string(log), "installing a snapshot", "the store must have applied the log")
-			c.checkResults(t, results)
-		})
+// writeScopedChangesAndRetries logs the commands that the last release has added.
+func (c *testCluster) writeScopedChangesAndRetries(t *testing.T, d deployment) {
+	token := decodeJSON[api.Token](t, lastRelease.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeDeploy, "--json"))
+	scoped := append(slices.Clone(c.environment), "BURST_TOKEN="+token.Secret)
+	lastRelease.run(t, c.environment, "update", d.Function, "--allow-invoke", "other")
+	lastRelease.run(t, scoped, "update", d.Function, "--async-retries", "1", "--async-retry-delay", "1s")
+	c.sendEvent(t, d.Function, "retried", "[]")
+	require.Equal(t, 2, c.invoke(t, client.Request{Function: d.Function, ID: "retried", Event: []byte("[]")}).Attempt)
+	lastRelease.run(t, c.environment, "replay", d.Function, "retried")
+	lastRelease.run(t, scoped, "update", d.Function, "--allow-invoke", "")
+	lastRelease.run(t, scoped, "rollback", d.Function) // This binary would refuse it.
+	lastRelease.run(t, c.environment, "token", "revoke", fmt.Sprint(token.ID))
+}
+
+func checkCommandsHaveTheSameEffect(t *testing.T, released build) {
+	t.Parallel()
+	const lagging = "store-2"
+	c := released.startCluster(t, t.TempDir(), "--hosts", "2")
+	require.NoError(t, c.Kill(t.Context(), lagging))
+	c.deployExample(t, released, examples.SeatHold, 1)
+	d := c.deployExample(t, released, examples.SeatHold, 2, "--max-concurrency", "2")
+	results := c.checkCurrent(t, d)
+	failing := client.Request{Function: d.Function, ID: "failing", Event: []byte("[]")}
+	results = append(results, savedResult{failing, c.invoke(t, failing)})
+	commands := [][]string{{"rollback", d.Function}, {"prewarm", d.Function, "--concurrency", "1"}}
+	if released != firstRelease {
+		require.NoError(t, c.client.SetDraining(newContext(t), "host-1", true))
+		require.NoError(t, c.client.SetDraining(newContext(t), "host-1", false))
+		commands = append(commands, []string{"update", d.Function, "--timeout", "1m"}, []string{"token", "create", "--function", d.Function, "--scope", api.ScopeInvoke})
 	}
+	if released == lastRelease {
+		c.writeScopedChangesAndRetries(t, d)
+	}
+	for _, command := range append(commands, []string{"delete", d.Function}) {
+		released.run(t, c.environment, command...)
+	}
+	require.NoError(t, c.Down())
+
+	c = current.startCluster(t, c.Directory())
+	require.Eventually(t, func() bool {
+		status, err := c.client.GetStatus(t.Context())
+		return err == nil && status.FullyReplicated // That needs equal checksums.
+	}, waitTimeout, 50*time.Millisecond)
+	log, err := os.ReadFile(c.LogPath(lagging))
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "installing a snapshot", "the store must have applied the log")
+	c.checkResults(t, results)
 }

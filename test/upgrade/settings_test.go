@@ -28,11 +28,15 @@ func TestUpdateOfAVersionWithoutItsPackageNamesTheUpgradeStep(t *testing.T) {
 	require.True(t, diff.IsPartial)
 }
 
-func TestTokensURLsAndPackagesOfTheLastReleaseKeepWorking(t *testing.T) {
+func TestTokensURLsAndPackagesOfAReleaseKeepWorking(t *testing.T) {
+	runForReleases(t, checkTokensURLsAndPackages, secondRelease, lastRelease)
+}
+
+func checkTokensURLsAndPackages(t *testing.T, released build) {
 	t.Parallel()
-	c := lastRelease.startCluster(t, t.TempDir(), "--hosts", "1")
-	d := c.deployExample(t, lastRelease, examples.SeatHold, 1, "--url", api.URLToken, "--max-concurrency", "2")
-	token := decodeJSON[api.Token](t, lastRelease.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeInvoke, "--json"))
+	c := released.startCluster(t, t.TempDir(), "--hosts", "1")
+	d := c.deployExample(t, released, examples.SeatHold, 1, "--url", api.URLToken, "--max-concurrency", "2")
+	token := decodeJSON[api.Token](t, released.run(t, c.environment, "token", "create", "--function", d.Function, "--scope", api.ScopeInvoke, "--json"))
 	require.NoError(t, c.Down())
 	c = current.startCluster(t, c.Directory())
 

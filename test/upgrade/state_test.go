@@ -152,9 +152,7 @@ func (c *testCluster) checkReleasedState(t *testing.T, released build, state rel
 }
 
 func TestReleasedDirectoryAndBackupOpenIntact(t *testing.T) {
-	t.Parallel()
-	t.Run("first release", func(t *testing.T) { checkDirectoryAndBackup(t, firstRelease) })
-	t.Run("last release", func(t *testing.T) { checkDirectoryAndBackup(t, lastRelease) })
+	runForReleases(t, checkDirectoryAndBackup, firstRelease, secondRelease, lastRelease)
 }
 
 func checkDirectoryAndBackup(t *testing.T, released build) {

@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	detourDelay = sweepInterval / 2
 	// directRetryDelay is how long a detour is used before the direct path is tried again.
 	directRetryDelay = 10 * time.Second
+	// minLinkBytesPerSecond is the rate of the slowest link. TCP ends a stream whose bytes make no progress at all.
+	minLinkBytesPerSecond = 256 << 10
 	// reconnectDelay keeps a host that closes every connection from being dialed in a tight loop.
 	reconnectDelay = 5 * time.Millisecond
 )
@@ -51,6 +55,9 @@ type hostLink struct {
 	// releases holds those of the current stream that have no answer, by call ID.
 	releases   map[uint64]*release
 	lastCallID uint64
+	// unansweredEventBytes is the sum of their events. waitingReleases wait for it to fall, to send a stored event.
+	unansweredEventBytes int
+	waitingReleases      []*release
 }
 
 func (s *Service) getHostLink(epoch uint64, address string) *hostLink {
@@ -162,9 +169,10 @@ func (s *Service) closeStream(link *hostLink) {
 	}
 	link.stream.Close()
 	s.dropLargeResults(func(result *largeResult) bool { return result.stream == link.stream })
-	link.stream = nil
-	for id, r := range link.releases {
-		delete(link.releases, id)
+	unanswered := slices.AppendSeq(link.waitingReleases, maps.Values(link.releases))
+	link.stream, link.waitingReleases, link.unansweredEventBytes = nil, nil, 0
+	clear(link.releases)
+	for _, r := range unanswered {
 		r.finish(nil)
 	}
 }
@@ -176,6 +184,12 @@ func (s *Service) sendProbe(link *hostLink) {
 		probe.Terms[l.groupID] = l.term
 	}
 	s.loop.send(link.stream, &wire.RunCommands{Probes: []*wire.RunProbe{probe}})
+}
+
+// isSilent allows for the event that a probe waits behind. A new stream would discard the part that was sent, for ever.
+func (link *hostLink) isSilent(now time.Time) bool {
+	transferTime := time.Duration(min(link.unansweredEventBytes, maxUnansweredEventBytes)) * time.Second / minLinkBytesPerSecond
+	return link.health.IsSuspected(now) && link.health.GetSilence(now) > transferTime
 }
 
 // sweepLinks counts time in its own calls, so that a pause of this store is no silence of the hosts.
@@ -194,7 +208,7 @@ func (s *Service) sweepLinks() {
 		if link.stream != nil && link.health.GetSilence(s.sweepTime) == sweepInterval {
 			s.sendProbe(link)
 		}
-		if !link.isSuspected && (link.stream == nil || link.health.IsSuspected(s.sweepTime)) {
+		if !link.isSuspected && (link.stream == nil || link.isSilent(s.sweepTime)) {
 			s.startDialing(link, 0, true)
 		}
 	}

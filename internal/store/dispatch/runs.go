@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+
 	"github.com/burst-runtime/burst/internal/store/kv"
 	"github.com/burst-runtime/burst/internal/store/ledger"
 	"github.com/burst-runtime/burst/internal/transport"
@@ -9,12 +11,17 @@ import (
 
 // This file carries releases to hosts, and their answers and outcomes back. wire.RunCommands has the protocol.
 
+// maxUnansweredEventBytes is the window for stored events. A host can ask for more of them than its stream holds.
+const maxUnansweredEventBytes = 16 << 20
+
 // release is a call of Environment.Release that has no answer yet.
 type release struct {
 	leader *leader
 	// request has no event.
 	request *wire.ReleaseRequest
 	done    func(*wire.ReleaseResponse)
+	// eventBytes is the size of the event that was last sent.
+	eventBytes int
 }
 
 func (r *release) finish(response *wire.ReleaseResponse) {
@@ -38,6 +45,8 @@ func (l *leader) Release(address string, request *wire.ReleaseRequest, storedEve
 func (s *Service) sendRelease(link *hostLink, r *release) {
 	link.lastCallID++
 	link.releases[link.lastCallID], r.request.CallId = r, link.lastCallID
+	r.eventBytes = len(r.request.Event)
+	link.unansweredEventBytes += r.eventBytes
 	s.loop.send(link.stream, &wire.RunCommands{Releases: []*wire.ReleaseRequest{r.request}})
 	r.request.Event = nil
 }
@@ -67,10 +76,20 @@ func (s *Service) handleAnswer(link *hostLink, answer *wire.ReleaseResponse) {
 		return
 	}
 	delete(link.releases, answer.CallId)
-	if answer.Status != wire.ReleaseStatus_RELEASE_STATUS_EVENT_NEEDED {
+	link.unansweredEventBytes -= r.eventBytes
+	if answer.Status == wire.ReleaseStatus_RELEASE_STATUS_EVENT_NEEDED {
+		link.waitingReleases = append(link.waitingReleases, r)
+	} else {
 		r.finish(answer)
-		return
 	}
+	for len(link.waitingReleases) > 0 && link.unansweredEventBytes < maxUnansweredEventBytes {
+		next := link.waitingReleases[0]
+		link.waitingReleases = slices.Delete(link.waitingReleases, 0, 1)
+		s.sendStoredEvent(link, next)
+	}
+}
+
+func (s *Service) sendStoredEvent(link *hostLink, r *release) {
 	isFound := false
 	isRead := r.leader.readState(func(state kv.Reader) {
 		r.request.Event, isFound = ledger.ReadEvent(state, ledger.GetRunKey(r.request.Run))

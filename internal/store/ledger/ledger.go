@@ -112,6 +112,9 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 		return l.applyMove(state, kind.Move)
 	case *wire.LedgerCommand_Complete_:
 		return l.applyComplete(state, kind.Complete)
+	case *wire.LedgerCommand_Retry_:
+		retry := kind.Retry
+		return l.applyMove(state, &wire.LedgerCommand_Move{Run: retry.Run, Rerun: true, StartedUnixNs: retry.StartedUnixNs, RetryUnixNs: retry.DueUnixNs})
 	case *wire.LedgerCommand_GrantTokens_:
 		return Outcome{GrantedCount: l.applyGrantTokens(state, kind.GrantTokens)}
 	case *wire.LedgerCommand_SetFunction:
