@@ -33,11 +33,17 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 	// The arrival time tells apart two uses of an ID that has expired in between.
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", failed.ArrivalUnixNs, r.PathValue("id")))
 	id := fmt.Sprintf("replay-%x", digest[:16])
-	if strings.HasPrefix(r.PathValue("id"), urlresponse.IDPrefix) { // The prefix makes a 5xx response a failure.
-		id = urlresponse.IDPrefix + id
+	function, isReplayed := r.PathValue("function"), failed.GetIsReplayed()
+	if strings.HasPrefix(r.PathValue("id"), urlresponse.IDPrefix) {
+		if hasReplay, err := g.hasUnprefixedReplay(r, failed, id); err != nil {
+			return invoker.DescribeUnconfirmed(w, id, err)
+		} else if hasReplay {
+			isReplayed = true
+		} else { // The prefix makes a 5xx response a failure.
+			id = urlresponse.IDPrefix + id
+		}
 	}
-	function := r.PathValue("function")
-	if !failed.GetIsReplayed() {
+	if !isReplayed {
 		if err := g.submitReplay(w, r, failed, id); err != nil {
 			return err
 		}
@@ -50,6 +56,20 @@ func (g *Gateway) replayInvocation(w http.ResponseWriter, r *http.Request) error
 		return problem.New(http.StatusNotFound, "invocation %q has been replayed as %q, whose result has expired", r.PathValue("id"), id)
 	}
 	return g.writeState(w, r, function, id, state)
+}
+
+// hasUnprefixedReplay reports whether a release before cluster version 4 has replayed a URL's request, which it did
+// under id. One that saved a 5xx response as a success does not count, because it has kept no event to replay in turn.
+func (g *Gateway) hasUnprefixedReplay(r *http.Request, failed *wire.FailedEvent, id string) (bool, error) {
+	if failed.IsReplayed != nil {
+		return false, nil
+	}
+	state, err := g.invoker.Get(r.Context(), r.PathValue("function"), id, 0)
+	if err != nil || state.Status == wire.InvocationStatus_INVOCATION_STATUS_UNKNOWN_INVOCATION {
+		return false, err
+	}
+	isBodyKnown := state.Result != nil && state.Result.FunctionError == "" && state.BodyReference == nil
+	return !isBodyKnown || urlresponse.DescribeFailure(urlresponse.IDPrefix, state.Result.Body) == "", nil
 }
 
 // submitReplay returns nil once the replay is accepted under id, and the event is marked.

@@ -25,14 +25,23 @@ func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
 	}
 
 	// These events lack "bytes", so the handler raises. Together they are twice the quota.
+	body, keptBytes := strings.Repeat("x", 256<<10), 0
 	for range 64 {
-		urlRequest{method: http.MethodPost, url: c.ClientConfig().Endpoints[0] + api.URLPathPrefix + "padding", body: strings.Repeat("x", 256<<10)}.expect(t, http.StatusBadGateway)
+		response, _ := c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, body)
+		if response.StatusCode == http.StatusTooManyRequests {
+			continue
+		}
+		require.Equal(t, http.StatusBadGateway, response.StatusCode)
+		event, err := c.client.GetEvent(newContext(t), "padding", response.Header.Get(api.HeaderInvocationID))
+		require.NoError(t, err)
+		keptBytes += len(event)
 	}
+	require.Positive(t, keptBytes)
 	require.Empty(t, c.waitForStatus(t, func(status api.Status) bool { return status.FullyReplicated }).Problems)
 	requireOtherRuns()
 
 	// The last results are small, because those of one poll interval must fit into what the function leaves.
-	for range 7 {
+	for range (7_000_000 - keptBytes) / 1_000_000 {
 		c.invoke(t, "padding", "", `{"bytes": 1000000}`)
 	}
 	c.fillResultSpace(t, `{"bytes": 10000}`, "--result-quota")

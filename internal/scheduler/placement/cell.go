@@ -305,6 +305,14 @@ func (c *Cell) GetVersion(descriptor *wire.Version) *Version {
 	return v
 }
 
+// GetCurrentVersion returns nil unless the catalog has named a version of function.
+func (c *Cell) GetCurrentVersion(function string) *wire.Version {
+	if f := c.planner.functions[function]; f != nil {
+		return f.version
+	}
+	return nil
+}
+
 func (c *Cell) getVersionByKey(key VersionKey) *Version {
 	v := c.versions[key]
 	if v == nil {

@@ -92,6 +92,31 @@ func TestCellsWithFewUnreservedSlotsHoldAChainTogether(t *testing.T) {
 	}
 }
 
+// Each level takes all that it can and never ends.
+func TestCallersLeaveAHostWithMemoryForEachDeeperCall(t *testing.T) {
+	for _, chainMB := range [][]int{{30, 500}, {30, 30, 500}, {30, 600, 600}, {300, 30, 30, 400}, {30, 2000}} {
+		w, update := newWorld(t, 1, 3, 256), &wire.FunctionUpdate{}
+		for depth, usedMB := range chainMB {
+			version := newTestVersion(fmt.Sprint("level-", depth))
+			if depth < len(chainMB)-1 {
+				version.Config.AllowInvoke = []string{fmt.Sprint("level-", depth+1)}
+			}
+			update.Functions = append(update.Functions, &wire.FunctionState{Name: version.Function, Version: version})
+			for _, h := range w.hosts {
+				h.memoryBytes, h.usedBytes[version.Function] = 1<<30, usedMB<<20
+			}
+		}
+		for _, s := range w.schedulers {
+			s.planner.UpdateFunctions(update)
+		}
+		w.reportAll()
+		for depth, function := range update.Functions {
+			o := w.submitAll(&wire.PlaceRequest{Version: function.Version, CallDepth: uint32(depth)}, 200)
+			require.Positive(t, o.acceptedCount, "%v, depth %d", chainMB, depth)
+		}
+	}
+}
+
 func TestFanOutLeavesSlotsToOthers(t *testing.T) {
 	w := newWorld(t, 1, 1, 100)
 	w.submitAll(&wire.PlaceRequest{Version: newTestVersion("mail"), CallDepth: 1, Accepted: true}, 200)

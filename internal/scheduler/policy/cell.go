@@ -59,6 +59,11 @@ func (c *capacity) add(other capacity, sign int) {
 	c.freeBytes += int64(sign) * other.freeBytes
 }
 
+// hasMemoryFor lets no estimate keep a function from an empty host.
+func (c *capacity) hasMemoryFor(bytes int64) bool {
+	return c.freeBytes >= bytes || c.freeSlots == c.slots && c.freeBytes > 0
+}
+
 // Host is one host's session with a Cell.
 type Host struct {
 	*placement.Host

@@ -54,6 +54,8 @@ type grant struct {
 	cpuFactor float64
 	now       time.Time
 	answer    *wire.CreditGrant
+	// chainCharges is the memory of each level of calls that a credit may lead to.
+	chainCharges []int64
 	// usesDrainingHosts is set for a call for which the other hosts have no room, because its callers fill them.
 	usesDrainingHosts bool
 }
@@ -116,6 +118,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	g := grant{
 		Cell: c, request: request, function: f, now: now, answer: &wire.CreditGrant{RequestId: request.Id},
 		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
+		chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
 	}
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
 	isPreferred := func(h *Host) bool {
@@ -168,8 +171,7 @@ func (g *grant) findShortage(h *Host) string {
 	switch {
 	case free.freeSlots == 0 || !placement.HasCPUFeatures(h.Member.CpuFeatures, g.request.Version):
 		return ReasonNoSlot
-	// An estimate never keeps a function from an empty host.
-	case free.freeBytes < g.bytes && (free.freeSlots < free.slots || free.freeBytes == 0):
+	case !free.hasMemoryFor(g.bytes):
 		return ReasonNoMemory
 	// A short queue says nothing about how many starts the host could take at once.
 	case 2*queueLength > queueLimit && float64(queueLength+h.creditCount) >= g.cpuFactor*float64(queueLimit):
@@ -187,7 +189,8 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 	if len(g.answer.Credits) >= count || g.getTotalCapacity().freeSlots == 0 || !g.isWithinShare() {
 		return
 	}
-	for h, isRestore := range placement.ChooseHosts(v, g.hosts, func(h *Host) bool { return g.findShortage(h) == "" && isAllowed(h) }, isWorthwhile, g.now) {
+	hasRoom := func(h *Host) bool { return g.findShortage(h) == "" && isAllowed(h) && g.leavesMemoryForCallees(h) }
+	for h, isRestore := range placement.ChooseHosts(v, g.hosts, hasRoom, isWorthwhile, g.now) {
 		id, next := g.firstCreditID+uint64(len(g.credits)), credit{h, v, g.bytes, isRestore, g.now.Add(CreditTimeout)}
 		g.credits = append(g.credits, next)
 		g.countCredit(next, 1)
@@ -201,6 +204,9 @@ func (g *grant) addCredits(v *placement.Version, count int, isAllowed, isWorthwh
 		h.expectReport(reservation, g.now)
 		g.answer.Credits = append(g.answer.Credits, &wire.Placement{Address: h.Member.Address, HostEpoch: h.Member.Epoch, ReservationId: id, Restores: isRestore})
 		if len(g.answer.Credits) == count || !g.isWithinShare() {
+			return
+		} else if len(g.chainCharges) > 0 { // This credit may have left the callees only the memory of another host.
+			g.addCredits(v, count, isAllowed, isWorthwhile)
 			return
 		}
 	}

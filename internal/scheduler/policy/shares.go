@@ -154,7 +154,11 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 		if !s.hasRoomForCallees(request, usedCount, free.slots) {
 			return false
 		}
-		keptBytes = max(keptBytes, int64(s.callerSlots)*bytes/(calleeDivisor-1)>>request.CallDepth)
+		callerCount := s.callerSlots
+		if request.CallDepth > 0 { // The callers that wait for this one may be far smaller.
+			callerCount = usedCount
+		}
+		keptBytes = max(keptBytes, int64(callerCount)*bytes/(calleeDivisor-1)>>request.CallDepth)
 	}
 	return free.freeSlots > s.unusedSlots+keptCount && max(0, free.freeBytes-bytes) >= s.unusedBytes+keptBytes
 }

@@ -44,8 +44,9 @@ type event struct {
 }
 
 type testScheduler struct {
-	member *wire.Member
-	cells  map[string]*Cell
+	member  *wire.Member
+	planner *placement.Planner
+	cells   map[string]*Cell
 	// isSilent drops the messages from and to it.
 	isSilent bool
 	links    []*SchedulerLink // by store
@@ -148,9 +149,9 @@ func (w *world) addStore() {
 }
 
 func (w *world) startScheduler(s *testScheduler) {
-	planner := placement.NewPlanner(placement.Options{})
+	s.planner = placement.NewPlanner(placement.Options{})
 	for _, cell := range w.view.Cells() {
-		s.cells[cell.Name] = NewCell(cell.Name, planner.GetCell(cell.Name), w.random.Uint64()/2)
+		s.cells[cell.Name] = NewCell(cell.Name, s.planner.GetCell(cell.Name), w.random.Uint64()/2)
 	}
 	for _, h := range w.hosts {
 		h.sessions = append(h.sessions, s.cells[h.member.Cell].AddHost(h.member, testCommander{h}))

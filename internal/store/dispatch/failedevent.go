@@ -27,7 +27,7 @@ func (s *server) ReadFailedEvent(ctx context.Context, request *wire.GetRequest) 
 	case err != nil:
 		return nil, err
 	case event == nil || event.IsReplayed == nil && config.Clock.Now().Sub(time.Unix(0, event.ArrivalUnixNs)) > l.getResultRetention():
-		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, as long as the result, but that of a public URL only if there is room",
+		return nil, status.Errorf(codes.NotFound, "function %q has no event for invocation %q; an event is kept if its invocation has failed, for as long as the result",
 			key.Function, key.InvocationID)
 	}
 	return event, config.Endpoint.WaitToSend(ctx, transport.ClassBulk, len(event.Event))

@@ -27,9 +27,9 @@ const (
 
 	// A function may hold shareFactor times the space that is still available, so one alone leaves 1/17.
 	shareFactor = 16
-	// Anonymous callers choose the size of their events. Those that fail are kept only while their function holds
-	// less than 1/anonymousShareDivisor of the available space.
-	anonymousShareDivisor = 8
+	// Anonymous callers choose the size of their events. Those of one function that are unfinished may take
+	// 1/anonymousShareDivisor of the available space, so that they cannot use it up by failing together.
+	anonymousShareDivisor = 2
 
 	// An accepted invocation needs its calls to finish, so those may exceed the quota by 1/callQuotaDivisor of it,
 	// and by minCallQuotaBytes at least. They stop when their function holds that much and callShareFactor times the
@@ -141,9 +141,9 @@ func (l *leader) GetSpaceShortage(function string, isNested bool) string {
 	return ""
 }
 
-func (l *leader) HasRoomForAnonymousEvent(function string, eventBytes int) bool {
+func (l *leader) HasRoomForAnonymousEvents(byteCount int) bool {
 	shareBytes := l.service.getSpaceVerdict().availableBytes / anonymousShareDivisor / int64(max(1, l.service.config.Router.ShardCount()))
-	return l.ledger.CountFunctionBytes(function)+int64(eventBytes) <= shareBytes
+	return int64(byteCount) <= shareBytes
 }
 
 func (s *Service) getSpaceVerdict() *spaceVerdict { return s.spaceVerdict.Load() }

@@ -60,7 +60,9 @@ func TestBodyIsReadWholeAndCountedUntilItExpires(t *testing.T) {
 			require.InDelta(t, len(body)+100, shard.CountResultBytes(), 99)
 		}
 		if complete.CountsUsage {
-			require.Equal(t, shard.CountResultBytes(), shard.CountFunctionBytes(key.Function))
+			functionBytes := map[string]int64{}
+			shard.AddFunctionBytes(functionBytes)
+			require.Equal(t, shard.CountResultBytes(), functionBytes[key.Function])
 		}
 
 		advanceTime()

@@ -42,17 +42,7 @@ func (l *Ledger) deleteUsages(state kv.ReadWriter, bucketID uint64) {
 	}
 }
 
-// CountFunctionBytes returns a function's part of CountResultBytes.
-func (l *Ledger) CountFunctionBytes(function string) (byteCount int64) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, bucket := range l.metadata.Buckets {
-		byteCount += l.usages[usageKey{bucket.Id, function}]
-	}
-	return byteCount
-}
-
-// AddFunctionBytes adds CountFunctionBytes of every function to byteCounts.
+// AddFunctionBytes adds each function's part of CountResultBytes to byteCounts.
 func (l *Ledger) AddFunctionBytes(byteCounts map[string]int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

@@ -20,14 +20,15 @@ const (
 type refusalCause struct{ label, reason string }
 
 var (
-	causeOverload    = refusalCause{"overload", "the function exceeds its share of what the store can commit in time"}
-	causeGateway     = refusalCause{"gateway", "the gateway is overloaded"}
-	causeSpace       = refusalCause{"space", "a store has no room for more results"}
-	causeConcurrency = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
-	causeBacklog     = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
-	causeCapacity    = refusalCause{"capacity", "no host has a free slot"}
-	causeEvent       = refusalCause{"event", "the offered event did not arrive in time"}
-	causeScheduler   = refusalCause{"scheduler", "no scheduler answered in time"}
+	causeOverload       = refusalCause{"overload", "the function exceeds its share of what the store can commit in time"}
+	causeGateway        = refusalCause{"gateway", "the gateway is overloaded"}
+	causeSpace          = refusalCause{"space", "a store has no room for more results"}
+	causeAnonymousSpace = refusalCause{"space", "a store has too little room to keep this request of a public URL if it fails"}
+	causeConcurrency    = refusalCause{"max_concurrency", "the function has reached its max concurrency"}
+	causeBacklog        = refusalCause{"backlog", "accepted invocations of the function are waiting for slots"}
+	causeCapacity       = refusalCause{"capacity", "no host has a free slot"}
+	causeEvent          = refusalCause{"event", "the offered event did not arrive in time"}
+	causeScheduler      = refusalCause{"scheduler", "no scheduler answered in time"}
 )
 
 // waitCauses tells a caller's host how to count the wait after a refusal.
@@ -148,6 +149,8 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 		c.refuseInvocation(inv, causeSpace, &wire.PlaceResponse{RefusalReason: shortage, RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case state.isLookupOnly:
 		c.refuseInvocation(inv, causeGateway, nil)
+	case state.draft.IsAnonymous && !c.reserveAnonymousBytes(inv):
+		c.refuseInvocation(inv, causeAnonymousSpace, &wire.PlaceResponse{RetryAfterMs: c.drawRetryAfterMs(spaceRetryAfterMs)})
 	case !inv.isNested && c.isWaitingForCapacity(state.version): // A waiting rerun may need this caller to end.
 		c.refuseInvocation(inv, causeBacklog, nil)
 	case !c.reserveBytes(inv):
@@ -160,6 +163,21 @@ func (c *Coordinator) admitInvocation(inv *invocation) {
 			c.requestToken(inv)
 		}
 	}
+}
+
+func (c *Coordinator) reserveAnonymousBytes(inv *invocation) bool {
+	c.setAnonymousBytes(inv, inv.admission.eventBytes)
+	return c.env.HasRoomForAnonymousEvents(c.anonymousBytes[inv.key.Function])
+}
+
+func (c *Coordinator) setAnonymousBytes(inv *invocation, byteCount int) {
+	if inv.anonymousBytes == byteCount {
+		return
+	}
+	if c.anonymousBytes[inv.key.Function] += byteCount - inv.anonymousBytes; c.anonymousBytes[inv.key.Function] == 0 {
+		delete(c.anonymousBytes, inv.key.Function)
+	}
+	inv.anonymousBytes = byteCount
 }
 
 func (c *Coordinator) reserveBytes(inv *invocation) bool {

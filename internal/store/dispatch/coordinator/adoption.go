@@ -24,6 +24,9 @@ func (c *Coordinator) adoptRecords() {
 	for _, record := range records {
 		inv := &invocation{key: ledger.GetRecordKey(record), isNested: record.CallDepth > 0, record: record}
 		c.invocations[inv.key] = inv
+		if record.IsAnonymous {
+			c.setAnonymousBytes(inv, int(record.EventBytes))
+		}
 		if record.NeedsToken {
 			c.resumeWhenDue(inv) // after this loop, since a request for tokens states how many the shard uses
 			continue

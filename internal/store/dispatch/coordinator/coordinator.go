@@ -45,8 +45,9 @@ type Environment interface {
 	// GetSpaceShortage returns why the stores have no room for more results of function, or "" if they have.
 	// A nested call may use the room that is kept for accepted invocations.
 	GetSpaceShortage(function string, isNested bool) string
-	// HasRoomForAnonymousEvent reports whether to keep the event of a failed call of a public URL.
-	HasRoomForAnonymousEvent(function string, eventBytes int) bool
+	// HasRoomForAnonymousEvents reports whether the unfinished requests of one public URL may have events of this total
+	// size in the shard. Each is kept if its handler fails.
+	HasRoomForAnonymousEvents(byteCount int) bool
 	// ReserveBytes admits an event to the store's byte budget, or returns nil. The end of the term releases
 	// what the coordinator has not.
 	ReserveBytes(function string, eventBytes int, isNested bool) (release func(isCommitted bool))
@@ -93,6 +94,8 @@ type Coordinator struct {
 	// unplacedCount is the number of arrivals with isUnplaced set, and unplacedCallCounts that of each function's nested calls.
 	unplacedCount      int
 	unplacedCallCounts map[string]int
+	// anonymousBytes sums invocation.anonymousBytes by function.
+	anonymousBytes map[string]int
 	// lastFullTime is when a scheduler last refused a placement.
 	lastFullTime time.Time
 	// resultSizes is keyed by function.
@@ -106,6 +109,8 @@ type invocation struct {
 	key ledger.Key
 	// isNested is set for a call by a running invocation.
 	isNested bool
+	// anonymousBytes is the size of the event if it is from a public URL.
+	anonymousBytes int
 	// callers wait for the decision while record is nil, and afterwards for the result.
 	callers []*Caller
 	// event is cached from arrival until the first assignment, so the byte budget bounds it.
@@ -136,6 +141,7 @@ func New(config Config) *Coordinator {
 		resultSizes: map[string]resultSizes{},
 
 		urgentDemands:      map[urgentDemandKey]urgentDemand{},
+		anonymousBytes:     map[string]int{},
 		unplacedCallCounts: map[string]int{},
 	}
 	c.adoptRecords()
@@ -178,6 +184,7 @@ func (c *Coordinator) removeInvocation(inv *invocation) []*Caller {
 	inv.record = nil
 	inv.event = nil
 	c.setUnplaced(inv, false)
+	c.setAnonymousBytes(inv, 0)
 	c.returnToken(inv)
 	callers := inv.callers
 	inv.callers = nil
