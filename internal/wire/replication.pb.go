@@ -1807,8 +1807,10 @@ type SnapshotHeader struct {
 	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	State          *AppliedState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The estimated disk space, in the answer to a request with max_bytes.
+	ByteCount     int64 `protobuf:"varint,20,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1858,6 +1860,13 @@ func (x *SnapshotHeader) GetState() *AppliedState {
 func (x *SnapshotHeader) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
 	}
 	return 0
 }
@@ -2444,11 +2453,13 @@ const file_replication_proto_rawDesc = "" +
 	"\fSnapshotPart\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.burst.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"}\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x9c\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.burst.v1.AppliedStateR\x05state\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"s\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x14 \x01(\x03R\tbyteCount\"s\n" +
 	"\fBackupHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x1f\n" +

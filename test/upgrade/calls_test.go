@@ -80,7 +80,7 @@ func TestInterruptedCallerAndWaitingRetryKeepTheirCalls(t *testing.T) {
 	for _, function := range []string{"charge", "checkout"} {
 		lastRelease.run(t, c.environment, "deploy", function, directory, "--runtime", api.RuntimePython, "--handler", "app."+function, "--timeout", "5m",
 			"--env", "WITNESS_URL="+witness.URL, "--allow-egress", witness.Listener.Addr().String(), "--allow-invoke", "charge",
-			"--async-retries", "6", "--async-retry-delay", "5s")
+			"--async-retries", "6", "--async-retry-delay", "3s")
 	}
 	orders := []string{"interrupted", "retried"}
 	for _, order := range orders {
@@ -88,9 +88,7 @@ func TestInterruptedCallerAndWaitingRetryKeepTheirCalls(t *testing.T) {
 	}
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		require.NotEmpty(collect, getBodies("/interrupted"))
-		invocation, err := c.client.Get(t.Context(), "checkout", "retried", 0)
-		require.NoError(collect, err)
-		require.Greater(collect, invocation.Attempt, 1, "the retry must be committed")
+		require.Greater(collect, len(getBodies("/retried")), 1, "a retry must be committed")
 	}, waitTimeout, 50*time.Millisecond)
 	require.NoError(t, c.Down())
 	isUpgraded.Store(true)

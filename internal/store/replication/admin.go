@@ -107,10 +107,14 @@ func (s *adminService) ExportGroup(request *wire.ExportGroupRequest, stream wire
 	}
 	e := r.engine
 	return e.db.runWhileOpen(func() error {
-		if request.MaxBytes != nil && e.estimateStateBytes(request.Group, r.applier.state.Load()) > *request.MaxBytes {
+		byteCount := e.estimateStateBytes(request.Group)
+		if request.MaxBytes != nil && byteCount > *request.MaxBytes {
 			return errNoSpace
 		}
 		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
+			if part.Header != nil && request.MaxBytes != nil {
+				part.Header.ByteCount = byteCount
+			}
 			if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
 				return err
 			}

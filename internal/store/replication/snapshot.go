@@ -79,7 +79,9 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	defer cancel()
 	timeout := time.AfterFunc(snapshotPartTimeout, cancel)
 	defer timeout.Stop()
-	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(e.admitState(groupID))}
+	admission := e.newStateAdmission(groupID)
+	defer admission.release()
+	request := &wire.ExportGroupRequest{Group: groupID, Hello: e.makeHello(source.Name), MaxBytes: new(admission.getMaxBytes())}
 	receive, err := e.network.openExport(ctx, e, source.Address, request)
 	if err != nil {
 		return nil, err
@@ -92,11 +94,14 @@ func (e *engine) fetchState(groupID uint32, source *wire.Store, minIndex uint64)
 	if header.State.Index < minIndex {
 		return nil, fmt.Errorf("the replica on %s is at index %d, before %d", source.Name, header.State.Index, minIndex)
 	}
+	if err := admission.reserve(header.ByteCount); err != nil {
+		return nil, err
+	}
 	header.State.Generation = rand.Uint64()
 	for err == nil && !part.IsLast {
 		timeout.Reset(snapshotPartTimeout)
 		if part, err = receive(); err == nil {
-			err = e.admitStatePart(groupID, len(part.Records))
+			err = admission.admitPart(int64(len(part.Records)))
 		}
 		if err == nil {
 			err = importPart(e.db, header, part.Records)

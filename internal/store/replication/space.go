@@ -10,8 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -31,13 +29,7 @@ const (
 	compactionDivisor    = 20
 	// spaceAmplification is the room that a written byte takes: it is in the log and in the state, and a compaction copies both.
 	spaceAmplification = 4
-	// A state that is 1/minShrinkDivisor smaller than the one that it replaces is worth its transfer.
-	minShrinkDivisor = 16
-	// spaceRetryTicks separates the tries to fetch a state that does not fit.
-	spaceRetryTicks = 50
 )
-
-var errNoSpace = status.Error(codes.ResourceExhausted, "the receiving store has no room for the state")
 
 // diskSpace is the event loop's account of the disk.
 type diskSpace struct {
@@ -47,6 +39,8 @@ type diskSpace struct {
 	tableBytes int64
 	// admittedBytes holds what was admitted since the last measurement and before it, when it may not have been written yet.
 	admittedBytes [2]int64
+	// reservedBytes is what the states that are being fetched still have to write.
+	reservedBytes int64
 	// declinedUntilTick is the end of the period in which the status reports a declined write.
 	declinedUntilTick int
 }
@@ -107,7 +101,7 @@ func (d *diskSpace) countRoomBytes() int64 {
 	if d.measured == nil {
 		return math.MaxInt64
 	}
-	return d.countFreeBytes() - d.measured.ReserveBytes + d.measured.MarginBytes/2
+	return d.countFreeBytes() - d.reservedBytes - countCompactionBytes(d.tableBytes+d.reservedBytes) - d.measured.MarginBytes/2
 }
 
 // GetDiskSpace returns the last measurement of the disk, which the caller must not modify, or nil.
@@ -188,54 +182,6 @@ func (r *replica) filterForSpace(message *raftpb.Message) bool {
 
 func (r *replica) declineWrite() {
 	r.lacksSpace, r.engine.disk.declinedUntilTick = true, r.engine.tickCount+3*spaceRetryTicks
-}
-
-// estimateStateBytes returns the size of a state in the tables.
-func (e *engine) estimateStateBytes(groupID uint32, state *wire.AppliedState) int64 {
-	prefix := makeRecordPrefix(groupID, state.Generation)
-	byteCount, err := e.db.EstimateDiskUsage(prefix, makePrefixEnd(prefix))
-	mustSucceed(err)
-	return int64(byteCount)
-}
-
-// countStateRoomBytes returns the size of the largest state that a replica may fetch beside its own of ownBytes. One that
-// is smaller than that frees space, so it may use the reserve.
-func (r *replica) countStateRoomBytes(ownBytes int64) int64 {
-	d := &r.engine.disk
-	if d.measured == nil || !r.hasQuorumWithout(r.engine.storeID) {
-		return math.MaxInt64
-	}
-	roomBytes := max(0, d.countRoomBytes())
-	roomBytes -= min(roomBytes/2, countCompactionBytes(d.tableBytes+roomBytes)-countCompactionBytes(d.tableBytes))
-	return max(roomBytes, min(ownBytes-ownBytes/minShrinkDivisor, (d.countFreeBytes()-d.measured.MarginBytes/4)/maxConcurrentFetches))
-}
-
-// admitState returns the limit for a state whose transfer begins. Any goroutine but the event loop may call it.
-func (e *engine) admitState(groupID uint32) (maxBytes int64) {
-	r := e.replicas[groupID]
-	if e.publishedSpace.Load() == nil {
-		return math.MaxInt64
-	}
-	ownBytes, limit := e.estimateStateBytes(groupID, r.applier.state.Load()), make(chan int64, 1)
-	if e.call(func() error { limit <- r.countStateRoomBytes(ownBytes); return nil }) != nil {
-		return 0
-	}
-	return <-limit
-}
-
-// admitStatePart ends a transfer before it fills the disk, because a state's size is only estimated and several arrive at once.
-func (e *engine) admitStatePart(groupID uint32, byteCount int) error {
-	if e.publishedSpace.Load() == nil {
-		return nil
-	}
-	return e.call(func() error {
-		d := &e.disk
-		if d.countFreeBytes()-int64(byteCount) < d.measured.MarginBytes/4 && e.replicas[groupID].hasQuorumWithout(e.storeID) {
-			return errNoSpace
-		}
-		d.admittedBytes[0] += int64(byteCount)
-		return nil
-	})
 }
 
 // describeSpace describes a store that declines writes.
