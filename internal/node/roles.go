@@ -55,6 +55,7 @@ func (n *node) addStore() error {
 	if err != nil {
 		return err
 	}
+	isNewCluster := len(n.stores) == 1 && n.stores[0].Name == n.config.Name && !replication.HasDatabase(n.config.DataDirectory)
 	var replicationNode *replication.Node
 	dispatchService, err := dispatch.New(dispatch.Config{
 		Endpoint: n.endpoint, Router: n.router, Members: n.members, Placer: slotPlacer, Clock: n.clock,
@@ -84,7 +85,12 @@ func (n *node) addStore() error {
 	}
 	originService, err := origin.New(origin.Config{
 		Endpoint: n.endpoint, Router: n.router, DataDirectory: n.config.DataDirectory, URL: n.config.Origin, Logger: n.logger, Metrics: n.metrics,
-		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization,
+		MeasureUtilization: new(cpuload.Monitor).GetProcessUtilization, IsNewCluster: isNewCluster,
+		// New invocations are refused one margin above the reserve, and chunks one margin before that.
+		GetReservedBytes: func() int64 {
+			space := replicationNode.GetDiskSpace()
+			return space.GetReserveBytes() + 2*space.GetMarginBytes()
+		},
 	})
 	if err != nil {
 		return err

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ShardExportStep is empty except in step 1.
+type ShardExportStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	HoldTimeoutMs uint32                 `protobuf:"varint,2,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardExportStep) Reset() {
+	*x = ShardExportStep{}
+	mi := &file_backup_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardExportStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardExportStep) ProtoMessage() {}
+
+func (x *ShardExportStep) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardExportStep.ProtoReflect.Descriptor instead.
+func (*ShardExportStep) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ShardExportStep) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ShardExportStep) GetHoldTimeoutMs() uint32 {
+	if x != nil {
+		return x.HoldTimeoutMs
+	}
+	return 0
+}
+
 // BackupFrame is one length-prefixed message of a backup file.
 type BackupFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -36,7 +89,7 @@ type BackupFrame struct {
 
 func (x *BackupFrame) Reset() {
 	*x = BackupFrame{}
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +101,7 @@ func (x *BackupFrame) String() string {
 func (*BackupFrame) ProtoMessage() {}
 
 func (x *BackupFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[0]
+	mi := &file_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +114,7 @@ func (x *BackupFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFrame.ProtoReflect.Descriptor instead.
 func (*BackupFrame) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0}
+	return file_backup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BackupFrame) GetState() []byte {
@@ -96,12 +149,17 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\bburst.v1\x1a\x0edelivery.proto\"\x86\x01\n" +
+	"\fbackup.proto\x12\bburst.v1\x1a\x0edelivery.proto\x1a\x11replication.proto\"O\n" +
+	"\x0fShardExportStep\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
+	"\x0fhold_timeout_ms\x18\x02 \x01(\rR\rholdTimeoutMs\"\x86\x01\n" +
 	"\vBackupFrame\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12,\n" +
 	"\x06chunks\x18\x02 \x01(\v2\x14.burst.v1.ChunkBatchR\x06chunks\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\fR\bchecksumB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"\bchecksum\x18\x04 \x01(\fR\bchecksum2S\n" +
+	"\vShardExport\x12D\n" +
+	"\vExportShard\x12\x19.burst.v1.ShardExportStep\x1a\x16.burst.v1.SnapshotPart(\x010\x01B.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -115,15 +173,19 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_backup_proto_goTypes = []any{
-	(*BackupFrame)(nil), // 0: burst.v1.BackupFrame
-	(*ChunkBatch)(nil),  // 1: burst.v1.ChunkBatch
+	(*ShardExportStep)(nil), // 0: burst.v1.ShardExportStep
+	(*BackupFrame)(nil),     // 1: burst.v1.BackupFrame
+	(*ChunkBatch)(nil),      // 2: burst.v1.ChunkBatch
+	(*SnapshotPart)(nil),    // 3: burst.v1.SnapshotPart
 }
 var file_backup_proto_depIdxs = []int32{
-	1, // 0: burst.v1.BackupFrame.chunks:type_name -> burst.v1.ChunkBatch
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
+	2, // 0: burst.v1.BackupFrame.chunks:type_name -> burst.v1.ChunkBatch
+	0, // 1: burst.v1.ShardExport.ExportShard:input_type -> burst.v1.ShardExportStep
+	3, // 2: burst.v1.ShardExport.ExportShard:output_type -> burst.v1.SnapshotPart
+	2, // [2:3] is the sub-list for method output_type
+	1, // [1:2] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -135,15 +197,16 @@ func file_backup_proto_init() {
 		return
 	}
 	file_delivery_proto_init()
+	file_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_backup_proto_goTypes,
 		DependencyIndexes: file_backup_proto_depIdxs,

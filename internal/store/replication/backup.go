@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,12 +24,12 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-// Backup writes the state of every shard and then of the catalog to output, while the cluster serves.
+// Backup writes the state of all shards at one instant, and then of the catalog, to output while the cluster serves.
 // It contains every write that was acknowledged before the call. The catalog comes last so that no
 // shard refers to a generation or an epoch that the catalog has not yet assigned.
 //
 // The format is a zstd stream of length-prefixed messages: a wire.BackupHeader, then the
-// wire.SnapshotPart messages of each group. A group starts again if its leader changes meanwhile.
+// wire.SnapshotPart messages of each group. After a leader's failure groups start again, and the last copy counts.
 func Backup(ctx context.Context, routes *router.Router, output io.Writer) error {
 	if err := routes.WaitReady(ctx); err != nil {
 		return err
@@ -41,13 +43,13 @@ func Backup(ctx context.Context, routes *router.Router, output io.Writer) error 
 	if _, err := protodelim.MarshalTo(compressor, header); err != nil {
 		return fmt.Errorf("write backup header: %w", err)
 	}
-	for _, groupID := range listBackupGroupIDs(header.ShardCount) {
-		err := routes.Call(ctx, groupID, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-			return copyGroup(ctx, conn, groupID, compressor)
-		})
-		if err != nil {
-			return fmt.Errorf("back up group %d: %w", groupID, err)
-		}
+	if err := copyShards(ctx, routes, compressor); err != nil {
+		return err
+	}
+	if err := routes.Call(ctx, router.CatalogGroup, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		return copyGroup(ctx, conn, router.CatalogGroup, compressor)
+	}); err != nil {
+		return fmt.Errorf("back up the catalog: %w", err)
 	}
 	return compressor.Close()
 }
@@ -116,6 +118,12 @@ func Restore(ctx context.Context, config Config, name string, input io.Reader, a
 	// Only this write makes the records part of a state. The first start deletes the unused ones.
 	initializeDatabase(db, makeFirstDirectory(config.Stores, header.ShardCount, header.BackupId^amendmentHash<<1), getStoreID(name), states)
 	return nil
+}
+
+// HasDatabase reports whether a store has been started or restored in dataDirectory.
+func HasDatabase(dataDirectory string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, databaseName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // hasStore opens the database read-only, and reports whether a store has been initialized in it.

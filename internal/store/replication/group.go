@@ -40,6 +40,8 @@ type Group struct {
 	// queued holds the batches that are not in the log yet. Only the last takes commands.
 	queued           []*commandBatch
 	uncommittedBytes int
+	// holdCount is the number of backups that keep queued out of the log.
+	holdCount int
 	// nextConfirmation holds the callbacks that the next ReadIndex will serve.
 	nextConfirmation confirmation
 }
@@ -225,11 +227,13 @@ func (g *Group) IsStore(name string) bool {
 
 func (g *Group) makeNotLeaderError() error { return router.NotLeaderError(g.replica.groupID) }
 
+func (g *Group) hasBatchLocked() bool { return len(g.queued) > 0 && (g.holdCount == 0 || g.isEnded) }
+
 // takeBatch removes and returns the oldest queued batch, or nil.
 func (g *Group) takeBatch() *commandBatch {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.queued) == 0 {
+	if !g.hasBatchLocked() {
 		return nil
 	}
 	batch := g.queued[0]

@@ -129,7 +129,7 @@ func (l *leadership) hasRequestsInFlight() bool { return l.confirming != nil || 
 func (l *leadership) hasForwardableRequests() bool {
 	l.group.mutex.Lock()
 	defer l.group.mutex.Unlock()
-	return l.confirming == nil && l.group.nextConfirmation != nil || l.canPropose() && len(l.group.queued) > 0
+	return l.confirming == nil && l.group.nextConfirmation != nil || l.canPropose() && l.group.hasBatchLocked()
 }
 
 // takeProposed returns the batches of committed entries. The entries of this term that

@@ -45,6 +45,7 @@ func New(config Config) (*Node, error) {
 	n.peers = &peerService{node: n, mismatchLog: rate.Sometimes{Interval: 10 * time.Second}}
 	wire.RegisterStorePeerServer(config.Endpoint, n.peers)
 	config.Endpoint.RegisterStream(peerStreamService, transport.StreamOptions{}, func(stream *transport.Stream) { n.peers.serveStream(stream, false) })
+	wire.RegisterShardExportServer(config.Endpoint, &exportService{node: n})
 	wire.RegisterStoreAdminServer(config.Endpoint, &adminService{node: n})
 	return n, nil
 }

@@ -1,0 +1,233 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/burst-runtime/burst/internal/clock"
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// A backup has the state of all shards at one instant, so that it never has an invocation's result without the calls that
+// it made in other shards. Each leader holds its commands from before it opens its view until all views are open.
+const (
+	// A leader ends a hold by itself after the attempt's timeout, and that attempt fails. Each further one doubles it.
+	firstHoldTimeout = 250 * time.Millisecond
+	cutAttemptCount  = 6
+	holdPollInterval = time.Millisecond
+	// exportIdleTimeout bounds the wait for one message of a leader.
+	exportIdleTimeout = 30 * time.Second
+)
+
+// holdCommands keeps queued commands out of the log until release is called, and returns when all others are applied.
+func (g *Group) holdCommands(ctx context.Context) (release func(), err error) {
+	addHolds := func(count int) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.holdCount += count
+		g.replica.engine.requestRound()
+	}
+	addHolds(1)
+	release = sync.OnceFunc(func() { addHolds(-1) })
+	context.AfterFunc(ctx, release)
+	for g.hasCommandsInLog() {
+		if !clock.Sleep(ctx, holdPollInterval) {
+			return release, ctx.Err()
+		}
+	}
+	return release, nil
+}
+
+func (g *Group) hasCommandsInLog() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	queuedBytes := 0
+	for _, batch := range g.queued {
+		queuedBytes += len(batch.data)
+	}
+	return g.uncommittedBytes > queuedBytes
+}
+
+// exportService implements wire.ShardExportServer.
+type exportService struct {
+	wire.UnimplementedShardExportServer
+	node *Node
+}
+
+func (s *exportService) ExportShard(stream wire.ShardExport_ExportShardServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var group *Group
+	if err := s.node.callEngine(func(e *engine) error {
+		r := e.replicas[request.Group]
+		if r == nil || !r.isServing() {
+			return router.NotLeaderError(request.Group)
+		}
+		group = r.leadership.group
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := group.ConfirmLeader(stream.Context()); err != nil {
+		return err
+	}
+	finishStep := func(answer *wire.SnapshotPart) error {
+		if err := stream.Send(answer); err != nil {
+			return err
+		}
+		_, err := stream.Recv()
+		return err
+	}
+	if err := finishStep(&wire.SnapshotPart{}); err != nil {
+		return err
+	}
+
+	holdCtx, cancel := context.WithTimeout(stream.Context(), time.Duration(request.HoldTimeoutMs)*time.Millisecond)
+	defer cancel()
+	release, err := group.holdCommands(holdCtx)
+	if err != nil {
+		return err
+	}
+	e := group.replica.engine
+	return e.db.runWhileOpen(func() error {
+		return e.exportState(request.Group, func(part *wire.SnapshotPart) error {
+			if part.Header == nil {
+				if err := e.config.Endpoint.WaitToSend(stream.Context(), transport.ClassBulk, len(part.Records)); err != nil {
+					return err
+				}
+				e.metrics.snapshotBytes.Add(float64(len(part.Records)))
+				return stream.Send(part)
+			}
+			if err := finishStep(part); err != nil {
+				return err
+			}
+			if holdCtx.Err() != nil {
+				return status.Errorf(codes.Aborted, "the other shards did not open their views within %d ms", request.HoldTimeoutMs)
+			}
+			release()
+			// No other leader has applied anything during the hold.
+			if err := group.ConfirmLeader(stream.Context()); err != nil {
+				return err
+			}
+			return finishStep(&wire.SnapshotPart{})
+		})
+	})
+}
+
+// copyShards writes the state that all shards had at one instant. After a failure of a leader, all of them start again.
+func copyShards(ctx context.Context, routes *router.Router, output io.Writer) (err error) {
+	for attempt := range cutAttemptCount {
+		err = tryCopyShards(ctx, routes, output, firstHoldTimeout<<attempt)
+		if _, isExportError := errors.AsType[exportError](err); !isExportError || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// exportError is a failure of a leader, and not of the output.
+type exportError struct{ error }
+
+// shardExport is the client's end of ExportShard.
+type shardExport struct {
+	groupID uint32
+	stream  wire.ShardExport_ExportShardClient
+	cancel  context.CancelFunc
+}
+
+func (x *shardExport) receive() (*wire.SnapshotPart, error) {
+	defer time.AfterFunc(exportIdleTimeout, x.cancel).Stop()
+	part, err := x.stream.Recv()
+	if err != nil {
+		return nil, exportError{fmt.Errorf("back up group %d: %w", x.groupID, err)}
+	}
+	return part, nil
+}
+
+// startStep ignores the error of Send, because the next receive returns its cause.
+func (x *shardExport) startStep() { _ = x.stream.Send(&wire.ShardExportStep{}) }
+
+// openExport returns a stream that ends with streamCtx. It outlives its leader's term, as the view does.
+func openExport(ctx, streamCtx context.Context, routes *router.Router, request *wire.ShardExportStep) (*shardExport, error) {
+	export := &shardExport{groupID: request.Group}
+	return export, routes.Call(ctx, request.Group, func(callCtx context.Context, conn grpc.ClientConnInterface) (err error) {
+		attemptCtx, cancel := context.WithCancel(streamCtx)
+		export.cancel = cancel
+		defer context.AfterFunc(callCtx, cancel)()
+		if export.stream, err = wire.NewShardExportClient(conn).ExportShard(attemptCtx); err != nil {
+			return err
+		}
+		_ = export.stream.Send(request) // Recv returns the cause of a failure.
+		_, err = export.stream.Recv()
+		return err
+	})
+}
+
+func tryCopyShards(ctx context.Context, routes *router.Router, output io.Writer, holdTimeout time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	exports := make([]*shardExport, routes.ShardCount())
+	opening, openingCtx := errgroup.WithContext(ctx)
+	for index := range exports {
+		opening.Go(func() (err error) {
+			request := &wire.ShardExportStep{Group: uint32(index + 1), HoldTimeoutMs: uint32(holdTimeout.Milliseconds())}
+			if exports[index], err = openExport(openingCtx, ctx, routes, request); err != nil {
+				return fmt.Errorf("back up group %d: %w", request.Group, err)
+			}
+			return nil
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return err
+	}
+	headers, err := runStep(exports)
+	if err == nil {
+		_, err = runStep(exports)
+	}
+	if err != nil {
+		return err
+	}
+	for index, export := range exports {
+		export.startStep()
+		for part := headers[index]; ; {
+			if _, err := protodelim.MarshalTo(output, part); err != nil {
+				return err
+			}
+			if part.IsLast {
+				break
+			}
+			if part, err = export.receive(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// runStep runs the next step on all shards at once, and returns their answers.
+func runStep(exports []*shardExport) (answers []*wire.SnapshotPart, err error) {
+	for _, export := range exports {
+		export.startStep()
+	}
+	answers = make([]*wire.SnapshotPart, len(exports))
+	for index, export := range exports {
+		if answers[index], err = export.receive(); err != nil {
+			return nil, err
+		}
+	}
+	return answers, nil
+}

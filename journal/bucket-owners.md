@@ -1,0 +1,34 @@
+# Two clusters on one prefix, and a changed `--origin`
+
+## How it showed
+
+An independent tester (a model) of the durability path started a second cluster on the first one's prefix. Its first collection deleted all
+4,943 chunks, and the first stayed healthy. Restarting all stores with another `--origin` hid every version, also with a healthy status.
+
+## Cause
+
+Nothing recorded whose chunks a prefix held, or where a cluster's chunks were.
+
+## Fix
+
+A cluster writes `owners/ID` before its first chunk, and collects only as the sole owner (`origin/bucket_owner.go`). The evidence for a claim
+is the data: a cluster with versions may claim a prefix that holds one of them, and one without may claim a prefix that has no owner. That one rule
+covers upgrades, restores, replaced stores and a copied bucket. A store also needs a majority of stores with its value before it takes chunks,
+and does not start if its data directory shows the other kind of origin.
+
+| Rejected | Why |
+| --- | --- |
+| A restore takes the prefix over | A trial restore would then delete the live cluster's newer chunks. |
+| One sub-prefix for each cluster ID | Every upgrade and restore would copy the bucket. |
+| The URL in the catalog | It refuses a renamed endpoint or a copied bucket, and a restore must clear it. |
+
+## Tests
+
+`TestSecondClusterNeitherUsesNorCollectsAPrefix`, `TestRestoredClusterSharesAPrefixAndCollectsOnceItIsAlone`, `TestPrefixOfAnEarlierReleaseIsClaimed`,
+`TestPrefixWithoutTheVersionsIsReportedAndTakesNoUpload`, `TestStoreWithAnotherPrefixIsReportedAndTakesNoUpload` and `TestChangedKindOfOriginIsRefused`.
+Both cases were rerun and pass.
+
+## Cost
+
+After a restore onto the old prefix, nothing is collected and the status is degraded until an operator deletes the old owner object.
+A cluster of an earlier release ignores the owners, so it still needs a prefix of its own.

@@ -1,0 +1,34 @@
+# "Fully replicated" without the chunks
+
+## How it showed
+
+Independent testers (models) of delivery and of the operator's tools grew a cluster from one store to four, drained the first and paused it
+for a few seconds. `burst drain` said "can be stopped" with 9% of the chunks copied, and the status was fully replicated. A tester of the
+durability path damaged a shared chunk, and the next deploy was acknowledged on it: for a minute on disks, and for ever with S3.
+
+## Cause
+
+The status compared the listed stores with each other, and they agree when all lack a chunk. A drained store leaves the list as soon as
+its Raft replicas have moved. A deploy trusted a verification of the last minute, or with S3 the existence of the key.
+
+## Fix
+
+- Each store audits its share against the catalog's versions (`origin/audit.go`), and reads what it lacks from the others. A status request
+  waits for a pass that began after it, so a version that was just acknowledged counts. A version is checked once for each list of
+  stores and each generation of the replica; after that a pass is one call to the catalog, which answers with a digest.
+- With S3, the first pass lists the prefix. A failed read or a collection that misses a live chunk starts another.
+- A deploy reads and verifies every shared chunk, and uploads a damaged one again.
+
+Keeping the store in the state DRAINING until it had copied its chunks was rejected. A draining store is still in every replica set, a
+silent one is removed all the same, and it says nothing about chunks that were lost in another way.
+
+## Tests
+
+`TestUnlistedStoresKeepTheOnlyCopiesAndDelayReplication`, `TestVersionThatEveryStoreHasLostIsReported`, `TestRetainVerifiesAChunkEveryTime` and
+`TestDamagedObjectIsReportedAndReplacedByTheNextUpload`. Both drain cases and the corrupt chunk, on disk and in a bucket, were rerun and pass.
+
+## Cost
+
+A deploy hashes its shared chunks on each store again, which `deploy-throughput.md` measured as a third of a store's CPU with 320 deploys at once.
+With S3 it downloads them. Neither was measured again. A drain does not end while a version is lost, until that function is deleted.
+A corrupt object in S3 is noticed only when something reads it.
