@@ -63,7 +63,7 @@ Several functions together can still come near the limit, each leaving 1/17 of w
 
 ## Still open
 
-- Pebble keeps up to 17 recycled logs of 36 MB until a restart; these runs kept five. Below about 1 GiB they alone can keep a
-  store refusing.
 - A host repeats a held result through the schedulers every few seconds, which wastes its link.
-- Deploys are not refused, although their chunks share the disk. A disk that is filled to the last byte still needs an operator.
+- A disk that another program fills to the last byte needs an operator.
+
+[A store that filled its own disk](store-fills-its-disk.md) and [one that refused all work](one-store-short-of-space.md) changed the rules above.

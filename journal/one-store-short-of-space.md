@@ -1,0 +1,19 @@
+# One store that lacked space refused all work, and added stores freed nothing
+
+**Found by** independent testers (models) of the known limits and of the stores.
+
+**Symptom.** With 100 MiB free on one of three stores, 570 of 570 new invocations got 429, although the fault model covers a full disk.
+After three more stores joined, one store's results fell from 239 to 117 MiB and its free space did not change.
+
+**Cause.** Admission took the minimum over all stores. A replica that moves away leaves a range deletion, and only ranges inside the current
+generation were compacted.
+
+**Fix.** While every active store answers, the disk with the least space is left out of admission, and that store
+[falls behind](store-fills-its-disk.md) as a failed one does. Its `--result-quota` still counts, since that is a setting and no fault.
+Draining stores do not count. The other generations of each group are compacted too.
+
+**Tests.** `TestOnlyTheFullestDiskIsOmitted`, `TestOneSmallDiskFallsBehindAndCatchesUpAfterExpiry`.
+`TestOneSmallDiskRefusesNewWorkUntilResultsExpire` encoded the bug. It now stops another store first, so that the quorum needs the small disk, and
+keeps all its assertions. The first cases were run again: 521 of 522 accepted, with one 503; and 771 to 898 MiB free.
+
+**Cost.** Results that are saved meanwhile have two replicas, as during any store's failure.
