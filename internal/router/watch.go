@@ -64,8 +64,7 @@ func (r *Router) Run(ctx context.Context) error {
 }
 
 // listWatchAddresses returns the members' addresses, the seeds while no member answers or the cluster is undecided,
-// and a detour to
-// each silent member through each that answers. The value tells whether an address is a detour.
+// and a detour to each silent member through each that answers. The value tells whether an address is a detour.
 func (r *Router) listWatchAddresses() map[string]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -87,6 +87,18 @@ func (c *Client) RemoveUnusedPeers() (removedCount int) {
 	return removedCount
 }
 
+// RemovePeersExcept stops the peers that have no request and whose address isKept rejects.
+func (c *Client) RemovePeersExcept(isKept func(address string) bool) {
+	c.peersMu.Lock()
+	defer c.peersMu.Unlock()
+	for address, peer := range c.peers {
+		if !isKept(address) && !peer.hasRequests() {
+			peer.stop()
+			delete(c.peers, address)
+		}
+	}
+}
+
 // Close stops every peer. Open requests end with CHUNK_STATUS_UNAVAILABLE.
 func (c *Client) Close() {
 	c.peersMu.Lock()

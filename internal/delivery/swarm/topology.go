@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/tree"
@@ -21,6 +22,8 @@ const (
 	connectDelay = 500 * time.Millisecond
 	// sweepInterval is how often departures expire and unused connections are closed.
 	sweepInterval = 30 * time.Second
+	// removedStoreInterval bounds the time for which a store is dialed after its removal.
+	removedStoreInterval = 5 * time.Second
 )
 
 // topology is immutable.
@@ -79,9 +82,15 @@ func (n *Node) followMembers(ctx context.Context) {
 	defer sweepTicker.Stop()
 	connectTimer := time.NewTimer(connectDelay)
 	defer connectTimer.Stop()
+	storeTicker := time.NewTicker(removedStoreInterval)
+	defer storeTicker.Stop()
 	changed := n.updateTopology()
 	for {
 		select {
+		case <-storeTicker.C:
+			n.fetcher.stores.RemovePeersExcept(func(address string) bool {
+				return slices.ContainsFunc(n.config.Router.Stores(), func(store *wire.Store) bool { return store.Address == address })
+			})
 		case <-changed:
 			changed = n.updateTopology()
 			connectTimer.Reset(connectDelay)

@@ -13,12 +13,15 @@
 //
 // No store leads, answers or causes another to discard data on the evidence of its own disk alone, whatever
 // membership that disk remembers. When replicas disagree and nothing proves which is right, all keep their
-// data and the status says so. The rule has four applications:
+// data and the status says so. The rule has these applications:
 //
 //   - A store starts only when every store that its flags list is in its directory or has answered
 //     (bootstrap.go). A start without any other store begins a new cluster identity, so the two
 //     histories of a copied disk reject each other instead of overwriting each other.
 //   - A replica votes only when the other voters have bounded what it may have forgotten (recovery.go).
+//     A timeout moves replicas, but only an operator ends that wait.
+//   - Stores of different bootstraps or restores reject each other (identity.go).
+//   - A replica with a commit that its group lacks is neither replaced nor deleted (lostcommit.go).
 //   - A state serves requests only after its checksum was compared with those of the other replicas. One
 //     that differs is replaced only by a leader that has every one of its records (comparison.go).
 //   - A damaged database is deleted only when intact stores hold every group (damaged.go).

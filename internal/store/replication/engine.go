@@ -64,6 +64,8 @@ type engine struct {
 	rounds    roundPacer
 	// foreignCallerTicks holds, by name, the tick of the last call from a store of another cluster.
 	foreignCallerTicks map[string]int
+	// savedIDTick is the tick from which every store of an upgraded cluster has its ID on disk.
+	savedIDTick int
 	// resultRetention is the result of Group.GetResultRetention.
 	resultRetention atomic.Int64
 	// joiningID is nonzero from a start with an empty disk until the directory lists the store as active.

@@ -108,3 +108,9 @@ func (n *Node) HasCompactedLog(groupID uint32) bool {
 	})
 	return err == nil && isCompacted
 }
+
+// HasUpgradeTerms reports whether the store's directory is that of an upgraded cluster whose stores all have its ID.
+func (n *Node) HasUpgradeTerms() bool {
+	directory := n.directory.Load()
+	return directory.GetAssignedClusterId() != 0 && len(directory.UpgradeTerms) > 0
+}

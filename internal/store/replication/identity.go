@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -44,7 +45,60 @@ func isSameCluster(earlier, later *wire.StoreDirectory) bool {
 	if len(earlier.Entries) == 1 && (len(startIDs) == 0 || slices.Contains(later.GetIdentity().GetSoleStartIds(), startIDs[len(startIDs)-1])) {
 		identity.SoleStartIds = later.GetIdentity().GetSoleStartIds()
 	}
-	return proto.Equal(identity, later.Identity) && (earlier.AssignedClusterId == 0 || earlier.AssignedClusterId == later.AssignedClusterId)
+	return proto.Equal(identity, later.Identity) && (earlier.AssignedClusterId == later.AssignedClusterId || mayPrecedeID(earlier, later))
+}
+
+// mayPrecedeID reports whether earlier can be that of a disk from before its cluster was assigned the ID of later. Such
+// a disk may also be from another installation with the same flags. That is certain if it has reached a term of the
+// time after the assignment. With lower terms it cannot lead, and its checksums show the difference.
+func mayPrecedeID(earlier, later *wire.StoreDirectory) bool {
+	for groupID, term := range later.UpgradeTerms {
+		if earlier.UpgradeTerms[groupID] >= term {
+			return false
+		}
+	}
+	return earlier.AssignedClusterId == 0 && earlier.Version < later.Version
+}
+
+// addDiskTerms sets UpgradeTerms in a directory that has no ID.
+func addDiskTerms(db *database, directory *wire.StoreDirectory) {
+	if directory.Version == 0 || getClusterID(directory) != 0 || isAwaitingID(directory) {
+		return
+	}
+	directory.UpgradeTerms = map[uint32]uint64{}
+	for groupID := range directory.Placements {
+		hardState := &raftpb.HardState{}
+		readMessage(db, makeGroupKey(kindHardState, groupID), hardState)
+		directory.UpgradeTerms[groupID] = hardState.GetTerm()
+	}
+}
+
+// planUpgrade returns the next directory of a cluster that began without an ID, or nil if no step is due.
+func (e *engine) planUpgrade() *wire.StoreDirectory {
+	if e.directory.Identity.Nonce != 0 || e.directory.AssignedClusterId != 0 && len(e.directory.UpgradeTerms) > 0 {
+		return nil
+	}
+	if e.directory.AssignedClusterId == 0 {
+		next := makeNextDirectory(e.directory)
+		next.AssignedClusterId = drawID()
+		return next
+	}
+	lacksDirectory := func(entry *wire.StoreEntry) bool {
+		id := getStoreID(entry.Name)
+		return isExpected(entry) && (!e.isHealthy(id) || e.getReport(id).GetDirectoryVersion() != e.directory.Version)
+	}
+	if slices.ContainsFunc(e.directory.Entries, lacksDirectory) || !e.isFullyReplicated() {
+		e.savedIDTick = e.tickCount + stableTicks // A store that has not saved it by then counts as stalled.
+	}
+	if e.savedIDTick = cmp.Or(e.savedIDTick, e.tickCount+stableTicks); e.tickCount < e.savedIDTick {
+		return nil
+	}
+	next := makeNextDirectory(e.directory)
+	next.UpgradeTerms = map[uint32]uint64{}
+	for _, r := range e.orderedReplicas {
+		next.UpgradeTerms[r.groupID] = e.makeGroupStatus(r).Term
+	}
+	return next
 }
 
 // areCompatible reports whether two stores belong to one history. They can differ in their identities: a new store

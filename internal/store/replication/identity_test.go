@@ -158,6 +158,7 @@ func TestUpgradedClusterCommitsAnID(t *testing.T) {
 	c.WaitFullyReplicated()
 	id := c.waitForClusterID(0)
 	require.Equal(t, []uint64{id, id}, []uint64{c.waitForClusterID(1), c.waitForClusterID(2)})
+	require.Eventually(t, c.Store(0).Node.HasUpgradeTerms, testTimeout, 10*time.Millisecond)
 
 	c.restartAll(func(index int) {
 		if index == 2 {
@@ -166,5 +167,34 @@ func TestUpgradedClusterCommitsAnID(t *testing.T) {
 	})
 	require.Equal(t, []uint64{id, id}, []uint64{c.waitForClusterID(0), c.waitForClusterID(2)})
 	c.WaitFullyReplicated()
+	c.requireAll(1, savedValue)
+}
+
+func TestUpgradedClusterIgnoresAnEarlierInstallationThatCouldLead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{}, nil)
+	for range 12 { // The terms become higher than those of the next cluster.
+		c.writeAll(1, []byte("earlier cluster"))
+		c.restartAll(func(int) {})
+	}
+	var oldDisk *vfs.MemFS
+	c.restartAll(func(index int) {
+		require.NoError(t, replication.RemoveClusterID(c.Disk(index)))
+		oldDisk = c.CopyDisk(index)
+		c.Wipe(index)
+	})
+	c.reconnect()
+	c.WaitFullyReplicated()
+	c.writeAll(1, savedValue)
+	c.restartAll(func(index int) { require.NoError(t, replication.RemoveClusterID(c.Disk(index))) })
+	c.reconnect()
+	for index := range 2 {
+		require.Eventually(t, c.Store(index).Node.HasUpgradeTerms, testTimeout, 10*time.Millisecond)
+	}
+
+	c.Kill(2)
+	c.SetDisk(2, oldDisk)
+	c.Restart(2)
+	c.waitForProblem("store-2 runs with the disk of another cluster")
 	c.requireAll(1, savedValue)
 }

@@ -248,10 +248,8 @@ func (s *simulation) loseData() {
 			s.start(store)
 		}
 	case kind == 8 || kind == 9:
-		s.logf("store-%d is wiped in a power loss, and store-%d is late", store.index, order[2].index)
 		s.loseDiskWhileAnotherIsLate(order)
 	case kind == 10:
-		s.logf("store-%d starts with the disk of an earlier cluster", store.index)
 		s.runWithForeignDisk(store)
 	default:
 		s.logf("store-%d is wiped", store.index)
@@ -260,8 +258,21 @@ func (s *simulation) loseData() {
 }
 
 // loseDiskWhileAnotherIsLate cuts the power of order[1], and then of all. order[0] loses its disk, and order[2]
-// returns after every timeout.
+// returns after every timeout. It first sorts order so that the three share a shard, and the late one is outside the
+// directory group if that is possible.
 func (s *simulation) loseDiskWhileAnotherIsLate(order []*simulatedStore) {
+	if e := order[0].engine; e != nil {
+		rankMembers := func(groupID uint32) func(a, b *simulatedStore) int {
+			placement := e.directory.Placements[groupID].StoreIds
+			getRank := func(store *simulatedStore) int {
+				return min(slices.Index(placement, getStoreID(store.endpoint.Name())), 0)
+			}
+			return func(a, b *simulatedStore) int { return getRank(b) - getRank(a) }
+		}
+		slices.SortStableFunc(order, rankMembers(1+s.random.Uint32N(simulatedShardCount)))
+		slices.SortStableFunc(order[:replicaCount], rankMembers(router.DirectoryGroup))
+	}
+	s.logf("store-%d is wiped in a power loss, and store-%d is late", order[0].index, order[2].index)
 	s.stop(order[1], false)
 	s.run(2 * maxOutageTicks)
 	for _, store := range order {
@@ -280,10 +291,15 @@ func (s *simulation) loseDiskWhileAnotherIsLate(order []*simulatedStore) {
 
 // runWithForeignDisk lets a store run on the disk of an earlier cluster, and then empties it.
 func (s *simulation) runWithForeignDisk(store *simulatedStore) {
+	s.logf("store-%d starts with the disk of an earlier cluster", store.index)
 	if s.stop(store, false); s.foreignDisks[store.index] != nil {
 		store.disk = s.foreignDisks[store.index].CrashClone(vfs.CrashCloneCfg{})
 		s.start(store)
-		s.run(4 * maxOutageTicks)
+		for range 4 * maxOutageTicks {
+			s.run(1)
+			isLinked := slices.ContainsFunc(s.streams, func(stream *simulatedStream) bool { return stream.sender == store && !*stream.isClosed })
+			require.False(s.t, isLinked, "tick %d: a store has accepted one of another cluster", s.tickCount)
+		}
 		s.stop(store, false)
 	}
 	if store.disk = vfs.NewCrashableMem(); slices.Contains(s.members, store) {
@@ -375,6 +391,15 @@ func TestSimulationWithLateStoresAndForeignDisks(t *testing.T) {
 		s.setMembers(slices.Clone(s.stores[:[]int{4, 6, 4, 3}[seed%4]]))
 		s.lossKindCount = 11
 		s.runEarlierCluster()
-		s.runFaults(simulatedFaultCount)
+		for _, member := range s.members {
+			s.start(member)
+		}
+		for _, injectFault := range []func([]*simulatedStore){func(order []*simulatedStore) { s.runWithForeignDisk(order[0]) }, s.loseDiskWhileAnotherIsLate} {
+			s.settle()
+			s.run(maxOutageTicks)
+			injectFault(s.shuffleMembers())
+		}
+		s.canLoseData = false
+		s.runFaults(simulatedFaultCount / 2)
 	})
 }
