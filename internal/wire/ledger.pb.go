@@ -1740,7 +1740,8 @@ func (x *ShardStatus) GetSpaceShortage() string {
 type TokenHolding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The holder's Raft term and a counter within it order its statements. Term zero is no statement.
+	// The holder's Raft term and a counter within it order its statements. Term zero is no statement: its count
+	// only tells how many tokens are in use.
 	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
@@ -1896,7 +1897,9 @@ func (x *AcquireTokensRequest) GetIsUrgent() bool {
 type TokenGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The total that the requester may use. A count below its holding changes nothing.
-	Count         uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The needed tokens are in use or kept for urgent requests, as opposed to idle in a shard that has not returned them.
+	IsCapReached  bool `protobuf:"varint,2,opt,name=is_cap_reached,json=isCapReached,proto3" json:"is_cap_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1936,6 +1939,13 @@ func (x *TokenGrant) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *TokenGrant) GetIsCapReached() bool {
+	if x != nil {
+		return x.IsCapReached
+	}
+	return false
 }
 
 type MarkReplayedRequest struct {
@@ -3442,10 +3452,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x03 \x01(\rR\x0emaxConcurrency\x120\n" +
 	"\aholding\x18\x04 \x01(\v2\x16.burst.v1.TokenHoldingR\aholding\x12!\n" +
 	"\fneeded_count\x18\x05 \x01(\rR\vneededCount\x12\x1b\n" +
-	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"\"\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"H\n" +
 	"\n" +
 	"TokenGrant\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"\x94\x01\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12$\n" +
+	"\x0eis_cap_reached\x18\x02 \x01(\bR\fisCapReached\"\x94\x01\n" +
 	"\x13MarkReplayedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12#\n" +

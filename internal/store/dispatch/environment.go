@@ -85,7 +85,7 @@ func (l *leader) CancelReservation(placement *wire.Placement) {
 
 // A pool of tokens has one call in flight, however many invocations wait, so these calls have a goroutine each.
 
-func (l *leader) AcquireTokens(request *wire.AcquireTokensRequest, done func(grantedCount uint32)) {
+func (l *leader) AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant)) {
 	go func() {
 		startTime := time.Now()
 		var grant *wire.TokenGrant
@@ -94,7 +94,7 @@ func (l *leader) AcquireTokens(request *wire.AcquireTokensRequest, done func(gra
 			grant = callShard(l, request.OwnerShard, acquireTimeout, wire.LedgerClient.AcquireTokens, request)
 		}
 		l.service.stages.acquireTokens.Observe(time.Since(startTime).Seconds())
-		l.post(func() { done(grant.GetCount()) })
+		l.post(func() { done(grant) })
 	}()
 }
 

@@ -69,8 +69,7 @@ func (s *server) AcquireTokens(ctx context.Context, request *wire.AcquireTokensR
 	if err != nil {
 		return nil, err
 	}
-	grantedCount, err := askLeader(ctx, l, func(reply func(uint32)) { l.coordinator.GrantTokens(request, reply) })
-	return &wire.TokenGrant{Count: grantedCount}, err
+	return askLeader(ctx, l, func(reply func(*wire.TokenGrant)) { l.coordinator.GrantTokens(request, reply) })
 }
 
 func (s *server) RecallTokens(ctx context.Context, request *wire.RecallTokensRequest) (*wire.TokenHolding, error) {

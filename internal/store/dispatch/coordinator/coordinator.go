@@ -59,8 +59,8 @@ type Environment interface {
 	// passes nil to done if the host did not answer.
 	Release(address string, request *wire.ReleaseRequest, storedEventBytes int, done func(*wire.ReleaseResponse))
 
-	// AcquireTokens sets request.OwnerShard and calls that shard. It passes zero to done on failure.
-	AcquireTokens(request *wire.AcquireTokensRequest, done func(grantedCount uint32))
+	// AcquireTokens sets request.OwnerShard and calls that shard. It passes nil to done on failure.
+	AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant))
 	// RecallTokens passes nil to done if the shard did not answer.
 	RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding))
 }

@@ -257,12 +257,12 @@ func (l *simLeader) Release(address string, request *wire.ReleaseRequest, stored
 	}, done)
 }
 
-func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(uint32)) {
+func (l *simLeader) AcquireTokens(request *wire.AcquireTokensRequest, done func(*wire.TokenGrant)) {
 	callFromLeader(l, func(reply func(*wire.TokenGrant)) {
 		l.world.findShard(ledger.Key{Function: request.Function}).routeRequest(func(owner *simLeader) {
-			owner.coordinator.GrantTokens(request, func(count uint32) { reply(&wire.TokenGrant{Count: count}) })
+			owner.coordinator.GrantTokens(request, reply)
 		})
-	}, func(grant *wire.TokenGrant) { done(grant.GetCount()) })
+	}, done)
 }
 
 func (l *simLeader) RecallTokens(request *wire.RecallTokensRequest, done func(*wire.TokenHolding)) {

@@ -31,13 +31,15 @@ type tokenRecall struct {
 	holdings     ledger.Holdings
 	statements   []*wire.TokenHolding
 	pendingCount int
+	// usedCount sums the tokens in use in the shards that have answered.
+	usedCount uint32
 	// reply is nil once the request is decided.
-	reply func(grantedCount uint32)
+	reply func(*wire.TokenGrant)
 }
 
 // GrantTokens answers a shard's request for tokens of a function whose cap this shard owns. The
 // ledger computes the grant; the checks here only avoid recalls and commits that cannot help.
-func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func(grantedCount uint32)) {
+func (c *Coordinator) GrantTokens(request *wire.AcquireTokensRequest, reply func(*wire.TokenGrant)) {
 	if !request.IsUrgent {
 		request = c.subtractUrgentDemand(request)
 	}
@@ -83,6 +85,7 @@ func (c *Coordinator) recallFromShard(recall *tokenRecall, shard uint32) {
 	recall.pendingCount++
 	c.env.RecallTokens(&wire.RecallTokensRequest{Shard: shard, Function: recall.request.Function, IncludesUsed: recall.request.IsUrgent}, func(statement *wire.TokenHolding) {
 		recall.pendingCount--
+		recall.usedCount += statement.GetCount()
 		if statement.GetTerm() != 0 {
 			recall.holdings, _ = recall.holdings.Merge(statement)
 			recall.statements = append(recall.statements, statement)
@@ -100,12 +103,13 @@ func (c *Coordinator) maybeDecideGrant(recall *tokenRecall) {
 	if recall.request.IsUrgent {
 		c.recordUrgentDemand(recall)
 	}
+	isCapReached := recall.usedCount+recall.request.NeededCount > recall.request.MaxConcurrency
 	if recall.holdings.CountAvailable(recall.request) <= recall.request.Holding.GetCount() {
-		reply(0)
+		reply(&wire.TokenGrant{IsCapReached: isCapReached})
 		return
 	}
 	grant := &wire.LedgerCommand_GrantTokens{Request: recall.request, Recalled: recall.statements}
 	c.env.Propose(&wire.LedgerCommand{Kind: &wire.LedgerCommand_GrantTokens_{GrantTokens: grant}}, func(outcome ledger.Outcome) {
-		reply(outcome.GrantedCount)
+		reply(&wire.TokenGrant{Count: outcome.GrantedCount, IsCapReached: isCapReached})
 	})
 }

@@ -16,6 +16,8 @@ const (
 	// The first retry is immediate, because a denial may only mean that a token was in transit.
 	tokenRetryStep     = time.Millisecond
 	maxTokenRetryDelay = 8 * time.Millisecond
+	// capVerdictLifetime is how long the owner's last answer explains refusals.
+	capVerdictLifetime = time.Second
 )
 
 // tokenPool is this shard's share of one function's concurrency cap. An invocation holds a token
@@ -40,6 +42,8 @@ type tokenPool struct {
 	isGrantVoid  bool
 	isBackingOff bool
 	retryDelay   time.Duration
+	// capReachedAt is the time of the owner's last answer if that has found the cap reached, and otherwise zero.
+	capReachedAt time.Time
 }
 
 // isUrgent reports whether inv gets a token before new arrivals.
@@ -86,7 +90,7 @@ func (c *Coordinator) requestToken(inv *invocation) {
 	pool.setLimit(limit)
 	index := pool.findWaiterIndex(inv)
 	if index >= int(min(limit, maxTokenWaiterCount)) {
-		c.refuseInvocation(inv, causeConcurrency, nil)
+		c.refuseForTokens(inv, pool, index)
 		return
 	}
 	inv.admission.stage = stageToken
@@ -120,7 +124,16 @@ func (c *Coordinator) refuseTokenWaiter(inv *invocation) {
 	if inv.isNested { // Until the call is repeated, the owner keeps the next token from this shard's arrivals too.
 		pool.usableCount = 0
 	}
-	c.refuseInvocation(inv, causeConcurrency, nil)
+	c.refuseForTokens(inv, pool, 0)
+}
+
+// refuseForTokens names the cap only if that is known to be reached, counting the waiters that precede inv.
+func (c *Coordinator) refuseForTokens(inv *invocation, pool *tokenPool, precedingCount int) {
+	if pool.usedCount+uint32(precedingCount) >= pool.maxConcurrency || c.env.Now().Sub(pool.capReachedAt) < capVerdictLifetime {
+		c.refuseInvocation(inv, causeConcurrency, nil)
+	} else {
+		c.refuseInvocation(inv, causeTokenDelay, nil)
+	}
 }
 
 func (c *Coordinator) serveTokenWaiters(pool *tokenPool) {
@@ -158,8 +171,11 @@ func (c *Coordinator) acquireTokens(pool *tokenPool) {
 		NeededCount:    neededCount,
 		IsUrgent:       urgentCount > 0,
 	}
-	c.env.AcquireTokens(pool.acquisition, func(grantedCount uint32) {
-		pool.acquisition = nil
+	c.env.AcquireTokens(pool.acquisition, func(grant *wire.TokenGrant) {
+		grantedCount := grant.GetCount()
+		if pool.acquisition, pool.capReachedAt = nil, (time.Time{}); grant.GetIsCapReached() {
+			pool.capReachedAt = c.env.Now()
+		}
 		if pool.maxConcurrency == limit && !pool.isGrantVoid {
 			pool.usableCount = max(pool.usableCount, grantedCount)
 		}
@@ -192,7 +208,7 @@ func (c *Coordinator) RecallTokens(request *wire.RecallTokensRequest) *wire.Toke
 	case request.IncludesUsed && !pool.acquisition.GetIsUrgent():
 		return c.surrenderTokens(pool)
 	case pool.acquisition != nil:
-		return &wire.TokenHolding{}
+		return &wire.TokenHolding{Count: pool.usedCount}
 	}
 	pool.usableCount = min(pool.usableCount, pool.usedCount)
 	return c.stateHolding(pool.usedCount)

@@ -98,3 +98,32 @@ func TestNewLeaderDeclaresInvocationsFromBeforeTheCap(t *testing.T) {
 	require.Equal(t, statusCounts{statusAccepted: 5, statusRefused: 5}, w.submitAndDecide(10, smallEvent))
 	require.Nil(t, countUncapped())
 }
+
+func TestRefusalNamesTheCapOnlyIfItIsReached(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 4, hostCount: 1, slotCount: 100}, 10, time.Minute)
+	requireRefusals := func(expected refusalCause) {
+		requests := w.submitEvents(8, smallEvent)
+		w.advanceTime(4 * decisionLimit)
+		for _, request := range requests {
+			require.Equal(t, expected.reason, request.getLastReply().GetRefusalReason())
+			require.Equal(t, waitCauses[expected], request.getLastReply().GetWaitCause())
+		}
+	}
+	w.commitDelay = decisionLimit
+	requireRefusals(causeTokenDelay)
+	w.commitDelay = 0
+	require.Equal(t, statusCounts{statusAccepted: 10}, w.submitAndDecide(10, smallEvent))
+	w.advanceTime(2 * capVerdictLifetime)
+	requireRefusals(causeConcurrency)
+}
+
+func TestNewLeaderCountsARetryFromBeforeTheCap(t *testing.T) {
+	w := newQuietWorld(t, worldConfig{shardCount: 1, hostCount: 1, slotCount: 10}, 0, time.Millisecond)
+	past := w.startFailingEvent()
+	w.drawRunTime = func() time.Duration { return time.Minute }
+	w.deployVersion(buildVersion(testFunction, 2, 1))
+	w.advanceTime(time.Second)
+	require.False(t, past.isWaiting)
+	w.shards[0].replaceLeader(0)
+	require.Equal(t, statusCounts{statusRefused: 1}, w.submitAndDecide(1, smallEvent))
+}

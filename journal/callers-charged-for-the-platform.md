@@ -1,0 +1,41 @@
+# Accepted checkouts that were charged and then timed out
+
+## How it showed
+
+Independent testers (models) of the checkout, of request histories and of the stores saw accepted callers save `Sandbox.Timeout` after their payment.
+
+| Trigger | Failed | Cause |
+| --- | --- | --- |
+| Another function reaches `--result-quota`, or one disk fills | 10 of 10 | Calls were refused for space like arrivals. |
+| The link between one store and one host fails | 26 of 60 | Hosts took no detours. |
+| The callee's host pauses | 5 of 5 | The caller's 3 s ran out before the failure was detected. |
+| Five other functions overload the slots | 4 of 6 | A refused call polled, and arrivals took every freed slot. |
+
+## Fix
+
+Calls go first at each stage:
+
+- They use the room that is kept for accepted work. That alone would let a public function fill the stores through its callee, so an arrival is refused
+  when any function that it can reach has used up its share, and calls stop at twice that share.
+- A call without a slot is accepted, up to 64 for each function and shard, and queues at the scheduler like a rerun.
+- A host takes detours from its first caller on.
+
+For whatever wait remains, one rule decides: a call counts against its caller only for its callee's own time and for waits at the callee's cap. A result states
+the callee's time. For an unanswered call the caller's host asks the callee's, but only when the timeout is due, so ordinary calls cost no message. That host
+measures its own calls in turn, and one that does not answer counts as stalled. After a minute of stalls the caller runs again, which also ends a deadlock; a wait
+for space is exempt, since a rerun would not help. A handler that fails after giving up on a stalled call runs again too.
+
+Excluding all time spent in calls was rejected: a caller would never time out on a slow callee. Holding back a timeout until the callee's lease had been renewed
+would have delayed real timeouts by seconds, and covers no chain.
+
+## Tests
+
+`TestCallerTimesOutOnlyWhileItsCalleeRuns` in `test/e2e`; `TestOnlyAWaitForThePlatformIsAStall` and `TestStallIsLimitedUnlessSpaceIsShort` in `host/calls`;
+`TestFailureThatAStalledCallHasCausedIsAPlatformError` and `TestHandlerTimeExcludesTheStallsOfDeeperCalls` in `host/runs`; `TestNestedCallsQueueForTheSlotsOfAFullFleet`,
+`TestCallsUseTheRoomForAcceptedInvocations`, `TestCallsCannotTakeTheSpaceOfOtherFunctions` and `TestHostWithDetoursReachesALeaderBehindAFailedLink`.
+The testers' six cases were rerun and pass.
+
+## Cost
+
+A caller can outlast its timeout by a minute, and without limit while space is short; it holds its slot meanwhile. Results may exceed the quota by an eighth or 64 MiB.
+A real timeout with a call open comes two round trips later. Hosts that run callers probe a dead store through the others.
