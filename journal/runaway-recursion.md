@@ -6,10 +6,11 @@ requests. The room that callers leave halves with each level, and calls were exe
 Applying the share to all calls would deadlock recursion, because the deepest call may find only the slots that the share keeps. So the limits are built into the levels:
 
 - Callers of every depth leave up to three slots, which are part of the fifth that they left before.
-- A function that may call itself has all of its levels below the limit of other callers' arrivals.
-- A callee that calls nothing cannot deadlock, so the fair share applies to its calls once it has half of a cell.
+- The functions of a cycle together have all of their levels below the limit of other callers' arrivals.
+- The runs of any other callee end without another of its own, so the fair share applies to its calls once it has half of a cell.
+- What a competing caller leaves must be within the other callers' limit. Before, it left only slots that no caller could take.
 
-`TestCallsOfOneFunctionLeaveSlotsToOthers` and `TestFanOutLeavesSlotsToOthers` show it. In the tester's case the other function now gets 100 of 100.
+`TestRecursionLeavesSlotsToOthers`, `TestCallersOfEveryDepthLeaveSlotsToOtherFunctions`, `TestOverloadedCallerLeavesRoomToOtherCallers` and `TestFanOutLeavesSlotsToOthers` show it.
+In the tester's case the other function now gets 100 of 100.
 
-A function that may call itself gets up to 18 slots fewer in each cell. Runaway recursion through two or more functions leaves room only to functions that make no calls:
-`TestMutualRecursionLeavesSlotsToOtherCallers` is expected to fail. Limits for each function do not help there, since the members of a cycle would each take one.
+A recursive function gets up to 18 slots fewer in each cell, and a caller that competes 5% fewer. Two separate cycles that run away together leave room only to functions that make no calls.

@@ -54,21 +54,50 @@ func TestDrainingHostTakesCallsOnlyWhileCallersFillTheOthers(t *testing.T) {
 	}
 }
 
-func TestCallsOfOneFunctionLeaveSlotsToOthers(t *testing.T) {
-	for _, test := range []struct{ flood, other *wire.Version }{
-		{newCallerVersion("recursive", "recursive"), newTestVersion("echo")},
-		{newCallerVersion("recursive", "recursive"), newCallerVersion("shop", "payment")},
-		{newCallerVersion("ping", "pong"), newTestVersion("echo")},
-	} {
-		for _, slots := range []uint32{40, 128, 1000} {
-			w := newWorld(t, 1, 1, slots)
-			for depth := range uint32(api.MaxCallChainLength) {
-				o := w.submitAll(&wire.PlaceRequest{Version: test.flood, CallDepth: depth, Accepted: depth > 0}, int(slots))
-				w.advanceTime(2 * QueueTimeout)
-				require.True(t, o.acceptedCount > 0 || depth > minCallLevels, "%s in %d slots, depth %d", test.flood.Function, slots, depth)
+func (w *world) publishVersions(versions ...*wire.Version) {
+	update := &wire.FunctionUpdate{}
+	for _, version := range versions {
+		update.Functions = append(update.Functions, &wire.FunctionState{Name: version.Function, Version: version})
+	}
+	for _, s := range w.schedulers {
+		s.planner.UpdateFunctions(update)
+	}
+}
+
+func TestRecursionLeavesSlotsToOthers(t *testing.T) {
+	for _, cycle := range [][]*wire.Version{{newCallerVersion("self", "self")}, {newCallerVersion("ping", "pong"), newCallerVersion("pong", "ping")}} {
+		for _, other := range []*wire.Version{newTestVersion("echo"), newCallerVersion("shop", "payment")} {
+			for _, slots := range []uint32{40, 128, 1000} {
+				w := newWorld(t, 1, 1, slots)
+				w.publishVersions(cycle...)
+				for depth := range api.MaxCallChainLength {
+					o := w.submitAll(&wire.PlaceRequest{Version: cycle[depth%len(cycle)], CallDepth: uint32(depth), Accepted: depth > 0}, int(slots))
+					w.advanceTime(2 * QueueTimeout)
+					require.True(t, o.acceptedCount > 0 || depth > minCallLevels, "%s in %d slots, depth %d", cycle[0].Function, slots, depth)
+				}
+				require.Equal(t, minKeptSlots, w.submitAll(&wire.PlaceRequest{Version: other}, minKeptSlots).acceptedCount, "%s in %d slots", cycle[0].Function, slots)
 			}
-			require.Equal(t, minKeptSlots, w.submitAll(&wire.PlaceRequest{Version: test.other}, minKeptSlots).acceptedCount, "%s in %d slots", test.flood.Function, slots)
 		}
+	}
+}
+
+func TestCallersOfEveryDepthLeaveSlotsToOtherFunctions(t *testing.T) {
+	w := newWorld(t, 1, 1, 40)
+	for depth := range uint32(api.MaxCallChainLength) {
+		w.submitAll(&wire.PlaceRequest{Version: newCallerVersion(fmt.Sprint("level-", depth), "callee"), CallDepth: depth}, 40)
+	}
+	require.Equal(t, minKeptSlots, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("echo")}, minKeptSlots).acceptedCount)
+}
+
+func TestOverloadedCallerLeavesRoomToOtherCallers(t *testing.T) {
+	for depth := range uint32(2) {
+		w, shop := newWorld(t, 1, 1, 100), &wire.PlaceRequest{Version: newCallerVersion("shop", "payment")}
+		heavy := &wire.PlaceRequest{Version: newCallerVersion("fulfil", "mail"), CallDepth: depth, Accepted: depth > 0}
+		for _, request := range []*wire.PlaceRequest{heavy, shop} { // The two functions compete.
+			w.submitAll(request, 1)
+		}
+		w.submitAll(heavy, 200)
+		require.Equal(t, 1, w.submitAll(shop, 1).acceptedCount, "depth %d", depth)
 	}
 }
 
@@ -95,23 +124,21 @@ func TestCellsWithFewUnreservedSlotsHoldAChainTogether(t *testing.T) {
 // Each level takes all that it can and never ends.
 func TestCallersLeaveAHostWithMemoryForEachDeeperCall(t *testing.T) {
 	for _, chainMB := range [][]int{{30, 500}, {30, 30, 500}, {30, 600, 600}, {300, 30, 30, 400}, {30, 2000}} {
-		w, update := newWorld(t, 1, 3, 256), &wire.FunctionUpdate{}
+		w, versions := newWorld(t, 1, 3, 256), []*wire.Version{}
 		for depth, usedMB := range chainMB {
 			version := newTestVersion(fmt.Sprint("level-", depth))
 			if depth < len(chainMB)-1 {
 				version.Config.AllowInvoke = []string{fmt.Sprint("level-", depth+1)}
 			}
-			update.Functions = append(update.Functions, &wire.FunctionState{Name: version.Function, Version: version})
+			versions = append(versions, version)
 			for _, h := range w.hosts {
 				h.memoryBytes, h.usedBytes[version.Function] = 1<<30, usedMB<<20
 			}
 		}
-		for _, s := range w.schedulers {
-			s.planner.UpdateFunctions(update)
-		}
+		w.publishVersions(versions...)
 		w.reportAll()
-		for depth, function := range update.Functions {
-			o := w.submitAll(&wire.PlaceRequest{Version: function.Version, CallDepth: uint32(depth)}, 200)
+		for depth, version := range versions {
+			o := w.submitAll(&wire.PlaceRequest{Version: version, CallDepth: uint32(depth)}, 200)
 			require.Positive(t, o.acceptedCount, "%v, depth %d", chainMB, depth)
 		}
 	}

@@ -54,6 +54,8 @@ type grant struct {
 	cpuFactor float64
 	now       time.Time
 	answer    *wire.CreditGrant
+	// cycle is the result of listCycle.
+	cycle []*function
 	// chainCharges is the memory of each level of calls that a credit may lead to.
 	chainCharges []int64
 	// usesDrainingHosts is set for a call for which the other hosts have no room, because its callers fill them.
@@ -118,7 +120,7 @@ func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.Cr
 	g := grant{
 		Cell: c, request: request, function: f, now: now, answer: &wire.CreditGrant{RequestId: request.Id},
 		bytes: GetMemoryCharge(request.Version, f.memoryBytes), cpuFactor: c.shares.getCPUFactor(f, request.Priority, now),
-		chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
+		cycle: c.listCycle(request.Version), chainCharges: c.listChainCharges(request.Version, minCallLevels-int(request.CallDepth)),
 	}
 	neededCount, v := int(request.NeededCount), c.placement.GetVersion(request.Version)
 	isPreferred := func(h *Host) bool {
@@ -181,7 +183,7 @@ func (g *grant) findShortage(h *Host) string {
 }
 
 func (g *grant) isWithinShare() bool {
-	return g.shares.mayTake(g.function, g.request, g.bytes, g.getTotalCapacity(), g.now)
+	return g.shares.mayTake(g.function, g.cycle, g.request, g.bytes, g.getTotalCapacity(), g.now)
 }
 
 // addCredits adds to the answer until it has count credits, or placement.ChooseHosts ends.

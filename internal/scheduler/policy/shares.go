@@ -3,7 +3,6 @@ package policy
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/api"
@@ -126,8 +125,8 @@ func (s *shares) recordGrant(f *function, count int, now time.Time) {
 	s.granted.Add(float64(count), time.Second, now)
 }
 
-// mayTake reports whether f may have one more credit, of the given bytes, out of free.
-func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, free capacity, now time.Time) bool {
+// mayTake reports whether f may have one more credit, of the given bytes, out of free. cycle is nil unless f is recursive.
+func (s *shares) mayTake(f *function, cycle []*function, request *wire.CreditRequest, bytes int64, free capacity, now time.Time) bool {
 	usedCount := f.busyCount - f.reservedCount
 	if usedCount < 0 {
 		return true
@@ -135,8 +134,8 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	var keptCount int
 	var keptShare float64
 	switch {
-	// A callee that waits for nothing cannot deadlock, so its calls too leave room once they have half of the cell.
-	case request.Priority != wire.Priority_PRIORITY_ARRIVAL && (request.CallDepth == 0 || isCaller(request.Version) || 2*usedCount < free.slots):
+	// The runs of a callee without recursion end without another of its own, so it leaves room once it has half of the cell.
+	case request.Priority != wire.Priority_PRIORITY_ARRIVAL && (request.CallDepth == 0 || cycle != nil || 2*usedCount < free.slots):
 	case now.Before(s.contendedUntil):
 		keptCount, keptShare = usedCount/contendedDivisor, 1.0/contendedDivisor
 		// In a small cell the fraction rounds to nothing.
@@ -151,7 +150,9 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 	}
 	keptBytes := int64(keptShare*float64(usedCount)) * bytes
 	if isCaller(request.Version) {
-		if !s.hasRoomForCallees(request, usedCount, free.slots) {
+		// Other callers' arrivals need the share that f leaves to be within their own limit.
+		isOverShare := keptCount > 0 && now.Before(s.contendedUntil) && !s.hasRoomForCallees(0, keptCount, free.slots)
+		if isOverShare || !s.hasRoomForCallees(int(request.CallDepth), 0, free.slots) || !s.hasRoomForRecursion(cycle, int(request.CallDepth), free.slots) {
 			return false
 		}
 		callerCount := s.callerSlots
@@ -161,35 +162,6 @@ func (s *shares) mayTake(f *function, request *wire.CreditRequest, bytes int64, 
 		keptBytes = max(keptBytes, int64(callerCount)*bytes/(calleeDivisor-1)>>request.CallDepth)
 	}
 	return free.freeSlots > s.unusedSlots+keptCount && max(0, free.freeBytes-bytes) >= s.unusedBytes+keptBytes
-}
-
-func isCaller(version *wire.Version) bool { return len(version.GetConfig().GetAllowInvoke()) > 0 }
-
-// hasRoomForCallees reports whether another caller may start, of a function that has usedCount unreserved slots.
-// Callers hold their slots while they wait, so all of them together leave a number of slots that falls strictly with
-// the depth. The deepest waiting caller therefore always finds room for its callee, once the runs that call nothing
-// have ended.
-//
-// Recursion can reach any depth in any number. So callers of every depth leave a few slots to the other functions, and
-// a function that calls itself has all of its levels below the limit of other callers' arrivals.
-func (s *shares) hasRoomForCallees(request *wire.CreditRequest, usedCount, slots int) bool {
-	slots -= s.reservedSlots
-	depth, levelCount := int(request.CallDepth), min(max(slots/slotsPerCallLevel, minCallLevels), api.MaxCallChainLength-1, slots-1)
-	levelSlots, keptSlots := max(0, s.minCallerDepth+levelCount-depth), min(minKeptSlots, slots/(2*calleeDivisor))
-	recursionSlots := max(slots-levelCount-slots/calleeDivisor-keptSlots, api.MaxCallChainLength)
-	if recursionSlots-usedCount <= levelSlots && slices.Contains(request.Version.Config.AllowInvoke, request.Version.Function) {
-		return false
-	}
-	return slots-s.callerSlots > levelSlots+keptSlots+(slots/calleeDivisor-keptSlots)>>depth
-}
-
-// hasLostRoomForCallees reports whether the callers are too many for a call to start, even if all other runs end.
-// That follows a loss of slots.
-func (s *shares) hasLostRoomForCallees(request *wire.CreditRequest, slots int) bool {
-	if isCaller(request.Version) {
-		return !s.hasRoomForCallees(request, 0, slots)
-	}
-	return slots-s.reservedSlots <= s.callerSlots
 }
 
 // getCPUFactor returns the multiple of a host's CPU limit up to which f gets credits: from 1 for a function
