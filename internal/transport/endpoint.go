@@ -85,6 +85,7 @@ type Endpoint struct {
 	server      *grpc.Server
 	dialOptions []grpc.DialOption
 	isolation   link.Gate
+	oneWay      oneWayIsolation
 	cluster     clusterBinding
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
@@ -118,7 +119,8 @@ func Listen(config Config) (*Endpoint, error) {
 		config.AdvertiseAddress = listener.Addr().String()
 	}
 	e := &Endpoint{pacer: newPacer(config.PaceBitsPerSecond), config: config, conns: map[connKey]*grpc.ClientConn{}}
-	e.listener = config.Link.WrapListener(listener, &e.isolation)
+	e.oneWay.listener = listener.(*net.TCPListener)
+	e.listener = config.Link.WrapListener(listener, &e.isolation, &e.oneWay.incoming)
 
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	logger := cmp.Or(config.Logger, slog.Default())
@@ -186,6 +188,8 @@ func (e *Endpoint) Serve(ctx context.Context) error {
 func (e *Endpoint) Close() {
 	e.endLifetime()
 	e.SetIsolated(false) // Stop waits for handshakes, which may be blocked at the gate.
+	e.oneWay.incoming.SetClosed(false)
+	e.SetOutgoingIsolated(false)
 	e.server.Stop()
 	_ = e.listener.Close() // Stop has closed it already if Serve was called.
 	e.connsMu.Lock()
@@ -250,7 +254,7 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 		return e.dialDetour(ctx, relayAddress, targetAddress)
 	}
 	peerGate := e.getPeerGate(address)
-	if err := cmp.Or(e.isolation.Wait(ctx), peerGate.Wait(ctx)); err != nil {
+	if err := cmp.Or(e.isolation.Wait(ctx), e.oneWay.outgoing.Wait(ctx), peerGate.Wait(ctx)); err != nil {
 		return nil, err
 	}
 	dialer := net.Dialer{Control: setSocketOptions}
@@ -258,7 +262,7 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return e.config.Link.WrapConn(conn, &e.isolation, peerGate), nil
+	return e.config.Link.WrapConn(conn, &e.isolation, &e.oneWay.outgoing, peerGate), nil
 }
 
 // IsConnectionRefused reports whether a connection to address is refused. That suggests that its process has

@@ -119,15 +119,15 @@ func (l *Link) WrapConn(inner net.Conn, gates ...*Gate) net.Conn {
 	return &conn{Conn: inner, link: l, gates: gates, ctx: ctx, cancel: cancel}
 }
 
-// WrapListener puts every accepted connection on the link, behind gate.
-func (l *Link) WrapListener(inner net.Listener, gate *Gate) net.Listener {
-	return &listener{Listener: inner, link: l, gate: gate}
+// WrapListener puts every accepted connection on the link, behind every gate.
+func (l *Link) WrapListener(inner net.Listener, gates ...*Gate) net.Listener {
+	return &listener{Listener: inner, link: l, gates: gates}
 }
 
 type listener struct {
 	net.Listener
-	link *Link
-	gate *Gate
+	link  *Link
+	gates []*Gate
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -135,7 +135,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.link.WrapConn(accepted, l.gate), nil
+	return l.link.WrapConn(accepted, l.gates...), nil
 }
 
 type conn struct {
