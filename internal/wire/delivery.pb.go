@@ -863,9 +863,11 @@ type ReadCounts struct {
 	Counts  []*ReadCount           `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty"`
 	Version []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Format version, when the message is stored on disk.
-	Format        uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
+	// Asks for the counts of every version.
+	ListsAllVersions bool `protobuf:"varint,4,opt,name=lists_all_versions,json=listsAllVersions,proto3" json:"lists_all_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadCounts) Reset() {
@@ -917,6 +919,13 @@ func (x *ReadCounts) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *ReadCounts) GetListsAllVersions() bool {
+	if x != nil {
+		return x.ListsAllVersions
+	}
+	return false
 }
 
 type OriginReplicationStatus struct {
@@ -1125,12 +1134,13 @@ const file_delivery_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"k\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x99\x01\n" +
 	"\n" +
 	"ReadCounts\x12+\n" +
 	"\x06counts\x18\x01 \x03(\v2\x13.burst.v1.ReadCountR\x06counts\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\fR\aversion\x12\x16\n" +
-	"\x06format\x18\x03 \x01(\rR\x06format\"\xb8\x02\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\x12,\n" +
+	"\x12lists_all_versions\x18\x04 \x01(\bR\x10listsAllVersions\"\xb8\x02\n" +
 	"\x17OriginReplicationStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x06R\n" +

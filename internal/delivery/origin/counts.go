@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	shareDelay = 50 * time.Millisecond
 	// saveInterval is long because a save syncs megabytes on the disk of the Raft log.
 	saveInterval = time.Minute
+	// fetchInterval separates the checks for stores whose counts this process has not fetched.
+	fetchInterval = 200 * time.Millisecond
 )
 
 // readCounts is a grow-only counter of the bytes sent for each version, with one component for each
@@ -71,18 +74,14 @@ func (c *readCounts) load() error {
 }
 
 func (c *readCounts) save() error {
-	saved := &wire.ReadCounts{Format: readCountsFormat}
 	c.mu.Lock()
-	if !c.isUnsaved {
-		c.mu.Unlock()
-		return nil
-	}
-	for version := range c.byteCounts {
-		saved.Counts = append(saved.Counts, c.listCountsLocked(version)...)
-	}
+	isUnsaved := c.isUnsaved
 	c.isUnsaved = false
 	c.mu.Unlock()
-	encoded, err := proto.Marshal(saved)
+	if !isUnsaved {
+		return nil
+	}
+	encoded, err := proto.Marshal(&wire.ReadCounts{Format: readCountsFormat, Counts: c.listAllCounts()})
 	if err != nil {
 		return err
 	}
@@ -132,6 +131,15 @@ func (c *readCounts) listCounts(version chunk.Hash) []*wire.ReadCount {
 	return c.listCountsLocked(version)
 }
 
+func (c *readCounts) listAllCounts() (counts []*wire.ReadCount) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for version := range c.byteCounts {
+		counts = append(counts, c.listCountsLocked(version)...)
+	}
+	return counts
+}
+
 func (c *readCounts) listCountsLocked(version chunk.Hash) []*wire.ReadCount {
 	var counts []*wire.ReadCount
 	for processID, byteCount := range c.byteCounts[version] {
@@ -169,7 +177,27 @@ func (c *readCounts) publishCounts(ctx context.Context) {
 	}
 }
 
+// fetchCounts merges the counts of each other store once. Without them, stores that are killed in turn would lose
+// whatever none had saved.
+func (c *readCounts) fetchCounts(ctx context.Context) {
+	isFetched := map[string]bool{c.config.Endpoint.Name(): true}
+	for isFirst := true; isFirst || membership.SleepWithJitter(ctx, fetchInterval); isFirst = false {
+		stores := slices.DeleteFunc(slices.Clone(c.config.Router.Stores()), func(store *wire.Store) bool { return isFetched[store.Name] })
+		replies, _ := askStores(stores, func(store *wire.Store) (*wire.ReadCounts, error) { // A store that fails is asked again.
+			counts, err := mergeReadCounts(ctx, c.config.Endpoint, store, &wire.ReadCounts{ListsAllVersions: true})
+			c.merge(counts.GetCounts())
+			return counts, err
+		})
+		for index, reply := range replies {
+			isFetched[stores[index].Name] = reply != nil
+		}
+	}
+}
+
 func (c *readCounts) run(ctx context.Context) {
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	fetch.Go(func() { c.fetchCounts(ctx) })
 	saveTicker := time.NewTicker(saveInterval)
 	defer saveTicker.Stop()
 	for ctx.Err() == nil {

@@ -137,6 +137,9 @@ func (s *server) ReadReplica(ctx context.Context, request *wire.HashList) (*wire
 
 func (s *server) MergeReadCounts(_ context.Context, request *wire.ReadCounts) (*wire.ReadCounts, error) {
 	s.service.counts.merge(request.Counts)
+	if request.ListsAllVersions {
+		return &wire.ReadCounts{Counts: s.service.counts.listAllCounts()}, nil
+	}
 	version, err := chunk.HashFromBytes(request.Version)
 	if err != nil {
 		return &wire.ReadCounts{}, nil // The caller asks about no version.

@@ -1,0 +1,34 @@
+package origin_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
+	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
+)
+
+func TestReadCountSurvivesTheLossOfEachStoreInTurn(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	chunks := chunktest.GenerateSet(1, 1, 1000)
+	cluster.Upload(chunks)
+	cluster.WaitFullyReplicated()
+	requestChunks(t, cluster, cluster.Stores()[0], chunks)
+	waitForCount := func(index int) {
+		require.Eventually(t, func() bool {
+			byteCount, err := origin.GetReadBytes(t.Context(), cluster.Client, storeList(cluster.Stores()[index:index+1]), chunks.Hashes[0])
+			return err == nil && int64(byteCount) == chunks.StoredBytes
+		}, origintest.WaitTimeout, 20*time.Millisecond, "store %d", index)
+	}
+	waitForCount(1)
+	for index, node := range cluster.Nodes {
+		node.Stop()
+		cluster.Wipe(index)
+		cluster.Restart(index)
+		waitForCount(index)
+	}
+}
