@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -19,7 +20,7 @@ const (
 	selfTestHookTimeout = 100 * time.Millisecond
 )
 
-// restoreAndKill returns nil once a copy has asked for an event, or has failed in the function's own hooks.
+// restoreAndKill returns nil once a copy has asked for an event, or has failed or hangs in the function's own code.
 func (h *Host) restoreAndKill(ctx context.Context, version *wire.Version) error {
 	restored, err := h.versions.Restore(ctx, version)
 	if err != nil {
@@ -28,17 +29,17 @@ func (h *Host) restoreAndKill(ctx context.Context, version *wire.Version) error 
 	defer restored.WaitExit()
 	defer restored.Kill()
 	err = restored.WaitIdle(ctx, selfTestHookTimeout, func() time.Duration { return 0 })
-	if _, isInHooks := errors.AsType[*sandbox.InitError](err); isInHooks {
+	if _, isInHooks := errors.AsType[*sandbox.InitError](err); isInHooks || errors.Is(err, context.DeadlineExceeded) && restored.IsRunningItsOwnCode() {
 		return nil
 	}
 	return err
 }
 
 // drawCurrentVersion returns nil if the catalog does not answer.
-func (h *Host) drawCurrentVersion(ctx context.Context, excludedFunction string) *wire.Version {
+func (h *Host) drawCurrentVersion(ctx context.Context, excluded *wire.Version) *wire.Version {
 	current, _ := membership.CallCatalog(ctx, h.config.Router, catalogTimeout, wire.CatalogClient.ListVersions, &wire.VersionKey{})
 	candidates := slices.DeleteFunc(current.GetVersions(), func(version *wire.Version) bool {
-		return version.Function == excludedFunction || !h.canRun(version)
+		return bytes.Equal(version.Manifest, excluded.Manifest) || !h.canRun(version)
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -48,6 +48,43 @@ func QueryAreas(tid int, within Range) ([]Area, error) {
 	return areas, err
 }
 
+// QueryContents returns the parts of a range that may hold other bytes than zeros: those of files, and the anonymous pages
+// that the process has touched. It leaves out guards, which are in ascending order.
+func QueryContents(tid int, within Range, guards []Range) (contents []Range, err error) {
+	areas, err := QueryAreas(tid, within)
+	if err != nil {
+		return nil, err
+	}
+	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", tid))
+	if err != nil {
+		return nil, err
+	}
+	defer pagemap.Close()
+	for _, area := range areas {
+		runs := []Range{area.Range}
+		if !area.HasFile {
+			if runs, err = findPrivatePages(pagemap, area.Range); err != nil {
+				return nil, err
+			}
+		}
+		contents = append(contents, subtractRanges(runs, guards)...)
+	}
+	return contents, nil
+}
+
+// subtractRanges returns the parts of ranges outside holes, which are in ascending order.
+func subtractRanges(ranges, holes []Range) (parts []Range) {
+	for _, remaining := range ranges {
+		for _, hole := range append(slices.Clip(holes), Range{remaining.End, remaining.End}) {
+			if part, exists := remaining.Intersect(Range{0, hole.Start}); exists {
+				parts = append(parts, part)
+			}
+			remaining.Start = max(remaining.Start, hole.End)
+		}
+	}
+	return parts
+}
+
 func parseArea(line string) Area {
 	var columns [5]string // addresses, permissions, offset, device, inode
 	for i := range columns {

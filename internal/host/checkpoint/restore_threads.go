@@ -15,6 +15,10 @@ const (
 	archSetGS = 0x1001
 	archSetFS = 0x1002
 
+	// terminationSignals go to the idle leader first if the main thread blocks them. The supervisor sees a signal's sender
+	// only at its delivery, and a signal that sigwait takes is never delivered.
+	terminationSignals = (1<<unix.SIGHUP | 1<<unix.SIGINT | 1<<unix.SIGQUIT | 1<<unix.SIGTERM) >> 1
+
 	contextFlags = 7 // UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS
 )
 
@@ -47,6 +51,9 @@ func (r *restorer) createThreads() {
 	if hasIdleLeader {
 		r.applySettings(main.Settings) // for calls that name the process
 		r.environment.DropCapabilities()
+		if watched := main.SignalMask & terminationSignals; watched != 0 {
+			r.Call(unix.SYS_RT_SIGPROCMASK, unix.SIG_UNBLOCK, r.Words(watched), 0, 8)
+		}
 		r.Park(r.barrier) // an exit would leave /proc/self empty
 	}
 	afterLeader := r.Nop()

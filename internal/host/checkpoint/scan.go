@@ -29,13 +29,10 @@ func (c *capture) scanPrivateWords(within Range, windowWords int, visit func(add
 	if err != nil {
 		return err
 	}
-	for _, run := range runs {
+	for _, run := range subtractRanges(runs, guards) {
 		run, _ = run.Intersect(within)
-		for _, guard := range append(guards, Range{run.End, run.End}) {
-			if err := c.scanWords(Range{run.Start, min(guard.Start, run.End)}, windowWords, visit); err != nil {
-				return err
-			}
-			run.Start = max(run.Start, guard.End)
+		if err := c.scanWords(run, windowWords, visit); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -51,7 +51,9 @@ type Budget struct {
 	// changed is broadcast when a waiting run may fit.
 	changed                              sync.Cond
 	capacityBytes, reportedCapacityBytes int64
-	functions                            map[string]*function
+	// sharedBytes is the sum of the accounts' shareBytes.
+	sharedBytes int64
+	functions   map[string]*function
 	// running holds the functions with a run.
 	running map[*function]struct{}
 	// accounts holds every open *Account, least recently sampled first.
@@ -78,6 +80,14 @@ func (f *function) getMeasuredBytes() int64 {
 	return max(1, f.estimateBytes)
 }
 
+// getRunBytes returns the memory with which a run is admitted.
+func (f *function) getRunBytes() int64 {
+	if !f.isMeasured {
+		return int64(f.version.GetConfig().GetMemoryMb()) << 20
+	}
+	return f.getMeasuredBytes()
+}
+
 // Account is one sandbox's part of a Budget. Its runs must not overlap.
 type Account struct {
 	budget   *Budget
@@ -91,6 +101,8 @@ type Account struct {
 	// isStale is set unless the sandbox was sampled after its last run. An idle one is frozen, and does not change.
 	isStale              bool
 	usedBytes, peakBytes int64
+	// shareBytes is zero between runs.
+	shareBytes int64
 	// grownAt is when peakBytes last grew, and stallAtGrowth the sandbox's StallTime then.
 	grownAt       time.Time
 	stallAtGrowth time.Duration
@@ -187,6 +199,8 @@ func (a *Account) BeginRun(ctx context.Context) error {
 		b.changed.Wait()
 	}
 	a.isRunning, a.isStale, b.running[a.function] = true, true, struct{}{}
+	a.shareBytes = max(0, min(a.function.getRunBytes(), b.capacityBytes-b.sharedBytes))
+	b.sharedBytes += a.shareBytes
 	// A run that needs a noticeable part of the capacity may need it before the next periodic sample.
 	if a.function.runningCount++; b.isIdle || !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
 		b.requestSample()
@@ -198,11 +212,7 @@ func (b *Budget) hasRoomLocked(f *function) bool {
 	if f.runningCount == 0 {
 		return true
 	}
-	runBytes := f.getMeasuredBytes()
-	if !f.isMeasured {
-		runBytes = int64(f.version.GetConfig().GetMemoryMb()) << 20
-	}
-	return int64(f.runningCount+1)*runBytes <= b.capacityBytes-b.sumRunningBytesLocked(f)
+	return int64(f.runningCount+1)*f.getRunBytes() <= b.capacityBytes-b.sumRunningBytesLocked(f)
 }
 
 // sumRunningBytesLocked leaves out one function, which may be nil.
@@ -213,6 +223,14 @@ func (b *Budget) sumRunningBytesLocked(excluded *function) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// GetShare returns the fraction of the capacity that is set aside for the run in progress. The shares never sum to more than 1,
+// although an estimate that has fallen admits runs beside those that a higher one had admitted.
+func (a *Account) GetShare() float64 {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return float64(a.shareBytes) / float64(max(1, a.budget.capacityBytes))
 }
 
 // MarkDelivered records that the handler has its event.
@@ -226,7 +244,7 @@ func (a *Account) MarkDelivered() {
 func (a *Account) EndRun() {
 	b := a.budget
 	b.mu.Lock()
-	a.isRunning = false
+	a.isRunning, a.shareBytes, b.sharedBytes = false, 0, b.sharedBytes-a.shareBytes
 	if a.function.runningCount--; a.function.runningCount == 0 {
 		delete(b.running, a.function)
 	}

@@ -152,3 +152,17 @@ func TestShortRunsDoNotRaiseTheSampleRate(t *testing.T) {
 		require.LessOrEqual(t, f.capacityReadCount.Load(), int64(2*time.Second/sampleInterval))
 	})
 }
+
+func TestSharesGoToTheEarliestRunsAndNeverExceedTheCapacity(t *testing.T) {
+	runWithBudget(t, func(t *testing.T, f *fixture) {
+		beginRun := func(function string) *Account {
+			account := f.Open(&wire.Version{Function: function, Config: &wire.FunctionConfig{MemoryMb: capacityMB * 3 / 4}}, &fakeSandbox{})
+			require.NoError(t, account.BeginRun(f.ctx))
+			return account
+		}
+		first, second := beginRun("a"), beginRun("b")
+		require.Equal(t, []float64{0.75, 0.25}, []float64{first.GetShare(), second.GetShare()})
+		first.EndRun()
+		require.Equal(t, []float64{0, 0.75}, []float64{first.GetShare(), beginRun("c").GetShare()})
+	})
+}

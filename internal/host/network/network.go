@@ -23,6 +23,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,6 +49,8 @@ type Pool struct {
 	mu       sync.Mutex
 	idle     []*namespace
 	isClosed bool
+	// unmeasured is the queue of measureNetworks.
+	unmeasured []*Network
 }
 
 // LeaseFunc returns the host's epoch and whether its lease is valid at this
@@ -101,15 +104,19 @@ type Network struct {
 	pool            *Pool
 	allowlist       Allowlist
 	serveRuntimeAPI func(net.Conn)
+	bufferLimit     BufferLimit
+	isClosed        atomic.Bool
 
 	mu             sync.Mutex
-	isClosed       bool
 	namespace      *namespace // nil until the first socket
 	forwarder      *forwarder
 	listeners      []io.Closer
 	datagrams      *datagramRelay // nil until the first UDP socket
 	boundPorts     []uint16
 	allowsAllPorts bool
+	// socketCount is the number of TCP and UDP sockets at the last measurement, plus those opened since.
+	socketCount int
+	isQueued    bool // in Pool.unmeasured
 }
 
 // NewNetwork returns a network that holds no resource until it is used. It
@@ -129,13 +136,16 @@ func (n *Network) OpenSocket(domain, socketType, protocol int) (int, error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.isClosed {
+	if n.isClosed.Load() {
 		return -1, unix.ENETDOWN
 	}
 	if n.namespace == nil {
 		if err := n.openLocked(); err != nil {
 			return -1, fmt.Errorf("set up the sandbox's network: %v", err) //nolint:errorlint // its errno is not the call's
 		}
+	}
+	if domain != unix.AF_UNIX {
+		n.countSocketsLocked(1)
 	}
 	fd := -1
 	err := n.namespace.run(func() (err error) {
@@ -204,12 +214,13 @@ func checkSocket(domain, socketType, protocol int) error {
 // this sandbox must have exited. It first forwards what they had sent, for which it
 // waits for the lease, but not for a server.
 func (n *Network) Close() {
+	n.isClosed.Store(true)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.isClosed = true
 	if n.namespace == nil {
 		return
 	}
+	n.pool.cancelMeasurement(n)
 	n.closeListenersLocked()
 	if err := n.namespace.removeSandboxState(); err != nil {
 		n.pool.logger.Warn("discarding a network namespace", "error", err)
@@ -227,6 +238,7 @@ func (n *Network) openLocked() error {
 	}
 	n.forwarder = newForwarder(n.pool, private)
 	err = private.run(func() error {
+		private.setBufferSize(n.bufferLimit)
 		errs := []error{n.listenLocked(runtimeAPIAddress, nil, n.serveRuntimeAPI)}
 		for _, rule := range n.allowlist.rules {
 			errs = append(errs, private.addAddress(rule.listenAddress.Addr()), n.openGateLocked(rule))

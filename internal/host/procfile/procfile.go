@@ -127,7 +127,7 @@ func (f Fields) GetInnermostID(name string) int {
 // Indexes of the result of ReadStat.
 const (
 	StatName, StatState, StatParent, StatNice, StatThreadCount = 2, 3, 4, 19, 20
-	StatPolicy, StatExitStatus                                 = 41, 52
+	StatFlags, StatPolicy, StatExitStatus                      = 9, 41, 52
 )
 
 // ReadStat returns the fields of a stat file, indexed by their numbers in proc_pid_stat(5), from StatName on.

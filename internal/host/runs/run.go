@@ -24,6 +24,9 @@ const (
 	// A handler can watch its deadline, which no stall moves. Its error after that deadline is the
 	// platform's if stalls took one lateErrorStallDivisor-th of the timeout or more.
 	lateErrorStallDivisor = 10
+	// maxDoubtedAttempt is the last attempt whose error a pause alone makes the platform's. An error that every attempt
+	// has is the function's, and a host that pauses often must not turn it into Platform.AttemptsExhausted.
+	maxDoubtedAttempt = 4
 )
 
 // run is an assignment from its release until its outcome has committed.
@@ -47,7 +50,7 @@ func (r *run) getAnswer() tombstone {
 	return tombstone{wire.ReleaseStatus_RELEASE_STATUS_RUNNING, r.startedUnixNs.Load()}
 }
 
-// execute runs the invocation, frees its slot and returns its outcome.
+// execute runs the invocation and returns its outcome. It frees the slot once the sandbox has finished.
 func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S]) *wire.CompleteRequest {
 	defer t.answerCalls(r)
 	output := t.config.Logs.OpenStream(request)
@@ -57,10 +60,21 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	if caller != nil {
 		callIDs = caller.Close()
 	}
-	output.Close(result.FunctionError, err)
+	if result.BecameIdle == nil {
+		output.Close(result.FunctionError, err)
+	}
 	// The slot stays taken during the self-test, so a host whose starts fail attracts no more work than it has slots.
 	isHostFault := err != nil && r.startedUnixNs.Load() == 0 && t.config.SelfTest.Test(ctx, request.Version) != nil
-	slot.Free(err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse())
+	isReusable := err == nil && result.Reusable && !request.Version.GetConfig().GetNoReuse()
+	if result.BecameIdle == nil {
+		slot.Free(isReusable)
+	} else {
+		t.goroutines.Go(func() {
+			isIdle := <-result.BecameIdle
+			output.Close(result.FunctionError, err)
+			slot.Free(isReusable && isIdle)
+		})
+	}
 
 	outcome := &wire.CompleteRequest{Run: request.Run, HostEpoch: request.HostEpoch, ReservationId: request.ReservationId, IsHostFault: isHostFault}
 	if err != nil {
@@ -102,7 +116,7 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	restoredAt, initialStall := time.Now(), sandbox.StallTime()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
 	getPageStall := func() time.Duration { return min(sandbox.StallTime()-initialStall, maxPageStall) }
-	initialSuspension := t.suspension.advance()
+	initialSuspension, initialPause := t.suspension.advance(), t.suspension.getLongTotal()
 	clock := &handlerClock{
 		function: request.Run.Function, invocationID: request.Run.InvocationId, callDepth: request.CallDepth, startedAt: restoredAt, caller: caller,
 		getHostStall: func() time.Duration { return getPageStall() + t.suspension.advance() - initialSuspension },
@@ -112,9 +126,10 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 	invocation := runtimeapi.Invocation{
 		ID: request.Run.InvocationId, Event: request.Event, ClientContext: request.ClientContext,
 		TraceID: request.TraceId, OnOutput: onOutput, Calls: caller,
-		FunctionARN: runtimeapi.FormatFunctionARN(request.Run.Function),
-		Timeout:     timeout,
-		StallTime:   func() time.Duration { return clock.measureStall(ctx, timeout) },
+		MayReturnEarly: caller == nil, // a call needs the run, which ends with its outcome
+		FunctionARN:    runtimeapi.FormatFunctionARN(request.Run.Function),
+		Timeout:        timeout,
+		StallTime:      func() time.Duration { return clock.measureStall(ctx, timeout) },
 		OnDelivered: func(deliveredAt time.Time) {
 			r.startedUnixNs.Store(deliveredAt.Add(t.config.Clock.Offset()).UnixNano())
 			t.answerCalls(r)
@@ -138,6 +153,11 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 		}
 	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
 		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", result.FunctionError, clock.getStall())
+	default:
+		// The handler's own timers run on during a pause, while a reply to it waits in this process.
+		if pause := t.suspension.getLongTotal() - initialPause; pause >= minLongPause && request.Attempt <= maxDoubtedAttempt {
+			err = fmt.Errorf("the function failed with %s after the host had paused for %s", result.FunctionError, pause.Round(time.Millisecond))
+		}
 	}
 	return result, err
 }

@@ -10,6 +10,8 @@ const (
 	TickInterval = 10 * time.Millisecond
 	// idleTickInterval is the period otherwise.
 	idleTickInterval = time.Second
+	// minLongPause is the length from which a pause may have made one of a handler's own timers expire.
+	minLongPause = 250 * time.Millisecond
 )
 
 // suspensionClock measures the time for which sandboxes could not run, because the lease had lapsed
@@ -21,6 +23,8 @@ type suspensionClock struct {
 	interval   time.Duration
 	advancedAt time.Time
 	total      time.Duration
+	// longTotal leaves out the pauses under minLongPause, which a busy machine has all the time.
+	longTotal time.Duration
 }
 
 // advance returns the total.
@@ -30,9 +34,19 @@ func (c *suspensionClock) advance() time.Duration {
 	now := time.Now()
 	if gap := now.Sub(c.advancedAt); !c.advancedAt.IsZero() && (c.isSuspended || gap > c.interval*3/2) {
 		c.total += gap
+		if c.isSuspended || gap >= minLongPause {
+			c.longTotal += gap
+		}
 	}
 	c.advancedAt = now
 	return c.total
+}
+
+func (c *suspensionClock) getLongTotal() time.Duration {
+	c.advance()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.longTotal
 }
 
 func (c *suspensionClock) setSuspended(isSuspended bool) {

@@ -55,7 +55,7 @@ func (s *fakeSandbox) Invoke(_ context.Context, invocation runtimeapi.Invocation
 	invocation.OnDelivered(deliveredAt)
 	select {
 	case <-time.After(handlerTime):
-		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true}, nil
+		return runtimeapi.Result{Body: s.version.Manifest, FunctionError: s.fixture.functionError, DeliveredAt: deliveredAt, EnteredAt: deliveredAt, Reusable: true, BecameIdle: s.fixture.becameIdle}, nil
 	case <-s.exited.Done():
 		return runtimeapi.Result{}, errors.New("sandbox was killed")
 	}
@@ -72,6 +72,7 @@ type fixture struct {
 	isLedgerDown  bool
 	pageStall     time.Duration
 	functionError string
+	becameIdle    <-chan bool
 	invocations   []runtimeapi.Invocation
 	outcomes      []*wire.CompleteRequest
 }

@@ -16,6 +16,8 @@ const (
 	// maxCallerConnections replaces maxConnections in a sandbox that may call functions. An SDK opens one for
 	// each call in parallel.
 	maxCallerConnections = 256
+	// maxCallHeaderBytes is several times a signature, a client context and a trace header together.
+	maxCallHeaderBytes = 16 << 10
 )
 
 // CallEnvironment returns the variables that lead an AWS SDK's default Lambda client to Invocation.Calls. An SDK
@@ -34,7 +36,7 @@ func startsWithCall(reader *bufio.Reader) bool {
 func (s *Session) serveCalls(conn net.Conn, reader *bufio.Reader) {
 	buffered, _ := reader.Peek(reader.Buffered()) // cannot fail
 	listener := &connListener{conn: resumedConn{conn, io.MultiReader(bytes.NewReader(buffered), conn)}, closed: make(chan struct{})}
-	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: 64 << 10, ConnState: func(_ net.Conn, state http.ConnState) {
+	server := http.Server{Handler: http.HandlerFunc(s.serveCall), MaxHeaderBytes: maxCallHeaderBytes, ConnState: func(_ net.Conn, state http.ConnState) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.setCallConnectionIdleLocked(conn, state == http.StateIdle); state == http.StateClosed {

@@ -61,7 +61,8 @@ func formatErrorReply(status int, errorType, message string) []byte {
 // block this goroutine: whoever has the answer writes it.
 func (s *Session) serveConnection(conn net.Conn) {
 	defer s.removeConnection(conn)
-	limited := &io.LimitedReader{R: conn}
+	limited := &requestReader{LimitedReader: io.LimitedReader{R: conn}, largeRequest: &s.largeRequest}
+	defer limited.endRequest()
 	reader := bufio.NewReaderSize(limited, readBufferBytes)
 	for isOpen, heldReply := true, []byte(nil); isOpen; {
 		// Waiting in Peek, not in the parser, keeps an idle goroutine's stack small.
@@ -73,6 +74,7 @@ func (s *Session) serveConnection(conn net.Conn) {
 			return
 		}
 		heldReply, isOpen = s.serveRequest(conn, reader, limited, heldReply)
+		limited.endRequest()
 	}
 }
 
@@ -81,7 +83,7 @@ const pipelinedPoll = "GET " + pathPrefix + string(InvocationNext) + " HTTP/1.1\
 
 // serveRequest reports whether the connection can carry another request. The reply to a result that pipelinedPoll
 // follows is held until the poll's answer, because the process would wake only to read it and wait again.
-func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.LimitedReader, heldReply []byte) (nextHeldReply []byte, isOpen bool) {
+func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *requestReader, heldReply []byte) (nextHeldReply []byte, isOpen bool) {
 	request, err := http.ReadRequest(reader)
 	if err != nil {
 		_, _ = conn.Write(replyMalformed)
@@ -91,6 +93,7 @@ func (s *Session) serveRequest(conn net.Conn, reader *bufio.Reader, limited *io.
 		_, _ = conn.Write(replyContinue)
 	}
 	limited.N = maxWireBodyBytes
+	limited.reserveBytes(request.ContentLength)
 	body, err := readBody(request)
 	isTooLarge := errors.Is(err, errBodyTooLarge)
 	if err != nil && !isTooLarge {
@@ -153,6 +156,9 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 	switch request.Method + " " + path {
 	case "GET " + string(InvocationNext), "GET " + string(RestoreNext):
 		poll.Endpoint = Endpoint(path)
+		if s.repeatEvent(poll) {
+			return nil
+		}
 		return s.acceptPoll(poll)
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
@@ -195,11 +201,27 @@ func parseResult(request *http.Request, isError bool, body []byte) Result {
 	return Result{Body: body, FunctionError: parseErrorObject(errorType, body).Type}
 }
 
+// repeatEvent answers the poll of a client that has abandoned the one that got the event. A client's timeout is overdue
+// in a copy that has just been restored or thawed, and races with the event. Lambda repeats the event too.
+func (s *Session) repeatEvent(poll Poll) (isRepeated bool) {
+	s.mu.Lock()
+	current := s.run
+	isRepeated = s.cause == nil && s.state == stateRunning && poll.Endpoint == InvocationNext && current.eventConn != nil && isClosed(current.eventConn)
+	if isRepeated {
+		current.eventConn = nil
+	}
+	s.mu.Unlock()
+	if isRepeated {
+		poll.answer(current.header, current.event)
+	}
+	return isRepeated
+}
+
 func (s *Session) acceptPoll(poll Poll) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.cause != nil || s.poll.Conn != nil || s.state == stateRunning:
+	case s.cause != nil || s.poll.Conn != nil && (s.poll.Conn == poll.Conn || !isClosed(s.poll.Conn)) || s.state == stateRunning:
 		return replyInvalidState
 	case poll.Endpoint == InvocationNext:
 		s.setStateLocked(stateIdle)
@@ -235,7 +257,17 @@ func (s *Session) acceptResult(id string, result Result, reply []byte) []byte {
 	if id != s.run.id {
 		return replyInvalidID
 	}
-	s.run.result = &result
+	current := s.run
+	current.result = &result
+	// Our own bootstraps, which report their entry time, poll at once.
+	if current.mayReturnEarly && result.EnteredAt.UnixMicro() <= 0 {
+		time.AfterFunc(pollWait, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			current.isPollOverdue = true
+			s.notifyLocked()
+		})
+	}
 	s.state = stateResponded // nobody waits for this state
 	return reply
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,15 +19,25 @@ var (
 	errNotIdle        = errors.New("the process is not waiting for an event")
 )
 
-// run is an invocation whose event has been sent. Session.mu guards result.
+// pollWait is how long a result waits for the next poll, after which the sandbox is free for the caller's next invocation.
+const pollWait = 250 * time.Millisecond
+
+// run is an invocation whose event has been sent. Session.mu guards the fields from result on.
 type run struct {
-	id     string
-	calls  http.Handler
+	id             string
+	calls          http.Handler
+	mayReturnEarly bool
+	header, event  []byte
+	deliveredAt    time.Time
+
 	result *Result
+	// eventConn carried the event. It is nil once the event has been repeated.
+	eventConn     net.Conn
+	isPollOverdue bool
 }
 
 // Invoke sends an event to the process and returns its result once the process
-// asks for the next event, exits or times out. Calls must not overlap.
+// asks for the next event, exits or times out, or earlier if it MayReturnEarly. Calls must not overlap.
 //
 // A handler or after-restore hook that raises, exits or times out gives a Result
 // with FunctionError set. An error means that the platform failed or ctx ended,
@@ -34,8 +45,10 @@ type run struct {
 // is not Reusable, the caller must kill the process.
 func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, error) {
 	s.log.attach(invocation.OnOutput)
-	defer s.log.detach()
 	current, poll, err := s.beginRun(ctx, invocation)
+	if err != nil {
+		defer s.log.detach()
+	}
 	if posted, ok := errors.AsType[*startError](err); ok {
 		result := newErrorResult(posted.Type, "%s", posted.Message)
 		result.DeliveredAt, result.LogTail = time.Now(), s.log.take()
@@ -47,12 +60,14 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 
 	// Ending the session closes the connection, which also interrupts a blocked write.
 	stopTimeout := startTimeout(invocation.Timeout, invocation.StallTime, func() { s.end(errHandlerTimeout) })
-	defer stopTimeout()
 	stopCancel := context.AfterFunc(ctx, func() { s.Fail(context.Cause(ctx)) })
-	defer stopCancel()
+	finish := func() {
+		stopTimeout()
+		stopCancel()
+		s.log.detach()
+	}
 
-	deliveredAt := time.Now()
-	poll.answer(formatEventHeader(invocation, deliveredAt), invocation.Event)
+	poll.answer(current.header, current.event)
 	recordRead := sync.OnceValue(func() time.Time {
 		readAt := time.Now()
 		if invocation.OnDelivered != nil {
@@ -64,16 +79,34 @@ func (s *Session) Invoke(ctx context.Context, invocation Invocation) (Result, er
 		waitUntilRead(poll.Conn)
 		recordRead()
 	}()
-	cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
+	var isEarly bool
+	cause := s.waitUntil(context.Background(), func() bool {
+		isEarly = s.state != stateIdle
+		return !isEarly || current.isPollOverdue
+	})
 	readAt := recordRead()
 
 	result, err := s.finishRun(current, cause, invocation.Timeout)
 	if err != nil {
+		finish()
 		return Result{}, fmt.Errorf("run invocation %q: %w", invocation.ID, err)
 	}
 	reportedAt := result.EnteredAt
-	result.DeliveredAt, result.EnteredAt, result.LogTail = deliveredAt, readAt, s.log.take()
+	result.DeliveredAt, result.EnteredAt, result.LogTail = current.deliveredAt, readAt, s.log.take()
 	result.SetEntryTime(reportedAt)
+	if cause != nil || !isEarly {
+		finish()
+		return result, nil
+	}
+	s.log.attach(invocation.OnOutput)
+	becameIdle := make(chan bool, 1)
+	go func() {
+		cause := s.waitUntil(context.Background(), func() bool { return s.state == stateIdle })
+		s.log.take() // the next invocation's log must not begin with it
+		finish()
+		becameIdle <- cause == nil
+	}()
+	result.BecameIdle = becameIdle
 	return result, nil
 }
 
@@ -99,6 +132,23 @@ func waitUntilRead(conn net.Conn) {
 	})
 }
 
+// isClosed reports whether either end has closed conn, also if its reader has not noticed that yet.
+func isClosed(conn net.Conn) bool {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	raw, _ := socket.SyscallConn() // fails only for a nil connection
+	state := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err := raw.Control(func(fd uintptr) {
+		state[0].Fd = int32(fd)
+		for _, err := unix.Poll(state, 0); errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(state, 0)
+		}
+	})
+	return err != nil || state[0].Revents != 0
+}
+
 // beginRun waits for a poll and claims it.
 func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Poll, error) {
 	if err := s.waitIdle(ctx, invocation.Timeout, invocation.StallTime); err != nil {
@@ -111,7 +161,11 @@ func (s *Session) beginRun(ctx context.Context, invocation Invocation) (*run, Po
 	if poll.Conn == nil {
 		return nil, Poll{}, errors.Join(errNotIdle, s.cause)
 	}
-	s.poll, s.run = Poll{}, &run{id: invocation.ID, calls: invocation.Calls}
+	now := time.Now()
+	s.poll, s.run = Poll{}, &run{
+		id: invocation.ID, calls: invocation.Calls, mayReturnEarly: invocation.MayReturnEarly,
+		header: formatEventHeader(invocation, now), deliveredAt: now, event: invocation.Event, eventConn: poll.Conn,
+	}
 	if invocation.Calls != nil {
 		s.connectionLimit = maxCallerConnections
 	}

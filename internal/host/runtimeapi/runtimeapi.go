@@ -52,6 +52,9 @@ type Invocation struct {
 	// Calls, if set, serves the handler's requests to Lambda's Invoke API.
 	Calls http.Handler
 
+	// MayReturnEarly lets Invoke return a result while the process goes on working; see Result.BecameIdle.
+	MayReturnEarly bool
+
 	// IsDryRun makes our own bootstraps run a stand-in for the handler. Any other
 	// client ignores it and runs the handler.
 	IsDryRun bool
@@ -85,6 +88,9 @@ type Result struct {
 	LogTail []byte
 	// Reusable reports that the process waits for another event.
 	Reusable bool
+	// BecameIdle is nil unless Invoke has returned early. It then tells whether the process has asked for another event
+	// within its timeout, and until then the invocation goes on, with its output.
+	BecameIdle <-chan bool
 }
 
 // Endpoint is a long-poll request in which a process can be checkpointed.

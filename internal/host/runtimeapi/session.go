@@ -31,6 +31,8 @@ type Session struct {
 	log logTail
 	// entropyCallSites is nil until the process has reported them.
 	entropyCallSites atomic.Pointer[[]entropy.CallSite]
+	// largeRequest is held by a requestReader.
+	largeRequest sync.Mutex
 
 	mu          sync.Mutex
 	state       state

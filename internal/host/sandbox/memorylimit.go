@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/cgroup"
+	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
 )
 
 // dataLimitSlackBytes allows for memory that is mapped but never touched, such as thread stacks, in a sandbox
@@ -22,6 +24,25 @@ func (s spare) limitMemory(memoryMB int, mappedBytes uint64) error {
 	}
 	dataBytes := mappedBytes + limitBytes + dataLimitSlackBytes
 	return os.NewSyscallError("prlimit", unix.Prlimit(s.process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: dataBytes, Max: dataBytes}, nil))
+}
+
+// handleExceededBuffers ends the sandbox as its cgroup would if that were charged for TCP and UDP sockets.
+func (s *Sandbox) handleExceededBuffers() {
+	s.session.ReportExit(fmt.Errorf("out of memory: the buffers of its sockets exceed the limit of %d MB", s.memoryMB))
+	s.Kill()
+}
+
+// SetMemoryShare names the fraction of the host's memory that the sandbox has been admitted with. If the host runs out
+// of memory, the kernel then kills the sandbox that is furthest above its share, and not the largest one.
+func (s *Sandbox) SetMemoryShare(share float64) {
+	const maxAdjustment = 1000
+	adjustment := max(maxAdjustment-int(1000*share), launcher.MinOOMScoreAdjustment)
+	s.cgroupMu.Lock()
+	defer s.cgroupMu.Unlock()
+	if adjustment != s.oomScoreAdjustment && !s.isCgroupReleased {
+		s.oomScoreAdjustment = adjustment
+		_ = s.process.SetOOMScoreAdjustment(adjustment) // it may have exited
+	}
 }
 
 // refreshOOMCause reports whether the kernel has killed a process in the sandbox's cgroup for lack of

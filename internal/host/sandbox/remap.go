@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"sort"
 	"strings"
@@ -92,7 +93,7 @@ func repeatOnAnonymousMemory(thread *tracee.Thread, call *seccomp.Notification, 
 	for _, area := range areas {
 		var err error
 		if keepsContents {
-			err = copyToAnonymousMemory(thread, area)
+			err = copyToAnonymousMemory(thread, area, call.Number == unix.SYS_MREMAP && call.Args[3]&unix.MREMAP_MAYMOVE != 0)
 		} else {
 			_, err = mapAnonymous(thread, area.Start, area.Length(), area.Protection, unix.MAP_FIXED)
 		}
@@ -110,8 +111,9 @@ func mapAnonymous(thread *tracee.Thread, address, length, protection, flags uint
 		flags|unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, stub.NoDescriptor, 0)
 }
 
-func copyToAnonymousMemory(thread *tracee.Thread, area checkpoint.Area) error {
-	const gadget = stub.CopyAndSyscallAddress
+// copyToAnonymousMemory frees each part once it is copied if the area mayMove, because no other thread can be using it then.
+func copyToAnonymousMemory(thread *tracee.Thread, area checkpoint.Area, mayMove bool) error {
+	const gadget, copyPartBytes = stub.CopyAndSyscallAddress, 2 << 20
 	length := area.Length()
 	staging, err := mapAnonymous(thread, 0, length, unix.PROT_READ|unix.PROT_WRITE, 0)
 	if err != nil {
@@ -120,21 +122,28 @@ func copyToAnonymousMemory(thread *tracee.Thread, area checkpoint.Area) error {
 	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, area.Start, length, area.Protection|unix.PROT_READ); err != nil {
 		return err
 	}
-	guards, err := checkpoint.QueryGuardPages(thread.ID, area.Range)
-	if err != nil {
-		return fmt.Errorf("find guard pages: %w", err)
+	guards, guardsErr := checkpoint.QueryGuardPages(thread.ID, area.Range)
+	contents, contentsErr := checkpoint.QueryContents(thread.ID, area.Range, guards)
+	if err := errors.Join(guardsErr, contentsErr); err != nil {
+		return fmt.Errorf("find the pages to copy: %w", err)
 	}
-	next, shift := area.Start, staging-area.Start
-	for _, guard := range append(guards, checkpoint.Range{Start: area.End, End: area.End}) {
-		if _, err := thread.RunToSyscall(func(r *unix.PtraceRegs) {
-			r.Rip, r.Rdi, r.Rsi, r.Rcx, r.Rax = gadget, next+shift, next, guard.Start-next, unix.SYS_GETPID
-		}); err != nil {
-			return err
-		}
-		if next = guard.End; guard.Length() > 0 {
-			if _, err := thread.Syscall(gadget, unix.SYS_MADVISE, guard.Start+shift, guard.Length(), checkpoint.InstallGuardAdvice, 0, 0, seccomp.SkipNotification); err != nil {
+	shift := staging - area.Start
+	for _, content := range contents {
+		for start := content.Start; start < content.End; start += copyPartBytes {
+			partBytes := min(copyPartBytes, content.End-start)
+			if _, err := thread.RunToSyscall(func(r *unix.PtraceRegs) {
+				r.Rip, r.Rdi, r.Rsi, r.Rcx, r.Rax = gadget, start+shift, start, partBytes, unix.SYS_GETPID
+			}); err != nil {
 				return err
 			}
+			if mayMove { // This fails for locked memory, which then stays until the end.
+				_, _ = thread.Syscall(gadget, unix.SYS_MADVISE, start, partBytes, unix.MADV_DONTNEED, 0, 0, seccomp.SkipNotification)
+			}
+		}
+	}
+	for _, guard := range guards {
+		if _, err := thread.Syscall(gadget, unix.SYS_MADVISE, guard.Start+shift, guard.Length(), checkpoint.InstallGuardAdvice, 0, 0, seccomp.SkipNotification); err != nil {
+			return err
 		}
 	}
 	if _, err := thread.Syscall(gadget, unix.SYS_MPROTECT, staging, length, area.Protection); err != nil {

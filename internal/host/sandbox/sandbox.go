@@ -17,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/host/network"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
 	"github.com/burst-runtime/burst/internal/host/sandbox/launcher"
+	"github.com/burst-runtime/burst/internal/host/threadstate"
 )
 
 // InitError reports that a function failed to initialize, or reached a state
@@ -40,15 +41,17 @@ type Sandbox struct {
 	supervisor  *tracee.Supervisor // runs only for a restored copy
 	freezer     freezer
 	killTargets killTargets
+	hasResumed  atomic.Bool
 	wasStopped  atomic.Bool // by a SIGSTOP from outside
 
 	// reapProcess sets these before waitAndRelease reads them.
 	isReaped, mayBeOwnKill bool
 	exitStatus             unix.WaitStatus
 
-	cgroupMu         sync.Mutex // guards the next two fields
-	isCgroupReleased bool
-	oomCause         cgroup.OOMCause
+	cgroupMu           sync.Mutex // guards the next three fields
+	isCgroupReleased   bool
+	oomCause           cgroup.OOMCause
+	oomScoreAdjustment int
 
 	// callMu serializes the system calls that the host completes, so that a
 	// sandbox occupies at most one of its threads.
@@ -68,6 +71,8 @@ func (m *Manager) newSandbox(ctx context.Context, image *Image, memoryMB int, al
 		OnAttached: s.resumeCopy, OnOutsideSignal: s.handleOutsideSignal, OnKilled: s.handleKilledThread, OnExited: s.reapProcess,
 	})
 	s.network = m.networks.NewNetwork(allowlist, s.session.Serve)
+	s.network.LimitBuffers(network.BufferLimit{Bytes: int64(memoryMB) << 20, OnExceeded: s.handleExceededBuffers})
+	s.SetMemoryShare(0)
 	var mappedBytes uint64
 	if image != nil {
 		mappedBytes, s.freezer.hasBacklog = image.writableBytes, image.hasBacklog
@@ -123,6 +128,7 @@ func (s *Sandbox) resumeCopy(attachErr error) {
 		s.session.ReportHooksStarted()
 	}
 	s.process.Resume()
+	s.hasResumed.Store(true)
 	s.manager.metrics.restoreSeconds.Observe(time.Since(s.createdAt).Seconds())
 }
 
@@ -202,6 +208,11 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 
 // IsGoClientPolling reports whether aws-lambda-go would receive an idle sandbox's next event.
 func (s *Sandbox) IsGoClientPolling() bool { return s.session.IsGoClientPolling() }
+
+// IsRunningItsOwnCode reports a copy that has resumed and that waits for no page.
+func (s *Sandbox) IsRunningItsOwnCode() bool {
+	return s.hasResumed.Load() && !s.isKilled.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked
+}
 
 // HostUserID returns the user that runs the sandbox's processes, and no others.
 func (s *Sandbox) HostUserID() uint32 { return s.process.HostUserID }

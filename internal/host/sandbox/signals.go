@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -27,26 +28,83 @@ var (
 
 const (
 	allProcesses = -1
-	// maxKillTargets bounds killTargets.ids, which forgets the oldest first.
+	// maxKillTargets bounds killTargets, which forgets the oldest first.
 	maxKillTargets = 2048
 )
 
-// killTargets holds what a sandbox has sent SIGKILL to, as arguments of kill(2) in its PID namespace.
-type killTargets struct {
-	mu  sync.Mutex
-	ids []int
+// killTarget is an argument of kill(2) in a sandbox's PID namespace.
+type killTarget struct {
+	id int
+	// parentThreadID, unless it is 0, is the thread of the host's PID namespace whose exit sends the signal.
+	parentThreadID int
 }
 
-func (k *killTargets) add(id int) {
+// killTargets holds what a sandbox has sent SIGKILL to, or has asked it for.
+type killTargets struct {
+	mu      sync.Mutex
+	targets []killTarget
+}
+
+func (k *killTargets) add(target killTarget) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.ids = append(k.ids[max(0, len(k.ids)+1-maxKillTargets):], id)
+	k.targets = append(k.targets[max(0, len(k.targets)+1-maxKillTargets):], target)
 }
 
 func (k *killTargets) containsAny(ids ...int) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return slices.ContainsFunc(ids, func(id int) bool { return slices.Contains(k.ids, id) })
+	return slices.ContainsFunc(k.targets, func(target killTarget) bool {
+		return slices.Contains(ids, target.id) && (target.parentThreadID == 0 || isExiting(target.parentThreadID))
+	})
+}
+
+// isExiting reports a thread that is gone or has begun to exit, which precedes its children's parent-death signals.
+func isExiting(tid int) bool {
+	const exitingFlag = 4 // PF_EXITING
+	stat, err := procfile.ReadThreadStat(tid)
+	if err != nil {
+		return true
+	}
+	flags, _ := strconv.Atoi(stat[procfile.StatFlags])
+	return flags&exitingFlag != 0
+}
+
+// recordKill precedes a notified call that sends SIGKILL. A thread's ID, such as the process ID from before the
+// snapshot, stands for its whole process.
+func (s *Sandbox) recordKill(call *seccomp.Notification) {
+	defer call.Continue()
+	target := findKillTarget(call)
+	if call.Number == unix.SYS_PRCTL {
+		if parent := s.findParentThread(call.ThreadID); parent != 0 {
+			s.killTargets.add(killTarget{target, parent})
+		}
+		return
+	}
+	for _, tid := range s.ListThreadIDs() {
+		if status, _ := procfile.ReadFields(procfile.Path(tid, "status")); target > 0 && status.GetInnermostID("NSpid") == target {
+			target = status.GetInnermostID("NStgid")
+			break
+		}
+	}
+	s.killTargets.add(killTarget{id: target})
+}
+
+// findParentThread returns the thread of the sandbox that is the parent of the process of thread tid, or 0.
+func (s *Sandbox) findParentThread(tid int) int {
+	status, _ := procfile.ReadFields(procfile.Path(tid, "status"))
+	parent := int(status.GetNumber("PPid", 10))
+	if !slices.Contains(s.ListThreadIDs(), parent) {
+		return 0 // the host, or the sandbox's init
+	}
+	threads, _ := procfile.ListNumbers(procfile.Path(parent, "task"))
+	for _, thread := range threads {
+		children, err := procfile.Read(procfile.Path(parent, "task", strconv.Itoa(thread), "children"))
+		if err == nil && slices.Contains(strings.Fields(children), status.GetText("Tgid")) {
+			return thread
+		}
+	}
+	return parent
 }
 
 // findKillTarget returns the target of a notified call that sends SIGKILL, now or at its parent's death.

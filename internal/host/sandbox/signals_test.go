@@ -31,6 +31,11 @@ global child
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 if (child := os.fork()) == 0:
     signal.sigwait([signal.SIGUSR1]); `+code+`; os._exit(0)`)
+	return findSubprocess(t, s)
+}
+
+// findSubprocess returns the PID on the host of the only child of s.
+func findSubprocess(t *testing.T, s *Sandbox) int {
 	pids := slices.DeleteFunc(listProcesses(t, s), func(pid string) bool { return pid == strconv.Itoa(s.process.PID) })
 	require.Len(t, pids, 1)
 	pid, err := strconv.Atoi(pids[0])

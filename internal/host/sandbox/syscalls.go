@@ -38,7 +38,7 @@ func (m *Manager) handleNotification(call *seccomp.Notification) {
 			complete = s.completeSysinfo
 		}
 	default:
-		s.killTargets.add(findKillTarget(call))
+		complete = s.recordKill
 	}
 	if complete == nil {
 		call.Continue()

@@ -36,8 +36,8 @@ const (
 type Config struct {
 	// Restore starts a sandbox of the version and kills it.
 	Restore func(context.Context, *wire.Version) error
-	// DrawVersion returns the current version of a random function other than the given one, or nil.
-	DrawVersion func(ctx context.Context, excludedFunction string) *wire.Version
+	// DrawVersion returns a random current version other than the given one, or nil.
+	DrawVersion func(ctx context.Context, excluded *wire.Version) *wire.Version
 	// CheckStores returns an error if the host reaches no store.
 	CheckStores func(context.Context) error
 	// OnChange is called when the host becomes faulty or healthy.
@@ -129,7 +129,7 @@ func (t *Tester) restoreAny(ctx context.Context, failed *wire.Version) error {
 		return nil
 	}
 	if storesErr == nil {
-		if other := t.config.DrawVersion(ctx, failed.Function); other != nil && t.restore(ctx, other) == nil {
+		if other := t.config.DrawVersion(ctx, failed); other != nil && t.restore(ctx, other) == nil {
 			return nil
 		}
 	}

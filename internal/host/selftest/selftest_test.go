@@ -42,7 +42,7 @@ func TestOnlyAHostThatRestoresNothingIsFaulty(t *testing.T) {
 						<-ctx.Done()
 						return ctx.Err()
 					},
-					DrawVersion: func(context.Context, string) *wire.Version { return drawn },
+					DrawVersion: func(context.Context, *wire.Version) *wire.Version { return drawn },
 					CheckStores: func(context.Context) error { return test.storesErr },
 					OnChange:    func() { changeCount.Add(1) },
 					Logger:      slog.New(slog.DiscardHandler),

@@ -10,7 +10,7 @@ import (
 )
 
 // The kernel offers a signal for the process to its leader first, and programs rely on that: only a
-// signal in Python's main thread interrupts its sleep. A copy's leader blocks every signal, and the kernel
+// signal in Python's main thread interrupts its sleep. A copy's leader blocks nearly every signal, and the kernel
 // then keeps choosing whichever thread it chose last. The supervisor restores the main thread's priority.
 
 const codeKernel = 0x80 // SI_KERNEL
@@ -39,6 +39,13 @@ func (f forwardedSignals) forward(pid int, stop Stop) bool {
 	}
 	f[stop.Signal] = info
 	return true
+}
+
+// returnSignal blocks the signal of stop in its thread. When that continues, the kernel queues it again for the others.
+func returnSignal(stop Stop) {
+	if mask, err := stop.Thread.SwapSignalMask(1<<64 - 1); err == nil {
+		_, _ = stop.Thread.SwapSignalMask(mask | 1<<(stop.Signal-1)) // fails only if it has been killed
+	}
 }
 
 // isForProcess reports a standard signal from kill or from alarm. The kernel sends SIGPIPE and SIGXFSZ to one thread

@@ -56,9 +56,11 @@ type Supervisor struct {
 	isFrozen bool
 	// hasIdleLeader is set while the leader is a thread that never runs, and so needs no freezing.
 	hasIdleLeader bool
-	heldStops     []Stop
-	heldRequests  []func()
-	forwarded     forwardedSignals
+	// hasParkedLeader is set until an exec replaces the leader, which must never run a signal handler.
+	hasParkedLeader bool
+	heldStops       []Stop
+	heldRequests    []func()
+	forwarded       forwardedSignals
 }
 
 type supervisedThread struct {
@@ -71,7 +73,7 @@ type supervisedThread struct {
 // others, must run as userID. It does nothing until Run.
 func NewSupervisor(pid int, userID uint32, hasIdleLeader bool, observer Observer) *Supervisor {
 	return &Supervisor{
-		pid: pid, userID: userID, hasIdleLeader: hasIdleLeader, observer: observer, attached: make(chan struct{}), done: make(chan struct{}),
+		pid: pid, userID: userID, hasIdleLeader: hasIdleLeader, hasParkedLeader: hasIdleLeader, observer: observer, attached: make(chan struct{}), done: make(chan struct{}),
 		threads: map[int]*supervisedThread{}, forwarded: forwardedSignals{},
 	}
 }
@@ -284,6 +286,10 @@ func (s *Supervisor) handleStop(stop Stop) {
 		}
 		s.removeThread(tid)
 		s.addThread(tid)
+		s.hasParkedLeader = s.hasParkedLeader && tid != s.pid
+	}
+	if s.hasParkedLeader && tid == s.pid && stop.isSignalDelivery() {
+		returnSignal(stop)
 	}
 	s.hasIdleLeader = s.hasIdleLeader && tid != s.pid // after a stop it runs code that the function can replace
 	if stop.isSignalDelivery() && s.forwarded.forward(s.pid, stop) {
@@ -327,10 +333,11 @@ func (s *Supervisor) resume(stop Stop) {
 	}
 }
 
-// isFromOutside relies on the kernel, which gives a sender in an ancestor PID namespace the ID 0.
+// isFromOutside relies on the kernel, which gives a sender in an ancestor PID namespace the ID 0. A signal for which
+// it had no room to store the sender has that ID too, but also the user 0, which no sandbox's user namespace maps.
 func isFromOutside(thread *Thread) bool {
 	var info childInfo // the sender's ID has the offset of the child's
-	return thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) == nil && info.pid == 0 &&
+	return thread.Request(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) == nil && info.pid == 0 && info.userID != 0 &&
 		(info.code == codeUser || info.code == codeQueue || info.code == codeThreadKill)
 }
 

@@ -88,7 +88,7 @@ type childInfo struct {
 	code   int32
 	_      int32
 	pid    int32
-	_      uint32
+	userID uint32
 	status int32
 	_      [100]byte
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -19,11 +20,15 @@ const (
 	// UserID is the function's user and group inside the sandbox.
 	UserID = 1000
 	// firstHostUserID plus the PID of a sandbox's init is its user outside. No
-	// two sandboxes of a machine share a user, or its kernel resource counters.
+	// two sandboxes of a machine share a user.
 	firstHostUserID = 0x70000000
 
 	// MaxProcesses bounds a sandbox's processes and threads.
 	MaxProcesses = 1024
+	// maxPendingSignals bounds a sandbox's queued signals and POSIX timers, which also count for the host's user.
+	maxPendingSignals = 1024
+	// MinOOMScoreAdjustment is the oom_score_adj of a new process, whose death would free nothing. It still comes before the host.
+	MinOOMScoreAdjustment = 500
 )
 
 // Descriptors that the launcher creates for a sandbox, in order.
@@ -77,7 +82,12 @@ func (p *Process) adopt(descriptors []int) error {
 			return err
 		}
 	}
-	return nil
+	return p.SetOOMScoreAdjustment(MinOOMScoreAdjustment)
+}
+
+// SetOOMScoreAdjustment sets the thousandths of the host's memory that the OOM killer adds to the process's size.
+func (p *Process) SetOOMScoreAdjustment(adjustment int) error {
+	return procfile.Write(procfile.Path(p.PID, "oom_score_adj"), strconv.Itoa(adjustment))
 }
 
 func buildSpawnProgram(innerPID int, attachment cgroup.Attachment) *stub.Program {
@@ -125,12 +135,12 @@ func appendPreparation(p *stub.Program, attachment cgroup.Attachment) {
 		appendWriteFile(p, attachment.Path, "0")
 		appendNormalPolicy(p)
 	}
-	appendWriteFile(p, "/proc/self/oom_score_adj", "1000")
 	p.Call(unix.SYS_SETPGID, 0, 0) // setsid would create a scheduling group
 	p.Call(unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), p.Value(checkpoint.SignalAction{}), 0, 8)
 	p.Call(unix.SYS_FCHMOD, fdLog, 0o622) // so that /dev/stdout opens
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, p.Words(0, 0))
 	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_NPROC, p.Words(MaxProcesses, MaxProcesses))
+	p.Call(unix.SYS_SETRLIMIT, unix.RLIMIT_SIGPENDING, p.Words(maxPendingSignals, maxPendingSignals)).IgnoreFailure() // the host's may be lower
 
 	p.CallPrivileged(unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
 	p.Open("/proc/self/timens_offsets", unix.O_WRONLY)

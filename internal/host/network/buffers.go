@@ -1,0 +1,142 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// The host creates a sandbox's TCP and UDP sockets, so no cgroup of the sandbox is charged for their buffers. The
+// buffers are therefore sized by its memory limit, and measured once it has several sockets.
+const (
+	// A buffer grows to one bufferDivisor-th of the limit, within minBufferBytes and Linux's default maximum.
+	bufferDivisor                  = 128
+	minBufferBytes, maxBufferBytes = 128 << 10, 4 << 20
+	// measuredSocketCount is the number of sockets from which a network is measured.
+	measuredSocketCount = 8
+	// measurementPause separates a pool's measurements, each of which visits the machine's whole table of sockets.
+	measurementPause = 100 * time.Millisecond
+)
+
+// BufferLimit bounds the memory of a sandbox's TCP and UDP sockets. The zero value is no limit.
+type BufferLimit struct {
+	Bytes int64
+	// OnExceeded must not block.
+	OnExceeded func()
+}
+
+// LimitBuffers must precede OpenSocket.
+func (n *Network) LimitBuffers(limit BufferLimit) { n.bufferLimit = limit }
+
+// setBufferSize must be called inside run.
+func (n *namespace) setBufferSize(limit BufferLimit) {
+	bufferBytes := int64(maxBufferBytes)
+	if limit.Bytes > 0 {
+		bufferBytes = min(max(limit.Bytes/bufferDivisor, minBufferBytes), maxBufferBytes)
+	}
+	if bufferBytes == n.bufferBytes {
+		return
+	}
+	n.bufferBytes = bufferBytes
+	for name, initialBytes := range map[string]int{"tcp_rmem": 128 << 10, "tcp_wmem": 16 << 10} {
+		// /proc/sys is read-only in most containers, where only the measurement applies.
+		_ = os.WriteFile("/proc/sys/net/ipv4/"+name, fmt.Appendf(nil, "4096 %d %d", initialBytes, bufferBytes), 0)
+	}
+}
+
+// countSocketsLocked queues the network for a measurement if it may have measuredSocketCount sockets.
+func (n *Network) countSocketsLocked(count int) {
+	n.socketCount += count
+	if n.socketCount >= measuredSocketCount && n.bufferLimit.Bytes > 0 && !n.isQueued {
+		n.isQueued = true
+		n.pool.queueMeasurement(n)
+	}
+}
+
+func (p *Pool) queueMeasurement(private *Network) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unmeasured = append(p.unmeasured, private); len(p.unmeasured) == 1 {
+		go p.measureNetworks()
+	}
+}
+
+func (p *Pool) cancelMeasurement(private *Network) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// measureNetworks removes the first one.
+	if index := slices.Index(p.unmeasured, private); index > 0 {
+		p.unmeasured = slices.Delete(p.unmeasured, index, index+1)
+	}
+}
+
+// measureNetworks runs while the queue is not empty.
+func (p *Pool) measureNetworks() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ; len(p.unmeasured) > 0; p.unmeasured = slices.Delete(p.unmeasured, 0, 1) {
+		next := p.unmeasured[0]
+		p.mu.Unlock()
+		time.Sleep(measurementPause)
+		next.measureBuffers()
+		p.mu.Lock()
+	}
+}
+
+func (n *Network) measureBuffers() {
+	// Close holds the mutex while it waits for the lease.
+	if n.isClosed.Load() {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.namespace == nil {
+		return
+	}
+	var socketCount int
+	var totalBytes int64
+	add := func(socket *netlink.Socket) {
+		if !n.isHostAddress(socket.ID.Source, socket.ID.SourcePort) {
+			if socketCount++; socket.State != unix.BPF_TCP_LISTEN { // a listener's queues count connections
+				totalBytes += int64(socket.RQueue) + int64(socket.WQueue)
+			}
+		}
+	}
+	err := n.namespace.run(func() (err error) {
+		for _, family := range addressFamilies {
+			streams, streamsErr := netlink.SocketDiagTCP(uint8(family))
+			var datagrams []*netlink.Socket
+			var datagramsErr error
+			if n.datagrams != nil {
+				datagrams, datagramsErr = netlink.SocketDiagUDP(uint8(family))
+			}
+			for _, socket := range append(streams, datagrams...) {
+				add(socket)
+			}
+			err = errors.Join(err, streamsErr, datagramsErr)
+		}
+		return err
+	})
+	if err != nil {
+		n.pool.logger.Debug("socket buffers were not all measured", "error", err)
+	}
+	if totalBytes > n.bufferLimit.Bytes {
+		n.bufferLimit.OnExceeded()
+	}
+	n.socketCount, n.isQueued = 0, false
+	n.countSocketsLocked(socketCount)
+}
+
+// isHostAddress reports the local address of a socket that belongs to the host, and has limits of its own.
+func (n *Network) isHostAddress(ip net.IP, port uint16) bool {
+	address, _ := netip.AddrFromSlice(ip)
+	local := netip.AddrPortFrom(address.Unmap(), port)
+	return local == runtimeAPIAddress || slices.ContainsFunc(n.allowlist.rules, func(allowed rule) bool { return allowed.listenAddress == local })
+}

@@ -1,0 +1,58 @@
+package runs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/host/runs"
+	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+)
+
+func TestErrorAfterAPauseOfTheHostIsNotSaved(t *testing.T) {
+	for _, test := range []struct {
+		functionError string
+		pause         time.Duration
+		pauseCount    int
+		attempt       uint32
+		isSaved       bool
+	}{
+		{"TimeoutError", time.Second, 1, 1, false},
+		{"TimeoutError", 50 * time.Millisecond, 100, 1, true},
+		{"TimeoutError", time.Second, 1, 5, true},
+		{runtimeapi.ErrorTypeTimeout, time.Second, 1, 1, true},
+		{"", time.Second, 1, 1, true},
+	} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			f.functionError = test.functionError
+			request := newRequest("a")
+			request.Attempt, request.Version.Config.TimeoutMs = test.attempt, uint32(2*handlerTime.Milliseconds())
+			f.release(request)
+			for range test.pauseCount {
+				time.Sleep(test.pause)
+				f.Tick()
+				time.Sleep(runs.TickInterval)
+				f.Tick()
+			}
+			go f.Run(t.Context())
+			finishRuns()
+			require.Equal(t, test.isSaved, f.outcomes[0].Result != nil, "%+v", test)
+		})
+	}
+}
+
+func TestEarlyResultIsReportedWhileItsSandboxKeepsTheSlot(t *testing.T) {
+	runWithTable(t, func(t *testing.T, f *fixture) {
+		becameIdle := make(chan bool, 1)
+		f.becameIdle = becameIdle
+		f.release(newRequest("a"))
+		finishRuns()
+		require.True(t, f.invocations[0].MayReturnEarly)
+		require.NotNil(t, f.outcomes[0].Result)
+		require.Equal(t, 1, f.pool.GetCounts().Running)
+		becameIdle <- true
+		finishRuns()
+		require.Equal(t, 1, f.pool.GetCounts().Idle)
+	})
+}
