@@ -79,11 +79,11 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		handle     problem.HandlerFunc
 	}{
 		{"POST /v1/functions/{function}/invocations", auth.Invoke, g.submitInvocation},
-		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, respond(http.StatusOK, g.listInvocations)},
+		{"GET /v1/functions/{function}/invocations", auth.ReadLogs, withMemory(listingBytes, respond(http.StatusOK, g.listInvocations))},
 		{"GET /v1/functions/{function}/invocations/{id}", auth.Invoke, g.getInvocation},
 		{"GET /v1/functions/{function}/invocations/{id}/logs", auth.ReadLogs, withInvocationID(g.getLogs)},
-		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, withInvocationID(g.getFailedEvent)},
-		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, g.replayInvocation},
+		{"GET /v1/functions/{function}/invocations/{id}/event", auth.Invoke, withInvocationID(withMemory(failedEventBytes, g.getFailedEvent))},
+		{"POST /v1/functions/{function}/invocations/{id}/replay", auth.Invoke, withMemory(failedEventBytes, g.replayInvocation)},
 		{"GET /v1/functions", auth.Administer, respond(http.StatusOK, g.listVersions)},
 		{"DELETE /v1/functions/{function}", auth.Administer, g.withChangeID(respond(http.StatusNoContent, g.deleteFunction))},
 		{"POST /v1/functions/{function}/rollback", auth.Deploy, g.withChangeID(respond(http.StatusOK, g.rollBack))},
@@ -91,7 +91,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 		{"POST /v1/functions/{function}/versions", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.deploy))},
 		{"GET /v1/functions/{function}/versions", auth.Deploy, respond(http.StatusOK, g.listVersions)},
 		{"GET /v1/functions/{function}/versions/{version}", auth.Deploy, respond(http.StatusOK, g.getVersion)},
-		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, respond(http.StatusOK, g.compareSettings)},
+		{"GET /v1/functions/{function}/versions/{version}/diff", auth.Deploy, withMemory(comparisonBytes, respond(http.StatusOK, g.compareSettings))},
 		{"PATCH /v1/functions/{function}", auth.Deploy, g.withChangeID(respond(http.StatusCreated, g.update))},
 		{"GET /v1/tokens", auth.Administer, respond(http.StatusOK, g.listTokens)},
 		{"POST /v1/tokens", auth.Administer, g.withChangeID(respond(http.StatusCreated, g.createToken))},
@@ -109,7 +109,7 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog})
 	dashboard.Mount(mux)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
-	return handler, newShedder(g.invoker), func(ctx context.Context) error {
+	return handler, newShedder(g.invoker, config.Tokens), func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
@@ -32,15 +33,16 @@ var (
 	lambdaBody, _      = json.Marshal(map[string]string{"Type": "Service", "Message": shedReason})
 )
 
-// Shedder refuses the submits of all three APIs from their headers alone, before a token is checked. It never refuses
-// a read, so a result stays available. The zero value, for a node that is no gateway, refuses nothing.
+// Shedder refuses the submits of all three APIs from their headers alone, before a token is checked. Late decisions never
+// make it refuse a read, so a result stays available. The zero value is for a node that is no gateway.
 type Shedder struct {
 	invoker *invoker.Invoker
 	window  *admission.Window
+	tokens  auth.Tokens
 }
 
-func newShedder(submitter *invoker.Invoker) Shedder {
-	return Shedder{submitter, admission.NewWindow(runtime.GOMAXPROCS(0), new(cpuload.Monitor).GetUtilization)}
+func newShedder(submitter *invoker.Invoker, tokens auth.Tokens) Shedder {
+	return Shedder{submitter, admission.NewWindow(runtime.GOMAXPROCS(0), new(cpuload.Monitor).GetUtilization), tokens}
 }
 
 // Admit implements httpserver.Shedder.

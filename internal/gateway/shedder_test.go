@@ -12,11 +12,12 @@ import (
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 )
 
 func TestShedderRefusesOnlySubmitsAndGivesNoCallersID429(t *testing.T) {
-	shedder := newShedder(invoker.New(invoker.Config{}))
+	shedder := newShedder(invoker.New(invoker.Config{}), auth.Tokens{})
 	for _, request := range []string{"GET /v1/functions/f/invocations", "GET /v1/functions/f/invocations/a", "GET /healthz", "POST /v1/functions/f/versions"} {
 		method, path, _ := strings.Cut(request, " ")
 		ticket, refusal := shedder.Admit(method, path, http.Header{}.Get, true)
@@ -41,7 +42,7 @@ func TestShedderRefusesOnlySubmitsAndGivesNoCallersID429(t *testing.T) {
 func TestRequestBeyondTheWindowIsRefusedAtOnceOrWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		submitter := invoker.New(invoker.Config{})
-		shedder := Shedder{submitter, admission.NewWindow(0, nil)}
+		shedder := Shedder{invoker: submitter, window: admission.NewWindow(0, nil)}
 		getHeader := http.Header{api.HeaderIdempotencyKey: {"id"}}.Get
 		for isMultiplexed, expectedDelay := range map[bool]time.Duration{true: 0, false: admissionTimeout} {
 			startTime := time.Now()

@@ -1,19 +1,25 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // writeStepBytes is the most that a client must take within one write timeout.
 const writeStepBytes = 64 << 10
 
+// unchargedWriteBytes are part of the charge for every request.
+const unchargedWriteBytes = 4 << 10
+
 // LimitWriteTime aborts a response of which the client takes no writeStepBytes within timeout. Unlike
 // http.Server.WriteTimeout, it does not count the time that next spends between its writes.
 func LimitWriteTime(next http.Handler, timeout time.Duration) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		writer := &timeoutWriter{ResponseWriter: w, timeout: timeout}
+		writer := &timeoutWriter{ResponseWriter: w, ctx: r.Context(), timeout: timeout}
 		// The server flushes its buffer after the handler has returned.
 		defer func() { writer.setDeadline(time.Now().Add(timeout)) }()
 		next.ServeHTTP(writer, r)
@@ -22,6 +28,7 @@ func LimitWriteTime(next http.Handler, timeout time.Duration) http.Handler {
 
 type timeoutWriter struct {
 	http.ResponseWriter
+	ctx     context.Context
 	timeout time.Duration
 }
 
@@ -32,6 +39,10 @@ func (w *timeoutWriter) setDeadline(deadline time.Time) {
 }
 
 func (w *timeoutWriter) Write(data []byte) (total int, err error) {
+	if len(data) > unchargedWriteBytes {
+		httplimit.Charge(w.ctx, int64(len(data)))
+		defer httplimit.Charge(w.ctx, -int64(len(data)))
+	}
 	defer w.setDeadline(time.Time{})
 	for step := range slices.Chunk(data, writeStepBytes) {
 		w.setDeadline(time.Now().Add(w.timeout))

@@ -14,15 +14,15 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/gateway"
 	"github.com/burst-runtime/burst/internal/gateway/auth"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/gateway/httpserver"
 	"github.com/burst-runtime/burst/internal/gateway/problem"
+	"github.com/burst-runtime/burst/internal/host/cgroup"
 	"github.com/burst-runtime/burst/internal/transport/pki"
 )
 
@@ -65,10 +65,16 @@ func (n *node) addHTTPServer() error {
 		n.httpURL = "https://" + address
 	}
 
+	limits, err := computeHTTPLimits()
+	if err != nil {
+		return err
+	}
+	limiter := httplimit.New(limits)
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		server.Handler = gateway.LimitWriteTime(n.handler, transferTimeout)
-		httpserver.Configure(ctx, server, n.shedder)
+		httpserver.Configure(ctx, server, n.shedder, limiter)
+		go limiter.Run(ctx)
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
 		listenConfig := net.ListenConfig{Control: limitUnsentBytes}
@@ -78,12 +84,21 @@ func (n *node) addHTTPServer() error {
 			return fmt.Errorf("listen for HTTP: %w", err)
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := serve(n.link.WrapListener(listener, nil)); !errors.Is(err, http.ErrServerClosed) {
+		if err := serve(limiter.WrapListener(n.link.WrapListener(listener, nil))); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
 	})
 	return nil
+}
+
+func computeHTTPLimits() (httplimit.Limits, error) {
+	var machine unix.Sysinfo_t
+	var descriptors unix.Rlimit
+	if err := errors.Join(unix.Sysinfo(&machine), unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors)); err != nil {
+		return httplimit.Limits{}, fmt.Errorf("read the limits of memory and file descriptors: %w", err)
+	}
+	return httplimit.ComputeLimits(min(int64(machine.Totalram)*int64(machine.Unit), cgroup.FindHeadroom().GetAvailableBytes()), descriptors.Cur), nil
 }
 
 func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
@@ -94,7 +109,7 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
 }
 
 func (n *node) addRoutes() {
-	n.mux.Handle("GET /metrics", problem.HandlerFunc(n.serveMetrics))
+	n.mux.Handle("GET /metrics", n.newMetricsHandler())
 	n.mux.Handle("GET /healthz", problem.HandlerFunc(n.checkHealth))
 	n.mux.Handle("/", problem.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) error {
 		return problem.New(http.StatusNotFound, "no route matches %s %.200q", r.Method, r.URL.Path)
@@ -114,17 +129,18 @@ func (n *node) addRoutes() {
 	n.addFault("crash", func(context.Context) error { return syscall.Kill(os.Getpid(), syscall.SIGKILL) })
 }
 
-// serveMetrics needs a token for the series that name functions if the port also serves public function URLs.
-func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) error {
-	gatherers := prometheus.Gatherers{n.metrics}
-	switch {
-	case !n.config.HasRole(api.RoleGateway) || n.config.Tokens.CanReadMetrics(r):
-		gatherers = append(gatherers, n.functionMetrics)
-	case r.Header.Get("Authorization") != "":
-		return problem.New(http.StatusUnauthorized, "the bearer token is neither BURST_METRICS_TOKEN nor BURST_TOKEN")
+// newMetricsHandler needs a token for the series that name functions if the port also serves public function URLs.
+func (n *node) newMetricsHandler() problem.HandlerFunc {
+	public, complete := newMetricsRenderer(n.metrics), newMetricsRenderer(n.metrics, n.functionMetrics)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		switch {
+		case !n.config.HasRole(api.RoleGateway) || n.config.Tokens.CanReadMetrics(r):
+			return complete.serve(w, r)
+		case r.Header.Get("Authorization") != "":
+			return problem.New(http.StatusUnauthorized, "the bearer token is neither BURST_METRICS_TOKEN nor BURST_TOKEN")
+		}
+		return public.serve(w, r)
 	}
-	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
-	return nil
 }
 
 // addFault serves POST /faults/name on a node that allows fault injection.

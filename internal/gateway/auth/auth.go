@@ -91,6 +91,11 @@ func (t Tokens) GetGrant(token string) (Grant, error) {
 // GetBearerGrant is GetGrant for the bearer token of r.
 func (t Tokens) GetBearerGrant(r *http.Request) (Grant, error) { return t.GetGrant(getBearerToken(r)) }
 
+// GetAuthorizationGrant is GetGrant for the value of an Authorization header.
+func (t Tokens) GetAuthorizationGrant(value string) (Grant, error) {
+	return t.GetGrant(parseBearerToken(value))
+}
+
 // CanReadMetrics reports whether r has a token that may read the metrics of every function.
 func (t Tokens) CanReadMetrics(r *http.Request) bool {
 	token := getBearerToken(r)
@@ -98,8 +103,10 @@ func (t Tokens) CanReadMetrics(r *http.Request) bool {
 }
 
 // getBearerToken returns "" if r has none.
-func getBearerToken(r *http.Request) string {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+func getBearerToken(r *http.Request) string { return parseBearerToken(r.Header.Get("Authorization")) }
+
+func parseBearerToken(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // maxRefusalDelay lets a refusal share its system call and its packet with other responses.
@@ -16,6 +17,9 @@ const maxRefusalDelay = 4 * time.Millisecond
 type Shedder interface {
 	// Admit returns a refusal, or else the request's ticket, which may be nil. While it blocks, the connection is not read.
 	Admit(method, path string, getHeader func(lowerCaseName string) string, isMultiplexed bool) (*admission.Ticket, *Refusal)
+	// GetAccount returns what a request's memory is charged to, and RefuseForMemory the response if it does not fit.
+	GetAccount(path string, getHeader func(lowerCaseName string) string) httplimit.Account
+	RefuseForMemory(method, path string, getHeader func(lowerCaseName string) string) *Refusal
 }
 
 // Refusal is a response whose body fits one frame.
@@ -26,11 +30,28 @@ type Refusal struct {
 }
 
 func (s *service) serveHTTP1(w http.ResponseWriter, r *http.Request) {
-	ticket, refusal := s.shedder.Admit(r.Method, r.RequestURI, r.Header.Get, false)
-	if refusal == nil {
+	conn, _ := r.Context().Value(connKey{}).(*httplimit.Conn)
+	headerBytes := httplimit.GetFieldBytes(r.Host, r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			headerBytes += httplimit.GetFieldBytes(name, value)
+		}
+	}
+	conn.EndHeader()
+	var ticket *admission.Ticket
+	var refusal *Refusal
+	// The lease comes first, because the shedder may make the request wait.
+	lease := s.limiter.Admit(s.shedder.GetAccount(r.RequestURI, r.Header.Get), conn, headerBytes)
+	defer lease.Release()
+	if lease == nil {
+		refusal = s.shedder.RefuseForMemory(r.Method, r.RequestURI, r.Header.Get)
+	} else if ticket, refusal = s.shedder.Admit(r.Method, r.RequestURI, r.Header.Get, false); refusal == nil {
 		defer ticket.Release()
-		s.handler.ServeHTTP(w, r.WithContext(admission.WithTicket(r.Context(), ticket)))
+		lease.Serve(s.handler, w, r.WithContext(admission.WithTicket(r.Context(), ticket)))
 		return
+	}
+	if lease == nil { // The connection would hold the header while its body is discarded.
+		w.Header().Set("Connection", "close")
 	}
 	for index := 0; index < len(refusal.NamesAndValues); index += 2 {
 		w.Header().Set(refusal.NamesAndValues[index], refusal.NamesAndValues[index+1])
@@ -42,15 +63,35 @@ func (s *service) serveHTTP1(w http.ResponseWriter, r *http.Request) {
 // startStreamLocked starts the request's handler, or refuses it. It releases mu while the shedder decides.
 func (c *connection) startStreamLocked(request *http2.MetaHeadersFrame) {
 	c.mu.Unlock()
-	ticket, refusal := c.shedder.Admit(request.PseudoValue("method"), request.PseudoValue("path"), func(name string) string { return getHeader(request, name) }, true)
+	ticket, lease, refusal := c.admitStream(request)
 	c.mu.Lock()
 	if refusal != nil {
 		c.writeRefusalLocked(request, *refusal)
 		return
 	}
 	s := c.newStream(request, ticket)
-	c.streams[s.id] = s
+	s.lease, c.streams[s.id] = lease, s
 	go s.serve(request.Fields, request.Truncated)
+}
+
+// admitStream asks the shedder first, so that its refusals stay cheap.
+func (c *connection) admitStream(request *http2.MetaHeadersFrame) (*admission.Ticket, *httplimit.Lease, *Refusal) {
+	method, path := request.PseudoValue("method"), request.PseudoValue("path")
+	getRequestHeader := func(name string) string { return getHeader(request, name) }
+	ticket, refusal := c.shedder.Admit(method, path, getRequestHeader, true)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	var headerBytes int64
+	for _, field := range request.Fields {
+		headerBytes += httplimit.GetFieldBytes(field.Name, field.Value)
+	}
+	lease := c.limiter.Admit(c.shedder.GetAccount(path, getRequestHeader), c.counted, headerBytes)
+	if lease == nil {
+		ticket.Release()
+		return nil, nil, c.shedder.RefuseForMemory(method, path, getRequestHeader)
+	}
+	return ticket, lease, nil
 }
 
 // writeRefusalLocked needs no stream. Without a window for the body, it sends the headers alone.

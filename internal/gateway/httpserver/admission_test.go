@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // testShedder refuses the requests for /shed, and gives those for /ticket a ticket.
@@ -23,6 +24,17 @@ func (s testShedder) Admit(_, path string, getHeader func(string) string, _ bool
 		return s.window.Admit("f", 0), nil
 	}
 	return nil, nil
+}
+
+func (testShedder) GetAccount(_ string, getHeader func(string) string) httplimit.Account {
+	if getHeader("authorization") != "" {
+		return httplimit.Account{Class: httplimit.ClassToken}
+	}
+	return httplimit.Account{Name: getHeader("x-account")}
+}
+
+func (testShedder) RefuseForMemory(string, string, func(string) string) *Refusal {
+	return &Refusal{Status: http.StatusServiceUnavailable}
 }
 
 func TestRefusalsShareAConnectionWithAdmittedRequests(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 const (
@@ -24,6 +26,9 @@ const (
 	// The receive windows bound the request bodies that no handler has read.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
+	frameHeaderBytes      = 9
+	// partialHeadersBytes is the most that the decoder holds for a header list of which a part is missing.
+	partialHeadersBytes = 256 << 10
 )
 
 var (
@@ -41,6 +46,8 @@ type connection struct {
 	*service
 	socket net.Conn
 	input  *bufio.Reader
+	// counted is nil without the limiter's listener.
+	counted *httplimit.Conn
 	// baseContext, remoteAddress and tlsState are the same in every request.
 	baseContext   context.Context
 	remoteAddress string
@@ -56,6 +63,8 @@ type connection struct {
 	receiveWindow     receiveWindow
 	sendWindow        int64
 	initialSendWindow int64
+	// isInHeaderList is set while the reader waits for a CONTINUATION frame.
+	isInHeaderList bool
 }
 
 func (s *service) newConnection(socket net.Conn, input io.Reader) *connection {
@@ -65,6 +74,8 @@ func (s *service) newConnection(socket net.Conn, input io.Reader) *connection {
 		streams:     map[uint32]*stream{}, idleSince: time.Now(),
 		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
+	c.counted = httplimit.GetConn(socket)
+	c.counted.BeginHTTP2()
 	if secure, isTLS := socket.(*tls.Conn); isTLS {
 		c.tlsState = new(secure.ConnectionState())
 	}
@@ -139,8 +150,15 @@ func (c *connection) readFrames() error {
 	reader.SetMaxReadFrameSize(frameBytes)
 	reader.SetReuseFrames()
 	for {
+		if head, _ := c.input.Peek(frameHeaderBytes); isPartialHeadersFrame(head) { // ReadFrame reports an error too.
+			c.mu.Lock()
+			c.isInHeaderList = true
+			c.reportBuffersLocked()
+			c.mu.Unlock()
+		}
 		frame, err := reader.ReadFrame()
 		c.mu.Lock()
+		c.isInHeaderList = false
 		if err == nil {
 			err = c.handleFrameLocked(frame)
 		}
@@ -149,6 +167,7 @@ func (c *connection) readFrames() error {
 			c.startFlushLocked()
 			err = nil
 		}
+		c.reportBuffersLocked()
 		// A client that does not read its answers gets no more.
 		for c.pending.Len() > maxPendingBytes {
 			c.flushed.Wait()
@@ -158,6 +177,20 @@ func (c *connection) readFrames() error {
 			return err
 		}
 	}
+}
+
+func isPartialHeadersFrame(head []byte) bool {
+	return len(head) == frameHeaderBytes && http2.FrameType(head[3]) == http2.FrameHeaders && !http2.Flags(head[4]).Has(http2.FlagHeadersEndHeaders)
+}
+
+// reportBuffersLocked tells the limiter what the connection holds beyond the buffers of an idle one.
+func (c *connection) reportBuffersLocked() {
+	unreadBytes := connectionWindowBytes - c.receiveWindow.availableBytes - c.receiveWindow.unannouncedBytes
+	byteCount := unreadBytes + c.pending.Cap() + c.spare.Cap() + cap(c.headerBlock)
+	if c.isInHeaderList {
+		byteCount += partialHeadersBytes
+	}
+	c.counted.SetBufferBytes(int64(byteCount &^ (maxIdleBufferBytes - 1)))
 }
 
 func (c *connection) handleFrameLocked(frame http2.Frame) error {

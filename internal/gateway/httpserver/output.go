@@ -17,7 +17,7 @@ const (
 	// Response bodies wait while maxPendingDataBytes are unsent, and the reader while maxPendingBytes are.
 	maxPendingDataBytes = 64 << 10
 	maxPendingBytes     = 1 << 20
-	// An idle connection keeps no buffer above maxIdleBufferBytes.
+	// An idle connection keeps at most maxIdleBufferBytes of buffers.
 	maxIdleBufferBytes = 16 << 10
 )
 
@@ -61,16 +61,19 @@ func (c *connection) writePendingLocked() {
 		c.pending, c.spare = c.spare, c.pending
 		c.writable.Signal()
 		c.flushed.Signal()
+		c.reportBuffersLocked()
 		c.mu.Unlock()
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.HTTP2.WriteByteTimeout)) // The write fails too.
 		if _, err := c.socket.Write(c.spare.Bytes()); err != nil {
 			_ = c.socket.Close() // The reader then ends every stream.
 		}
 		c.mu.Lock()
-		if c.spare.Reset(); len(c.streams) == 0 && c.spare.Cap() > maxIdleBufferBytes {
-			c.spare = bytes.Buffer{}
-		}
+		c.spare.Reset()
 	}
+	if len(c.streams) == 0 && c.pending.Cap()+c.spare.Cap()+cap(c.headerBlock) > maxIdleBufferBytes {
+		c.pending, c.spare, c.headerBlock = bytes.Buffer{}, bytes.Buffer{}, nil
+	}
+	c.reportBuffersLocked()
 	c.isFlushing = false
 	if c.isClosing {
 		go c.socket.Close()

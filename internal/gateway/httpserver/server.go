@@ -14,9 +14,12 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 
 	"golang.org/x/net/http2"
+
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // prefaceHead is the part of a client's preface that net/http reads as a request.
@@ -27,13 +30,24 @@ type service struct {
 	server  *http.Server
 	handler http.Handler
 	shedder Shedder
+	limiter *httplimit.Limiter
 }
+
+type connKey struct{}
 
 // Configure adds admission to server and takes over its HTTP/2, with TLS and in cleartext with prior knowledge, until ctx ends. It follows
 // server's Handler, ReadTimeout, IdleTimeout, MaxHeaderBytes and ErrorLog, and the MaxConcurrentStreams and
-// WriteByteTimeout of server.HTTP2. All must be set.
-func Configure(ctx context.Context, server *http.Server, shedder Shedder) {
-	s := &service{server: server, handler: server.Handler, shedder: shedder}
+// WriteByteTimeout of server.HTTP2. All must be set. The server's listener should be limiter's.
+func Configure(ctx context.Context, server *http.Server, shedder Shedder, limiter *httplimit.Limiter) {
+	s := &service{server: server, handler: server.Handler, shedder: shedder, limiter: limiter}
+	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, httplimit.GetConn(socket))
+	}
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		if state == http.StateIdle { // net/http has discarded the rest of a body.
+			httplimit.GetConn(socket).EndHeader()
+		}
+	}
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) {
 			s.newConnection(socket, socket).serve(ctx)

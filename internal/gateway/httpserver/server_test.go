@@ -22,19 +22,26 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 const maxStreamCount = 16
 
 func startServer(t testing.TB, isTLS bool, handle http.HandlerFunc, options ...func(*http.Server)) *httptest.Server {
-	server := httptest.NewUnstartedServer(handle)
+	return startLimitedServer(t, isTLS, httplimit.ComputeLimits(4<<30, 1<<20), handle, options...)
+}
+
+func startLimitedServer(t testing.TB, isTLS bool, limits httplimit.Limits, handle http.HandlerFunc, options ...func(*http.Server)) *httptest.Server {
+	server, limiter := httptest.NewUnstartedServer(handle), httplimit.New(limits)
+	server.Listener = limiter.WrapListener(server.Listener)
+	go limiter.Run(t.Context())
 	config := server.Config
 	config.ReadTimeout, config.IdleTimeout, config.MaxHeaderBytes, config.ErrorLog = time.Minute, time.Minute, 64<<10, log.New(io.Discard, "", 0)
 	config.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: time.Minute}
 	for _, option := range options {
 		option(config)
 	}
-	Configure(t.Context(), config, testShedder{admission.NewWindow(1, nil)})
+	Configure(t.Context(), config, testShedder{admission.NewWindow(1, nil)}, limiter)
 	if server.EnableHTTP2 = isTLS; isTLS {
 		server.StartTLS()
 	} else {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/burst-runtime/burst/internal/gateway/admission"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // expectedHeaderCount covers the response to an invocation.
@@ -26,6 +27,7 @@ type stream struct {
 	id     uint32
 	ctx    context.Context
 	cancel context.CancelFunc
+	lease  *httplimit.Lease
 	// declaredBytes is the request's Content-Length, or -1.
 	declaredBytes int64
 	hasBody       bool
@@ -81,7 +83,7 @@ func (s *stream) serve(fields []hpack.HeaderField, isTruncated bool) {
 		return
 	} else {
 		s.isHeadMethod = request.Method == http.MethodHead
-		s.conn.handler.ServeHTTP(s, request)
+		s.lease.Serve(s.conn.handler, s, request)
 		s.WriteHeader(http.StatusOK)
 	}
 	failure = http2.ErrCodeNo
@@ -100,6 +102,7 @@ func growStack(index int) byte {
 func (s *stream) finish(failure http2.ErrCode) {
 	c := s.conn
 	admission.GetTicket(s.ctx).Release()
+	s.lease.Release()
 	s.cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()

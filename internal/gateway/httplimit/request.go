@@ -1,0 +1,147 @@
+package httplimit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/burst-runtime/burst/internal/clock"
+)
+
+const (
+	// requestBytes covers a handler's stack, its first buffer, its context and its call to a store. fieldBytes covers the
+	// structures that hold one header field.
+	requestBytes = 32 << 10
+	fieldBytes   = 100
+	// reserveTimeout bounds the wait of Reserve.
+	reserveTimeout, reservePollInterval = 10 * time.Second, 10 * time.Millisecond
+)
+
+// ErrNoMemory means that a request may succeed once others have ended.
+var ErrNoMemory = errors.New("this node holds as many such requests as its memory allows; send the request again")
+
+// Class is what a request's headers prove about its sender.
+type Class int
+
+// The classes. All but ClassToken are open to anybody.
+const (
+	ClassAnonymous Class = iota
+	ClassToken
+	// ClassSigned has requests whose signature can be checked only with their body.
+	ClassSigned
+	// ClassMonitoring keeps a load balancer's health checks apart from the public.
+	ClassMonitoring
+	classCount
+)
+
+// Account is what a request is charged to.
+type Account struct {
+	Class Class
+	Name  string
+}
+
+// Lease is the memory of one request.
+type Lease struct {
+	limiter *Limiter
+	account Account
+	conn    *Conn
+	// byteCount is the charge. It includes connBytes, which is no memory but the share of the connections that the request occupies.
+	byteCount, connBytes int64
+	// writer is nil until the handler runs.
+	writer atomic.Pointer[trackedWriter]
+	reads  transfer
+	writes transfer
+}
+
+// GetFieldBytes returns the memory of a header field.
+func GetFieldBytes(name, value string) int64 { return int64(fieldBytes + len(name) + len(value)) }
+
+// Admit returns nil if a request on conn, which may be nil, does not fit. headerBytes is the sum of GetFieldBytes.
+func (l *Limiter) Admit(account Account, conn *Conn, headerBytes int64) *Lease {
+	lease := &Lease{limiter: l, account: account, conn: conn}
+	byteCount := requestBytes + headerBytes
+	if conn != nil && conn.requestCount.Load() == 0 {
+		lease.connBytes = max(l.limits.RequestBytes/int64(l.limits.ConnectionCount)-byteCount, 0)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !lease.tryGrowLocked(byteCount + lease.connBytes) {
+		return nil
+	}
+	l.leases[lease] = struct{}{}
+	conn.beginRequest(account.Class == ClassToken)
+	return lease
+}
+
+func (e *Lease) tryGrowLocked(byteCount int64) bool {
+	l := e.limiter
+	if l.bytesByClass[e.account.Class]+l.bytesByAccount[e.account]+2*byteCount > 2*(l.limits.RequestBytes-l.heldBytes) {
+		l.hasRefused = true
+		return false
+	}
+	e.addLocked(byteCount)
+	return true
+}
+
+func (e *Lease) addLocked(byteCount int64) {
+	l := e.limiter
+	e.byteCount += byteCount
+	l.heldBytes += byteCount
+	l.bytesByClass[e.account.Class] += byteCount
+	if l.bytesByAccount[e.account] += byteCount; l.bytesByAccount[e.account] == 0 {
+		delete(l.bytesByAccount, e.account)
+	}
+}
+
+// Release must follow the handler's return, and precede the end of its response. A nil Lease does nothing.
+func (e *Lease) Release() {
+	if e == nil {
+		return
+	}
+	e.limiter.mu.Lock()
+	defer e.limiter.mu.Unlock()
+	e.addLocked(-e.byteCount)
+	delete(e.limiter.leases, e)
+	e.conn.endRequest()
+}
+
+type leaseKey struct{}
+
+// Serve runs handler, and tracks the time for which it waits for the client.
+func (e *Lease) Serve(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	writer := &trackedWriter{ResponseWriter: w, transfer: &e.writes}
+	e.writer.Store(writer)
+	r = r.WithContext(context.WithValue(r.Context(), leaseKey{}, e))
+	if r.Body != http.NoBody {
+		r.Body = &trackedBody{ReadCloser: r.Body, transfer: &e.reads}
+	}
+	handler.ServeHTTP(writer, r)
+}
+
+// Reserve waits until the request of ctx may load byteCount bytes, which it holds until its handler returns.
+func Reserve(ctx context.Context, byteCount int64) error {
+	e, isLimited := ctx.Value(leaseKey{}).(*Lease)
+	for deadline := time.Now().Add(reserveTimeout); isLimited; {
+		e.limiter.mu.Lock()
+		fits := e.tryGrowLocked(byteCount)
+		e.limiter.mu.Unlock()
+		if fits {
+			break
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, reservePollInterval) {
+			return ErrNoMemory
+		}
+	}
+	return nil
+}
+
+// Charge adds memory that the request of ctx holds already, or with a negative byteCount returns it.
+func Charge(ctx context.Context, byteCount int64) {
+	if e, isLimited := ctx.Value(leaseKey{}).(*Lease); isLimited {
+		e.limiter.mu.Lock()
+		defer e.limiter.mu.Unlock()
+		e.addLocked(byteCount)
+	}
+}

@@ -1,0 +1,104 @@
+package httplimit
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A request is stalled once it has waited stallTime for its client's next progressBytes, or only sweepInterval while others are refused.
+const (
+	progressBytes = 16 << 10
+	stallTime     = 250 * time.Millisecond
+)
+
+// transfer is one direction of a request.
+type transfer struct {
+	// waitStart is zero outside a read or write. Otherwise it is the present, less the time waited since the last progress.
+	waitStart atomic.Int64
+	waitedNs  int64
+	byteCount int
+}
+
+func (t *transfer) run(move func([]byte) (int, error), buffer []byte) (int, error) {
+	t.waitStart.Store(getUptime() - t.waitedNs)
+	byteCount, err := move(buffer)
+	t.waitedNs = getUptime() - t.waitStart.Swap(0)
+	if t.byteCount += byteCount; t.byteCount >= progressBytes {
+		t.byteCount, t.waitedNs = 0, 0
+	}
+	return byteCount, err
+}
+
+type trackedBody struct {
+	io.ReadCloser
+	*transfer
+}
+
+func (b *trackedBody) Read(buffer []byte) (int, error) { return b.run(b.ReadCloser.Read, buffer) }
+
+type trackedWriter struct {
+	http.ResponseWriter
+	*transfer
+}
+
+func (w *trackedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *trackedWriter) Write(data []byte) (int, error) { return w.run(w.ResponseWriter.Write, data) }
+
+// stall is a request that waits for its client.
+type stall struct {
+	*Lease
+	waitStart int64
+	isWrite   bool
+}
+
+// abortStalledRequests holds the lock throughout, so that no deadline reaches the next request of a connection.
+func (l *Limiter) abortStalledRequests() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maxChargedBytes, cutoff := l.limits.RequestBytes/4, getUptime()-int64(stallTime)
+	if l.hasRefused {
+		cutoff, l.hasRefused = getUptime()-int64(sweepInterval), false
+	}
+	if l.heldBytes <= min(maxChargedBytes, maxStalledBytes) {
+		return
+	}
+	var stalls []stall
+	for lease := range l.leases {
+		writeStart := lease.writes.waitStart.Load()
+		if start := cmp.Or(writeStart, lease.reads.waitStart.Load()); start != 0 && start < cutoff {
+			stalls = append(stalls, stall{lease, start, writeStart != 0})
+		}
+	}
+	slices.SortFunc(stalls, func(a, b stall) int {
+		return cmp.Or(compareTrust(b.account.Class == ClassToken, a.account.Class == ClassToken), cmp.Compare(b.waitStart, a.waitStart))
+	})
+	var chargedBytes, memoryBytes int64
+	for _, s := range stalls {
+		chargedBytes, memoryBytes = chargedBytes+s.byteCount, memoryBytes+s.byteCount-s.connBytes
+		if chargedBytes <= maxChargedBytes && memoryBytes <= maxStalledBytes {
+			continue
+		}
+		// These fail only on a closed connection.
+		if controller := http.NewResponseController(s.writer.Load()); s.isWrite {
+			_ = controller.SetWriteDeadline(time.Unix(1, 0))
+		} else {
+			_ = controller.SetReadDeadline(time.Unix(1, 0))
+		}
+	}
+}
+
+// compareTrust orders what has shown no token before what has.
+func compareTrust(firstHasToken, secondHasToken bool) int {
+	switch {
+	case firstHasToken == secondHasToken:
+		return 0
+	case firstHasToken:
+		return 1
+	}
+	return -1
+}
