@@ -18,6 +18,10 @@
 
 The probe is a bare TCP connection, because the kernel of a starved or paused peer still accepts one. A TLS handshake would need the 10 s that such a peer is given.
 
+An independent tester (a model) of this change stopped a whole cluster with a name server that was down, or took 0.5 s: every probe failed, and
+no group had a leader. A probe now goes to the IP address of the last connection. And failed probes count only if they single out one store while all the others
+are connected, or one host while another is reached, so a fault of all new connections leaves the existing ones in use.
+
 Not built: one link for each direction, which detects the fault in 140 ms but splits the order of frames that the recovery poll relies on; and
 stores that report unreachable hosts, which finds a host only after it has stranded something.
 

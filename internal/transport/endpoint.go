@@ -89,6 +89,8 @@ type Endpoint struct {
 	cluster     clusterBinding
 	// peerGates holds a *link.Gate for each address that was dialed.
 	peerGates sync.Map
+	// resolvedAddresses holds the IP address and port of the last connection to each address.
+	resolvedAddresses sync.Map
 
 	frameTLSConfig  *tls.Config
 	frameServices   map[string]func(*FrameConn)
@@ -250,6 +252,11 @@ func (e *Endpoint) DisconnectClass(address string, class Class) {
 }
 
 func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
+	return e.dialTarget(ctx, address, cmp.Or(e.config.Aliases[address], address))
+}
+
+// dialTarget connects to the node of address at target, unless address is a detour.
+func (e *Endpoint) dialTarget(ctx context.Context, address, target string) (net.Conn, error) {
 	if relayAddress, targetAddress, isDetour := strings.Cut(address, detourSeparator); isDetour {
 		return e.dialDetour(ctx, relayAddress, targetAddress)
 	}
@@ -258,10 +265,11 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	dialer := net.Dialer{Control: setSocketOptions}
-	conn, err := dialer.DialContext(ctx, "tcp", cmp.Or(e.config.Aliases[address], address))
+	conn, err := dialer.DialContext(ctx, "tcp", target)
 	if err != nil {
 		return nil, err
 	}
+	e.resolvedAddresses.Store(address, conn.RemoteAddr().String())
 	return e.config.Link.WrapConn(conn, &e.isolation, &e.oneWay.outgoing, peerGate), nil
 }
 
@@ -271,9 +279,14 @@ func (e *Endpoint) IsConnectionRefused(ctx context.Context, address string) bool
 	return errors.Is(e.ProbeConnection(ctx, address), syscall.ECONNREFUSED)
 }
 
-// ProbeConnection opens a TCP connection to address, which may be a detour, and closes it.
+// ProbeConnection opens a TCP connection to address, which may be a detour, and closes it. It uses the IP address of the
+// last connection, so that a slow or failed resolver does not look like a failed node.
 func (e *Endpoint) ProbeConnection(ctx context.Context, address string) error {
-	conn, err := e.dial(ctx, address)
+	target := cmp.Or(e.config.Aliases[address], address)
+	if resolved, isKnown := e.resolvedAddresses.Load(address); isKnown {
+		target = resolved.(string)
+	}
+	conn, err := e.dialTarget(ctx, address, target)
 	if err == nil {
 		_ = conn.Close()
 	}

@@ -37,6 +37,18 @@ func getName(ctx context.Context, caller *transport.Endpoint, address string, op
 	return info.GetName(), err
 }
 
+func TestProbeNeedsNoResolverAfterTheFirstConnection(t *testing.T) {
+	const name = "server:7400"
+	server, stop := startServer(t, "server")
+	aliases := map[string]string{name: server.Address()}
+	caller := transporttest.NewEndpoint(t, "caller", func(config *transport.Config) { config.Aliases = aliases })
+	require.NoError(t, caller.ProbeConnection(t.Context(), name))
+	aliases[name] = "does not resolve"
+	require.NoError(t, caller.ProbeConnection(t.Context(), name))
+	stop()
+	require.Error(t, caller.ProbeConnection(t.Context(), name))
+}
+
 func TestConnectionReachesRestartedServer(t *testing.T) {
 	caller := transporttest.NewEndpoint(t, "caller")
 	// Nothing else binds this loopback address, so the port stays free while the server is stopped.

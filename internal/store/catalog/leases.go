@@ -50,6 +50,8 @@ type leaseTable struct {
 	probeFailures map[uint64]time.Time
 	// revoked holds the epochs that are no longer renewed.
 	revoked map[uint64]bool
+	// lastReachedAt is the start of the latest probe that has succeeded.
+	lastReachedAt time.Time
 }
 
 // contender is a process that waits for the name of a live epoch. That is the successor of a dead process,
@@ -102,17 +104,21 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 }
 
 // recordProbe reports whether it has revoked the lease: the epoch was renewed after a failed probe, and the next one
-// that began has failed too. A partition that heals does not do that.
+// that began has failed too. A partition that heals does not do that. Another host must have been reached
+// meanwhile, or the fault may be this store's, and the invocations have nowhere to go.
 func (t *leaseTable) recordProbe(epoch uint64, isReachable bool, startTime time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if isReachable && startTime.After(t.lastReachedAt) {
+		t.lastReachedAt = startTime
+	}
 	_, isLive := t.deadlines[epoch]
 	switch renewalTime, hasFailed := t.probeFailures[epoch]; {
 	case isReachable || !isLive || t.revoked[epoch]:
 		delete(t.probeFailures, epoch)
 	case !hasFailed:
 		t.probeFailures[epoch] = time.Time{}
-	case !renewalTime.IsZero() && renewalTime.Before(startTime):
+	case !renewalTime.IsZero() && renewalTime.Before(startTime) && renewalTime.Before(t.lastReachedAt):
 		t.revoked[epoch] = true
 		return true
 	}

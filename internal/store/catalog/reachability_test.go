@@ -9,6 +9,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -25,12 +26,15 @@ func TestOnlyARenewalBetweenFailedProbesRevokesALease(t *testing.T) {
 	require.False(t, probe(false))
 	startTime := advance()
 	require.True(t, renew())
+	table.recordProbe(2, true, advance())
 	require.False(t, table.recordProbe(1, false, startTime))
 	require.False(t, probe(true))
 
 	require.False(t, probe(false))
 	require.True(t, renew())
 	renewalTime := now
+	require.False(t, probe(false), "no host has been reached since")
+	table.recordProbe(2, true, advance())
 	require.True(t, probe(false))
 	require.False(t, renew())
 
@@ -44,11 +48,15 @@ func TestOnlyARenewalBetweenFailedProbesRevokesALease(t *testing.T) {
 
 func TestHostThatAcceptsNoConnectionHoldsNoLease(t *testing.T) {
 	f := startFixture(t, defaultLeaseDuration)
-	endpoint, routes := f.NewClient("host")
-	transporttest.Start(t, endpoint.Serve)
-	lease := membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: routes, Member: &wire.Member{Role: wire.Role_ROLE_HOST}})
-	transporttest.Start(t, lease.Run)
-	f.waitUntil(func() bool { return lease.State().Valid })
+	startHost := func(name string) (*transport.Endpoint, *membership.Lease) {
+		endpoint, routes := f.NewClient(name)
+		lease := membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: routes, Member: &wire.Member{Role: wire.Role_ROLE_HOST}})
+		transporttest.Start(t, endpoint.Serve, lease.Run)
+		f.waitUntil(func() bool { return lease.State().Valid })
+		return endpoint, lease
+	}
+	startHost("reachable")
+	endpoint, lease := startHost("host")
 	epoch := lease.State().Epoch
 
 	setBlocked := func(isBlocked bool) {

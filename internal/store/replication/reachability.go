@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/clock"
@@ -54,11 +55,28 @@ func (p *peer) startProbe() {
 	})
 }
 
-func (p *peer) isUnreachable() bool { return p.failedProbeCount >= maxFailedProbes }
+func (p *peer) failsProbes() bool { return p.failedProbeCount >= maxFailedProbes }
+
+// isUnreachable reports whether the link counts as failed. It does only if the cluster can go on without one store. After any wider
+// fault, such as a firewall that admits no new connection, the links that exist are all that it has.
+func (p *peer) isUnreachable() bool {
+	e := p.engine
+	return p.failsProbes() && (e.areConnectedWithout(p.id) || e.areConnectedWithout(e.storeID))
+}
+
+// areConnectedWithout reports whether all other active stores are live and can connect to each other.
+func (e *engine) areConnectedWithout(excludedID uint64) bool {
+	otherIDs := subtract(listActiveIDs(e.directory), []uint64{excludedID})
+	isOther := func(store *wire.Store) bool { return getStoreID(store.Name) != excludedID }
+	return len(otherIDs) >= replicaCount-1 && !slices.ContainsFunc(otherIDs, func(id uint64) bool {
+		report := e.getReport(id)
+		return report == nil || slices.ContainsFunc(report.UnreachableStores, isOther)
+	})
+}
 
 func (e *engine) listUnreachableStores() (stores []*wire.Store) {
 	for _, entry := range e.directory.Entries {
-		if p := e.peers[getStoreID(entry.Name)]; p != nil && p.isLive() && p.isUnreachable() {
+		if p := e.peers[getStoreID(entry.Name)]; p != nil && p.isLive() && p.failsProbes() {
 			stores = append(stores, p.describe())
 		}
 	}
@@ -67,7 +85,7 @@ func (e *engine) listUnreachableStores() (stores []*wire.Store) {
 
 func describeUnreachableStores(name string, report *wire.StoreReport) (problems []string) {
 	for _, store := range report.GetUnreachableStores() {
-		problems = append(problems, fmt.Sprintf("%s cannot connect to %s at %s, although the other direction works. Check the firewalls, and --advertise of %[2]s", name, store.Name, store.Address))
+		problems = append(problems, fmt.Sprintf("%s cannot connect to %s at %s, although a link between them works. Check the firewalls, and --advertise of %[2]s", name, store.Name, store.Address))
 	}
 	return problems
 }

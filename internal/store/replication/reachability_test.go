@@ -7,6 +7,18 @@ import (
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
+func TestLinksKeepWorkingWhenNoOneStoreIsAtFault(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, replicationtest.Config{ShardCount: 3}, useShortTimeout)
+	for index := range c.Addresses() {
+		c.Store(index).Endpoint.SetIsolatedFrom(c.Addresses()[(index+1)%3], true)
+	}
+	c.WaitForStatus("every store has noticed, and every group is replicated", func(status *wire.StoreClusterStatus) bool {
+		return len(status.Problems) == 3 && status.FullyReplicated
+	})
+	c.writeAll(1, savedValue)
+}
+
 func TestStoreWithConnectionsInOneDirectionLeadsNothing(t *testing.T) {
 	t.Parallel()
 	for name, isInbound := range map[string]bool{"inbound": true, "outbound": false} {
