@@ -13,4 +13,5 @@ Applying the share to all calls would deadlock recursion, because the deepest ca
 `TestRecursionLeavesSlotsToOthers`, `TestCallersOfEveryDepthLeaveSlotsToOtherFunctions`, `TestOverloadedCallerLeavesRoomToOtherCallers` and `TestFanOutLeavesSlotsToOthers` show it.
 In the tester's case the other function now gets 100 of 100.
 
-A recursive function gets up to 18 slots fewer in each cell, and a caller that competes 5% fewer. Two separate cycles that run away together leave room only to functions that make no calls.
+A recursive function gets up to 18 slots fewer in each cell, and a caller that competes 5% fewer. Two separate cycles that run away together leave room only to functions that make no calls:
+`TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers` is expected to fail. One limit for all cycles would close that, but would let one runaway function stop every other recursive one.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,7 @@ func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
 
 	// These events lack "bytes", so the handler raises. Together they are twice the quota.
 	body, keptBytes := strings.Repeat("x", 256<<10), 0
-	for range 64 {
+	for count, deadline := 0, time.Now().Add(waitTimeout); count < 64 || keptBytes == 0 && time.Now().Before(deadline); count++ {
 		response, _ := c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, body)
 		if response.StatusCode == http.StatusTooManyRequests {
 			continue

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -79,6 +80,18 @@ func TestRecursionLeavesSlotsToOthers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers(t *testing.T) {
+	w := newWorld(t, 1, 1, 100)
+	for depth := range uint32(api.MaxCallChainLength) {
+		for _, function := range []string{"crawl", "index"} {
+			w.submitAll(&wire.PlaceRequest{Version: newCallerVersion(function, function), CallDepth: depth}, 100)
+		}
+	}
+	require.Equal(t, 1, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("echo")}, 1).acceptedCount)
+	shop := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("shop", "payment")}, 1)
+	knownfailure.Expect(t, "two runaway recursions stop other callers", func(t require.TestingT) { require.Equal(t, 1, shop.acceptedCount) })
 }
 
 func TestCallersOfEveryDepthLeaveSlotsToOtherFunctions(t *testing.T) {
