@@ -36,11 +36,16 @@ type Status struct {
 	// Problems says which stores, shards and schedulers did not answer or need an operator, with the errors.
 	Problems []string `json:"problems,omitempty"`
 	Nodes    []Node   `json:"nodes"`
+	// IsMembershipUnknown is set if Nodes has only the stores, because no catalog has answered since the gateway started.
+	IsMembershipUnknown bool `json:"membership_unknown,omitempty"`
 	// AbsentNodes have left the cluster. Each is listed until it returns or is forgotten.
 	AbsentNodes []Node `json:"absent_nodes,omitempty"`
 
 	// ClusterVersion is the version of the stores' data.
 	ClusterVersion uint32 `json:"cluster_version"`
+
+	// ResultRetentionMs is the least time for which a result is kept. It is zero if no shard answered.
+	ResultRetentionMs int64 `json:"result_retention_ms,omitempty"`
 
 	ShardCount int `json:"shard_count"`
 	// UnavailableShardCount counts the shards that did not answer, which the next two fields omit.

@@ -45,3 +45,11 @@ func (w *Window[T]) ListRecent(now time.Duration) iter.Seq[*T] {
 		}
 	}
 }
+
+// GetAt returns the value of the slot that holds instant, or the zero value if the window has none for it.
+func (w *Window[T]) GetAt(instant time.Duration) (value T) {
+	if slot := &w.slots[int64(instant/WindowSlotDuration)%windowSlotCount]; slot.start == instant.Truncate(WindowSlotDuration) {
+		return slot.value
+	}
+	return value
+}

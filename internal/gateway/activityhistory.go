@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/store/dispatch/activity"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (r datedReport) getWindowStart() time.Time {
 	return r.receivedAt.Add(-time.Duration(r.GetWindowMs()) * time.Millisecond)
 }
 
-// update takes a store's report, or nil if it did not answer. It returns the reports from within activityWindow,
+// update takes a store's report, or nil if it did not answer. It returns reports of the results within activityWindow,
 // no two of which count the same result.
 func (h *activityHistory) update(store string, report *wire.ActivityReport) (recent []*wire.ActivityReport) {
 	h.mu.Lock()
@@ -49,8 +50,10 @@ func (h *activityHistory) update(store string, report *wire.ActivityReport) (rec
 		h.stores[store] = known
 	}
 	for _, dated := range []datedReport{known.beforeRestart, known.latest} {
-		if time.Since(dated.receivedAt) < activityWindow {
-			recent = append(recent, dated.ActivityReport)
+		if age := time.Since(dated.receivedAt); report != nil && dated.ActivityReport == report {
+			recent = append(recent, report)
+		} else if age < activityWindow {
+			recent = append(recent, activity.AgeReport(dated.ActivityReport, age))
 		}
 	}
 	return recent

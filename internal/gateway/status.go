@@ -69,6 +69,7 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	if s.Router.WaitReady(ctx) != nil {
 		return api.Status{}, errNoStore
 	}
+	s.status.IsMembershipUnknown = !s.Members.IsReady()
 	view, stores := s.Members.View(), s.Router.Stores()
 	for _, member := range slices.Concat(view.Gateways(), view.Schedulers(), view.Hosts()) {
 		describeMember(s.addNode(member.Name), member)
@@ -97,11 +98,11 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 		return api.Status{}, errors.New("the gateway reaches no other gateway, scheduler or store, so it may be cut off from a cluster that works")
 	}
 
+	var reports []*wire.ActivityReport
 	for _, store := range stores {
-		for _, report := range s.activity.update(store.Name, s.activityReports[store.Name]) {
-			s.observation.Functions.Add(report)
-		}
+		reports = append(reports, s.activity.update(store.Name, s.activityReports[store.Name])...)
 	}
+	s.observation.Functions.Add(reports...)
 	s.queryCacheShortage(ctx)
 	s.addReplication()
 	s.addAbsentNodes()
@@ -215,7 +216,8 @@ func (s *statusCollector) addAbsentNodes() {
 		if listed := s.nodes[absent.Name]; listed == nil {
 			s.status.AbsentNodes = append(s.status.AbsentNodes, node)
 		} else if listed.Down {
-			listed.DownSince = node.DownSince
+			// A store stays listed after its other roles have lost their leases.
+			listed.DownSince, listed.Roles = node.DownSince, slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed.Roles, node.Roles))))
 		}
 	}
 	for _, store := range s.deadStores {

@@ -110,6 +110,7 @@ func (s *statusCollector) queryShard(ctx context.Context, shard uint32) {
 		age := s.Clock.Now().Sub(time.Unix(0, backlog.OldestArrivalUnixNs))
 		s.status.OldestUnfinishedMs = max(s.status.OldestUnfinishedMs, age.Milliseconds())
 	}
+	s.status.ResultRetentionMs = max(s.status.ResultRetentionMs, backlog.ResultRetentionMs)
 	for function, count := range backlog.UnfinishedCounts {
 		s.unfinishedCounts[function] += uint64(count)
 	}

@@ -123,3 +123,13 @@ func (w *Watcher) receiveUpdates(ctx context.Context, conn grpc.ClientConnInterf
 func SleepWithJitter(ctx context.Context, mean time.Duration) bool {
 	return clock.Sleep(ctx, mean/2+rand.N(mean)) && ctx.Err() == nil
 }
+
+// IsReady reports whether the first view has arrived.
+func (w *Watcher) IsReady() bool {
+	select {
+	case <-w.ready:
+		return true
+	default:
+		return false
+	}
+}

@@ -1331,8 +1331,11 @@ type FunctionActivity struct {
 	// Both are set if failure_count is positive.
 	LastErrorType    string `protobuf:"bytes,5,opt,name=last_error_type,json=lastErrorType,proto3" json:"last_error_type,omitempty"`
 	LastFailureAgeMs uint32 `protobuf:"varint,6,opt,name=last_failure_age_ms,json=lastFailureAgeMs,proto3" json:"last_failure_age_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The two counts for each clock.WindowSlotDuration from the start of the report's window.
+	SlotSuccessCounts []uint32 `protobuf:"varint,7,rep,packed,name=slot_success_counts,json=slotSuccessCounts,proto3" json:"slot_success_counts,omitempty"`
+	SlotFailureCounts []uint32 `protobuf:"varint,8,rep,packed,name=slot_failure_counts,json=slotFailureCounts,proto3" json:"slot_failure_counts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FunctionActivity) Reset() {
@@ -1405,6 +1408,20 @@ func (x *FunctionActivity) GetLastFailureAgeMs() uint32 {
 		return x.LastFailureAgeMs
 	}
 	return 0
+}
+
+func (x *FunctionActivity) GetSlotSuccessCounts() []uint32 {
+	if x != nil {
+		return x.SlotSuccessCounts
+	}
+	return nil
+}
+
+func (x *FunctionActivity) GetSlotFailureCounts() []uint32 {
+	if x != nil {
+		return x.SlotFailureCounts
+	}
+	return nil
 }
 
 type InvocationState struct {
@@ -1645,9 +1662,10 @@ type ShardStatus struct {
 	// Functions without an unfinished invocation are absent.
 	UnfinishedCounts map[string]uint32 `protobuf:"bytes,7,rep,name=unfinished_counts,json=unfinishedCounts,proto3" json:"unfinished_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set while the shard refuses new invocations for lack of space: the cause and the remedy.
-	SpaceShortage string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpaceShortage     string `protobuf:"bytes,8,opt,name=space_shortage,json=spaceShortage,proto3" json:"space_shortage,omitempty"`
+	ResultRetentionMs int64  `protobuf:"varint,20,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1734,6 +1752,13 @@ func (x *ShardStatus) GetSpaceShortage() string {
 		return x.SpaceShortage
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetResultRetentionMs() int64 {
+	if x != nil {
+		return x.ResultRetentionMs
+	}
+	return 0
 }
 
 // TokenHolding is the most invocations of a function that a shard may have unfinished.
@@ -3400,14 +3425,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\ris_unfinished\x18\x05 \x01(\bR\fisUnfinished\"g\n" +
 	"\x0eActivityReport\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x128\n" +
-	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xf8\x01\n" +
+	"\tfunctions\x18\x02 \x03(\v2\x1a.burst.v1.FunctionActivityR\tfunctions\"\xd8\x02\n" +
 	"\x10FunctionActivity\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12#\n" +
 	"\rsuccess_count\x18\x02 \x01(\x04R\fsuccessCount\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\x04R\ffailureCount\x12'\n" +
 	"\x0fduration_counts\x18\x04 \x03(\x04R\x0edurationCounts\x12&\n" +
 	"\x0flast_error_type\x18\x05 \x01(\tR\rlastErrorType\x12-\n" +
-	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\"\xb9\x03\n" +
+	"\x13last_failure_age_ms\x18\x06 \x01(\rR\x10lastFailureAgeMs\x12.\n" +
+	"\x13slot_success_counts\x18\a \x03(\rR\x11slotSuccessCounts\x12.\n" +
+	"\x13slot_failure_counts\x18\b \x03(\rR\x11slotFailureCounts\"\xb9\x03\n" +
 	"\x0fInvocationState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.burst.v1.InvocationStatusR\x06status\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12(\n" +
@@ -3427,7 +3454,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x11.burst.v1.VersionR\aversion\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\"*\n" +
 	"\x12ShardStatusRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd2\x03\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x82\x04\n" +
 	"\vShardStatus\x12)\n" +
 	"\x10unfinished_count\x18\x01 \x01(\x04R\x0funfinishedCount\x123\n" +
 	"\x16oldest_arrival_unix_ns\x18\x02 \x01(\x03R\x13oldestArrivalUnixNs\x12(\n" +
@@ -3436,7 +3463,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rrefused_count\x18\x05 \x01(\x04R\frefusedCount\x12'\n" +
 	"\x0fcompleted_count\x18\x06 \x01(\x04R\x0ecompletedCount\x12X\n" +
 	"\x11unfinished_counts\x18\a \x03(\v2+.burst.v1.ShardStatus.UnfinishedCountsEntryR\x10unfinishedCounts\x12%\n" +
-	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x1aC\n" +
+	"\x0espace_shortage\x18\b \x01(\tR\rspaceShortage\x12.\n" +
+	"\x13result_retention_ms\x18\x14 \x01(\x03R\x11resultRetentionMs\x1aC\n" +
 	"\x15UnfinishedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +

@@ -100,7 +100,7 @@ func (a *assessment) listServing(role string) []api.Node {
 
 func (a *assessment) checkStores() {
 	if a.UnavailableShardCount > 0 {
-		a.addFinding(api.StateFailing, "%d of %d shards have no reachable leader, so their invocations get 503", a.UnavailableShardCount, a.ShardCount)
+		a.addFinding(api.StateFailing, "%d of %d shards have no reachable leader, so their invocations get 503, or 429 if they have no ID", a.UnavailableShardCount, a.ShardCount)
 	}
 	if !a.HasCatalogLeader {
 		a.addFinding(api.StateFailing, "the catalog has no reachable leader, so leases lapse and nothing can be deployed")
@@ -114,6 +114,10 @@ func (a *assessment) checkStores() {
 }
 
 func (a *assessment) checkCapacity() {
+	if a.IsMembershipUnknown {
+		a.addFinding(api.StateFailing, "the gateways, schedulers and hosts are unknown, because the catalog has not answered since this gateway started")
+		return
+	}
 	if len(a.listServing(api.RoleGateway)) == 0 {
 		a.addFinding(api.StateFailing, "no gateway passes its health check")
 	}
@@ -121,11 +125,20 @@ func (a *assessment) checkCapacity() {
 	switch {
 	case len(a.listServing(api.RoleScheduler)) == 0:
 		a.addFinding(api.StateFailing, "no scheduler is up, so no invocation can start")
+	case a.hasUnreportedHosts(): // checkNodes names them.
 	case len(hosts) == 0:
 		a.addFinding(api.StateFailing, "no host takes work, so no invocation can start")
 	case !slices.ContainsFunc(hosts, func(host api.Node) bool { return host.BusyCount < host.Slots }):
 		a.addFinding(api.StateDegraded, "every slot is busy, so new invocations get 429")
 	}
+}
+
+// hasUnreportedHosts reports whether hosts may be taking work although no scheduler has reported them, because theirs did not answer.
+func (a *assessment) hasUnreportedHosts() bool {
+	isSilentScheduler := func(node api.Node) bool { return node.Down && slices.Contains(node.Roles, api.RoleScheduler) }
+	return slices.ContainsFunc(a.Nodes, isSilentScheduler) && slices.ContainsFunc(a.Nodes, func(node api.Node) bool {
+		return slices.Contains(node.Roles, api.RoleHost) && !node.HasSession && !node.Down && !node.Draining
+	})
 }
 
 func (a *assessment) checkDecisions() {
@@ -177,19 +190,26 @@ func (a *assessment) checkNodes() {
 	}
 }
 
-// checkRedundancy sets FullyReplicated. A member that is listed but down has not been replaced yet.
-func (a *assessment) checkRedundancy() {
-	var causes []string
+// ListMissingNodes describes each role that has too few nodes to survive the loss of one.
+func ListMissingNodes(countNodes func(role string) int) (descriptions []string) {
 	for _, required := range []struct {
 		role  string
 		count int
 	}{{api.RoleStore, 3}, {api.RoleGateway, 2}, {api.RoleScheduler, 2}, {api.RoleHost, 2}} {
-		if count := len(a.listServing(required.role)); count < required.count {
-			causes = append(causes, fmt.Sprintf("%d %ss (has %d)", required.count, required.role, count))
+		if count := countNodes(required.role); count < required.count {
+			descriptions = append(descriptions, fmt.Sprintf("%d %ss (has %d)", required.count, required.role, count))
 		}
 	}
+	return descriptions
+}
+
+// checkRedundancy sets FullyReplicated. A member that is listed but down has not been replaced yet.
+func (a *assessment) checkRedundancy() {
+	causes := ListMissingNodes(func(role string) int { return len(a.listServing(role)) })
 	var cause string
 	switch {
+	case a.IsMembershipUnknown:
+		cause = "its members are unknown"
 	case len(causes) > 0:
 		cause = "that needs " + strings.Join(causes, ", ")
 	case !a.AreGroupsReplicated || a.UnavailableShardCount > 0:

@@ -59,12 +59,18 @@ func TestAssessStatus(t *testing.T) {
 		"one host draining":   {editNodes(9, 10, drain), api.StateDegraded, "draining: host-0", true},
 		"two hosts draining":  {editNodes(9, 11, drain), api.StateDegraded, "2 hosts (has 1)", false},
 		"hosts silent":        {editNodes(9, 12, func(node *api.Node) { node.HasSession = false }), api.StateFailing, "no host takes work", false},
-		"hosts full":          {editNodes(9, 12, func(node *api.Node) { node.BusyCount = 2 }), api.StateDegraded, "every slot is busy", true},
-		"shard unavailable":   {func(a *assessment) { a.UnavailableShardCount = 1 }, api.StateFailing, "1 of 12 shards", false},
-		"chunks missing":      {func(a *assessment) { a.AreChunksReplicated = false }, api.StateDegraded, "not every chunk", false},
-		"few refusals":        {func(a *assessment) { a.AcceptedCount, a.UnconfirmedCount = 1000, 10 }, api.StateHealthy, "", true},
-		"most refused":        {func(a *assessment) { a.AcceptedCount, a.RefusedCount = 10, 90 }, api.StateFailing, "90 of 100 requests", true},
-		"disk full":           {func(a *assessment) { a.SpaceProblems = []string{"no space"} }, api.StateFailing, "no space", true},
+		"their scheduler down": {func(a *assessment) {
+			editNodes(6, 7, stop)(a)
+			editNodes(9, 12, func(node *api.Node) { node.HasSession = false })(a)
+		}, api.StateDegraded, "not reported by a scheduler: host-0", false},
+		"no membership":     {func(a *assessment) { a.Nodes, a.IsMembershipUnknown = a.Nodes[:3], true }, api.StateFailing, "hosts are unknown", false},
+		"no leader":         {func(a *assessment) { a.UnavailableShardCount = 12 }, api.StateFailing, "or 429 if they have no ID", false},
+		"hosts full":        {editNodes(9, 12, func(node *api.Node) { node.BusyCount = 2 }), api.StateDegraded, "every slot is busy", true},
+		"shard unavailable": {func(a *assessment) { a.UnavailableShardCount = 1 }, api.StateFailing, "1 of 12 shards", false},
+		"chunks missing":    {func(a *assessment) { a.AreChunksReplicated = false }, api.StateDegraded, "not every chunk", false},
+		"few refusals":      {func(a *assessment) { a.AcceptedCount, a.UnconfirmedCount = 1000, 10 }, api.StateHealthy, "", true},
+		"most refused":      {func(a *assessment) { a.AcceptedCount, a.RefusedCount = 10, 90 }, api.StateFailing, "90 of 100 requests", true},
+		"disk full":         {func(a *assessment) { a.SpaceProblems = []string{"no space"} }, api.StateFailing, "no space", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := buildCluster(3)

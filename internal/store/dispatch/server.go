@@ -53,6 +53,7 @@ func (s *server) GetShardStatus(ctx context.Context, request *wire.ShardStatusRe
 		return nil, err
 	}
 	shardStatus := l.describeBacklog()
+	shardStatus.ResultRetentionMs = l.getResultRetention().Milliseconds()
 	shardStatus.SpaceShortage = s.service.getSpaceVerdict().describeShortages()
 	return askLeader(ctx, l, func(reply func(*wire.ShardStatus)) {
 		l.coordinator.CopyTotals(shardStatus)

@@ -140,7 +140,10 @@ func (t *Table) ReportRecent() *wire.ActivityReport {
 			return
 		}
 		recent := &wire.FunctionActivity{Function: function, DurationCounts: make([]uint64, len(DurationBounds)+1)}
-		for current := range e.recent.ListRecent(age) {
+		for start := age - covered; start <= age; start += clock.WindowSlotDuration {
+			current := e.recent.GetAt(start)
+			recent.SlotSuccessCounts = append(recent.SlotSuccessCounts, current.outcomes[outcomeSuccess])
+			recent.SlotFailureCounts = append(recent.SlotFailureCounts, current.countFailures())
 			recent.SuccessCount += uint64(current.outcomes[outcomeSuccess])
 			recent.FailureCount += uint64(current.countFailures())
 			for bucket, count := range current.durations {

@@ -3,6 +3,9 @@ package activity
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -21,10 +24,15 @@ type Summary struct {
 // Summaries is keyed by function.
 type Summaries map[string]*Summary
 
-// Add merges one store's report, which may be nil.
-func (s Summaries) Add(report *wire.ActivityReport) {
-	windowSeconds := max(1, float64(report.GetWindowMs())/1000)
-	for _, recent := range report.GetFunctions() {
+// Add merges the stores' reports, which may be nil. Rates are over the longest window: the other stores have counted
+// the shards of one that started later.
+func (s Summaries) Add(reports ...*wire.ActivityReport) {
+	windowSeconds := 1.0
+	var functions []*wire.FunctionActivity
+	for _, report := range reports {
+		windowSeconds, functions = max(windowSeconds, float64(report.GetWindowMs())/1000), append(functions, report.GetFunctions()...)
+	}
+	for _, recent := range functions {
 		summary := s[recent.Function]
 		if summary == nil {
 			summary = &Summary{}
@@ -41,6 +49,31 @@ func (s Summaries) Add(report *wire.ActivityReport) {
 			summary.durationCounts[min(index, len(DurationBounds))] += count
 		}
 	}
+}
+
+// AgeReport returns what report says about the last minute once it is age old. Durations stay those of its whole window.
+func AgeReport(report *wire.ActivityReport, age time.Duration) *wire.ActivityReport {
+	window, expiredCount := time.Duration(report.WindowMs)*time.Millisecond+age, 0
+	for ; window > time.Minute; window -= clock.WindowSlotDuration {
+		expiredCount++
+	}
+	sumRecent := func(slotCounts []uint32) (sum uint64) {
+		for _, count := range slotCounts[min(expiredCount, len(slotCounts)):] {
+			sum += uint64(count)
+		}
+		return sum
+	}
+	aged := &wire.ActivityReport{WindowMs: uint32(window.Milliseconds())}
+	for _, function := range report.Functions {
+		function = proto.CloneOf(function)
+		function.SuccessCount, function.FailureCount = sumRecent(function.SlotSuccessCounts), sumRecent(function.SlotFailureCounts)
+		function.SlotSuccessCounts, function.SlotFailureCounts = nil, nil
+		function.LastFailureAgeMs += uint32(age.Milliseconds())
+		if function.SuccessCount+function.FailureCount > 0 {
+			aged.Functions = append(aged.Functions, function)
+		}
+	}
+	return aged
 }
 
 // EstimateDuration interpolates a quantile of the durations within its bucket. It returns false if no
