@@ -176,6 +176,9 @@ func (r *benchRun) execute(ctx context.Context) (err error) {
 	}
 	// A cluster that has served before holds the interpreter's chunks.
 	if profile := r.settings.Profile; r.target.directory != "" && options.PartCount == 1 && (profile == report.ProfileCold || profile == report.ProfileBroadcast) {
+		if options.EarlierOriginReads, err = bench.ReadEarlierOriginReads(ctx, options); err != nil {
+			return err
+		}
 		if err := r.target.cluster.DropCaches(ctx); err != nil {
 			return err
 		}

@@ -202,8 +202,9 @@ func (g *generator) recordResult(index int, request probe.Request, response prob
 		// The first run's answer died with its host, so only the cluster knows when that run began.
 		sample.Start = min(sample.Entered, sample.ReportedStart)
 	}
-	target := g.targets[arrival.functionIndex]
-	sample.OnReplacedVersion = target.replacements != nil && response.Version == target.versionID
+	if g.targets[arrival.functionIndex].replacements != nil {
+		sample.Version = response.Version
+	}
 	g.resultCRCs[index] = crc32.ChecksumIEEE(response.Body)
 }
 

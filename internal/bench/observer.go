@@ -116,11 +116,13 @@ func (o *observer) spreadOverLoad(first time.Duration, index, count int) time.Du
 func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 	settings := o.options.Settings
 	var durations []time.Duration
+	currentID := o.versions[0].Version
+	o.observations.ReplacedAtMs = map[string]float64{}
 	for index, replacement := range listReplacements(settings) {
 		sleepUntil(ctx, start.Add(o.spreadOverLoad(time.Duration(deployFraction*float64(settings.Duration)), index, settings.DeployCount)))
 		if index > 0 {
 			// The cluster retains only a few versions, so the oldest is read while it exists.
-			use, err := ReadVersionUse(ctx, o.cluster, o.versions[0])
+			use, err := o.readVersionUse(ctx, o.versions[0])
 			if err != nil {
 				return err
 			}
@@ -133,6 +135,7 @@ func (o *observer) deployUnderLoad(ctx context.Context, start time.Time) error {
 			return err
 		}
 		acknowledged := time.Since(start)
+		o.observations.ReplacedAtMs[currentID], currentID = report.ToMilliseconds(acknowledged), version.Version
 		if durations = append(durations, acknowledged-began); index == 0 {
 			o.observations.Deploy = &report.Deploy{BeganMs: report.ToMilliseconds(began), AcknowledgedMs: report.ToMilliseconds(acknowledged)}
 		}
@@ -151,13 +154,42 @@ func (o *observer) finish(ctx context.Context, start time.Time) report.Observati
 	group.SetLimit(parallelVersionCount)
 	for index, version := range o.versions {
 		group.Go(func() (err error) {
-			uses[index], err = ReadVersionUse(ctx, o.cluster, version)
+			uses[index], err = o.readVersionUse(ctx, version)
 			return err
 		})
 	}
 	o.recordFailure(group.Wait())
 	o.observations.Versions = append(o.observations.Versions, uses...)
 	return o.observations
+}
+
+// readVersionUse leaves out Options.EarlierOriginReads.
+func (o *observer) readVersionUse(ctx context.Context, version api.Version) (report.VersionUse, error) {
+	use, err := ReadVersionUse(ctx, o.cluster, version)
+	// A count below the earlier one has started again from zero.
+	if earlierBytes := o.options.EarlierOriginReads[version.Version]; earlierBytes <= use.OriginReadBytes {
+		use.OriginReadBytes -= earlierBytes
+	}
+	return use, err
+}
+
+// ReadEarlierOriginReads returns a value for Options.EarlierOriginReads. Call it before the hosts' caches are emptied.
+func ReadEarlierOriginReads(ctx context.Context, options Options) (map[string]uint64, error) {
+	cluster, err := options.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	_, versions, err := findTargets(ctx, cluster, options.Settings)
+	byteCounts := map[string]uint64{}
+	for _, version := range versions {
+		use, err := ReadVersionUse(ctx, cluster, version)
+		if err != nil {
+			return nil, err
+		}
+		byteCounts[version.Version] = use.OriginReadBytes
+	}
+	return byteCounts, err
 }
 
 // ReadVersionUse returns the version's size and the origin's reads for it so far.

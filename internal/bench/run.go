@@ -31,6 +31,8 @@ type Options struct {
 	Part, PartCount int
 	// StartAt is the cluster time at which the main traffic begins. Zero means as soon as possible.
 	StartAt time.Time
+	// EarlierOriginReads holds, by version ID, the bytes that the origin sent before the benchmark itself emptied the hosts' caches.
+	EarlierOriginReads map[string]uint64
 	// Progress receives messages for the user.
 	Progress io.Writer
 }

@@ -90,7 +90,11 @@ func (r *Report) checkPromises() []Check {
 	switch r.Settings.Profile {
 	case ProfileBurst, ProfileSilent, ProfileCold, ProfileOnsale, ProfileMixed:
 		for _, example := range slices.Sorted(maps.Keys(r.Examples)) {
-			checks = append(checks, checkBelow(KindTiming, fmt.Sprintf("5: p99 start of %s (ms)", example), r.Examples[example].Start.P99, startLimitMs))
+			check := checkBelow(KindTiming, fmt.Sprintf("5: p99 start of %s (ms)", example), r.Examples[example].Start.P99, startLimitMs)
+			if r.Examples[example].CorrectCount == 0 { // Its p99 would be zero.
+				check = checkAtLeast(KindSafety, fmt.Sprintf("5: starts of %s", example), 0, 1)
+			}
+			checks = append(checks, check)
 		}
 	}
 	return checks

@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-const formatVersion = 3
+const formatVersion = 4
 
 // Class separates the traffic that a profile reports on.
 type Class string
@@ -87,8 +87,8 @@ type Sample struct {
 	Host    string
 	Attempt int
 	Reused  bool
-	// OnReplacedVersion is set if the run used the version that the deploy under load replaces.
-	OnReplacedVersion bool
+	// Version is the ID of the version that ran, if its function is deployed under load.
+	Version string
 }
 
 // Settings describes a run. Every part of a run has the same settings.
@@ -133,7 +133,7 @@ type Crash struct {
 	IsSilent bool `json:"silent,omitempty"`
 }
 
-// Deploy describes the deploy under load.
+// Deploy describes the first deploy under load.
 type Deploy struct {
 	BeganMs        float64 `json:"began_ms"`
 	AcknowledgedMs float64 `json:"acknowledged_ms"`
@@ -189,6 +189,8 @@ type Usage struct {
 type Observations struct {
 	Crash  *Crash  `json:"crash,omitempty"`
 	Deploy *Deploy `json:"deploy,omitempty"`
+	// ReplacedAtMs gives, for each version that a deploy under load has replaced, the time of that deploy's acknowledgement.
+	ReplacedAtMs map[string]float64 `json:"-"`
 	// DeployTime covers every deploy under load.
 	DeployTime Distribution `json:"deploy_time"`
 	Usage      Usage        `json:"usage"`

@@ -39,7 +39,7 @@ type Report struct {
 	DeliveryBoundMs float64 `json:"delivery_bound_ms,omitempty"`
 	ReplayCount     int     `json:"replays"`
 	ChangedCount    int     `json:"changed_results"`
-	// StaleCount invocations were sent after the deploy's acknowledgement and ran the replaced version.
+	// StaleCount invocations were sent after a deploy's acknowledgement and ran a version that it had replaced.
 	StaleCount int `json:"stale_starts"`
 	// SlowDecisionCount invocations had a decision that took more than 50 ms.
 	SlowDecisionCount int        `json:"slow_decisions"`
@@ -97,7 +97,7 @@ func (r *Report) addAllTraffic(samples []*Sample) {
 		clockErrorMs = max(clockErrorMs, generator.ClockErrorMs+r.Generators[0].ClockErrorMs)
 	}
 	for _, sample := range samples {
-		if r.Deploy != nil && sample.OnReplacedVersion && ToMilliseconds(sample.Scheduled) > r.Deploy.AcknowledgedMs+clockErrorMs {
+		if replacedAtMs, isReplaced := r.ReplacedAtMs[sample.Version]; isReplaced && ToMilliseconds(sample.Scheduled) > replacedAtMs+clockErrorMs {
 			r.StaleCount++
 		}
 		if sample.Decision > DecisionLimit && !r.hasReplicationAllowance(sample) {

@@ -82,8 +82,13 @@ func TestGetViolationNamesThePromise(t *testing.T) {
 		"incomplete: kill host-1":      {change: func(r *Recording) { r.Observations.Failures = []string{"kill host-1: exit status 1"} }},
 		"origin reads":                 {change: func(r *Recording) { r.Observations.Versions[0].OriginReadBytes = 300 }},
 		"replaced version": {change: func(r *Recording) {
-			r.Observations.Deploy, r.Samples[51].OnReplacedVersion = &Deploy{AcknowledgedMs: 500}, true
+			r.Observations.Deploy, r.Observations.ReplacedAtMs, r.Samples[51].Version = &Deploy{AcknowledgedMs: 500}, map[string]float64{"v1": 500}, "v1"
 		}},
+		"starts on a replaced version is 1": {change: func(r *Recording) {
+			r.Observations.Deploy, r.Observations.ReplacedAtMs = &Deploy{AcknowledgedMs: 100}, map[string]float64{"v1": 100, "v2": 500}
+			r.Samples[49].Version, r.Samples[51].Version, r.Samples[52].Version = "v2", "v2", "v3"
+		}},
+		"starts of payment":    {change: func(r *Recording) { r.Samples[0] = Sample{Class: ClassMain, Example: "payment"} }},
 		"decisions over 50 ms": {func(r *Recording) { r.Samples[0].Decision = 51 * ms }, true},
 		"p99 start":            {func(r *Recording) { r.Samples[0].Start, r.Samples[1].Start = 300*ms, 300*ms }, true},
 	}
