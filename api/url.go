@@ -11,7 +11,7 @@ import (
 // URLPathPrefix precedes a function's name in the path of its URL.
 const URLPathPrefix = "/fn/"
 
-// Values of FunctionConfig.URL. Normalize replaces URLOff with the empty string.
+// Values of FunctionConfig.URL. Normalize replaces URLOff with the empty string, unless there are CORS settings to keep.
 const (
 	URLOff    = "off"
 	URLPublic = "public"
@@ -23,13 +23,16 @@ const MaxCORSOriginCount = 32
 
 var originPattern = regexp.MustCompile(`^[a-z][a-z0-9+.-]{0,31}://([a-z0-9_.-]{1,253}|\[[0-9a-f:.]{2,45}\])(:[0-9]{1,5})?$`)
 
-// normalizeURL drops the CORS settings of a URL that is off, and writes origins as a browser sends them.
+// HasURL reports whether the function's URL serves requests.
+func (c FunctionConfig) HasURL() bool { return c.URL == URLPublic || c.URL == URLToken }
+
+// normalizeURL writes origins as a browser sends them.
 func (c *FunctionConfig) normalizeURL() error {
-	if c.URL == URLOff {
-		c.URL, c.CORSOrigins, c.CORSCredentials = "", nil, false
+	if c.URL == URLOff && len(c.CORSOrigins) == 0 {
+		c.URL, c.CORSCredentials = "", false
 	}
 	switch {
-	case c.URL != "" && c.URL != URLPublic && c.URL != URLToken:
+	case c.URL != "" && c.URL != URLOff && !c.HasURL():
 		return fmt.Errorf("url %.40q must be public, token or off", c.URL)
 	case c.URL == "" && len(c.CORSOrigins) > 0:
 		return errors.New("CORS origins need a URL; set url to public or token")

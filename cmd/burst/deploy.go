@@ -51,7 +51,7 @@ func writeDeployed(w io.Writer, version api.Version) {
 	fmt.Fprintf(w, "Snapshot:\t%s, stored in %s, of which %s new\n",
 		humanize.Bytes(version.SnapshotBytes), humanize.Bytes(version.StoredBytes), humanize.Bytes(*version.NewBytes))
 	fmt.Fprintf(w, "Working set:\t%s\n", humanize.Bytes(version.WorkingSetBytes))
-	if version.Config.URL != "" {
+	if version.Config.HasURL() {
 		fmt.Fprintf(w, "URL:\t%s%s/ on every gateway (%s)\n", api.URLPathPrefix, version.Function, version.Config.URL)
 	}
 	printDeployReport(w, version.Report)

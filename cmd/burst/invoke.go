@@ -46,6 +46,12 @@ func newInvokeCommand() *cobra.Command {
 			return printInvocation(invocation)
 		}),
 	}
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if command.Flags().Changed("id") { // An unset shell variable must not select a random ID.
+			return api.ValidateInvocationID(id)
+		}
+		return nil
+	}
 	command.Flags().StringVar(&id, "id", "", "invocation ID; a repeat returns the first result (default: random)")
 	command.Flags().StringVar(&data, "data", "{}", "the event, or @FILE")
 	command.Flags().BoolVar(&isAsync, "async", false, "print the ID as soon as the invocation is accepted; --async-retries does not apply")

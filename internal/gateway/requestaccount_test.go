@@ -41,8 +41,12 @@ func TestReadsOfFailedEventsWaitForMemory(t *testing.T) {
 			<-ctx.Done()
 			return nil
 		})
+		var leases []*httplimit.Lease
 		for range cap(loads) {
-			go limiter.Admit(httplimit.Account{}, nil, 0).Serve(handler, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+			leases = append(leases, limiter.Admit(httplimit.Account{}, nil, 0))
+		}
+		for _, lease := range leases {
+			go lease.Serve(handler, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 		}
 		synctest.Wait()
 		require.NotEmpty(t, loads)

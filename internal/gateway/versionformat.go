@@ -17,14 +17,15 @@ func encodeSpec(function string, spec api.DeploySpec) *wire.BuildSpec {
 		Config: &wire.FunctionConfig{
 			Runtime: spec.Runtime, Handler: spec.Handler, MemoryMb: spec.MemoryMB, TimeoutMs: spec.TimeoutMs,
 			MaxConcurrency: spec.MaxConcurrency, AllowEgress: spec.AllowEgress, NoReuse: spec.NoReuse, NoPreseed: spec.NoPreseed,
-			Url: encodeURL(spec.FunctionConfig), ReservedConcurrency: spec.ReservedConcurrency,
-			AsyncRetries: spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs, AllowInvoke: spec.AllowInvoke,
+			Url: encodeURL(spec.FunctionConfig, spec.HasURL()), DisabledUrl: encodeURL(spec.FunctionConfig, spec.URL == api.URLOff),
+			ReservedConcurrency: spec.ReservedConcurrency,
+			AsyncRetries:        spec.AsyncRetries, AsyncRetryDelayMs: spec.AsyncRetryDelayMs, AllowInvoke: spec.AllowInvoke,
 		},
 	}
 }
 
-func encodeURL(config api.FunctionConfig) *wire.FunctionURL {
-	if config.URL == "" {
+func encodeURL(config api.FunctionConfig, isSet bool) *wire.FunctionURL {
+	if !isSet {
 		return nil
 	}
 	return &wire.FunctionURL{IsPublic: config.URL == api.URLPublic, CorsOrigins: config.CORSOrigins, CorsCredentials: config.CORSCredentials}
@@ -43,18 +44,21 @@ func describeVersion(version *wire.Version) api.Version {
 }
 
 func describeConfig(config *wire.FunctionConfig) api.FunctionConfig {
+	url := cmp.Or(config.GetUrl(), config.GetDisabledUrl())
 	return api.FunctionConfig{
 		Runtime: config.GetRuntime(), Handler: config.GetHandler(),
 		MemoryMB: config.GetMemoryMb(), TimeoutMs: config.GetTimeoutMs(),
 		MaxConcurrency: config.GetMaxConcurrency(), ReservedConcurrency: config.GetReservedConcurrency(), AllowEgress: config.GetAllowEgress(),
 		NoReuse: config.GetNoReuse(), NoPreseed: config.GetNoPreseed(),
 		AsyncRetries: config.AsyncRetries, AsyncRetryDelayMs: config.GetAsyncRetryDelayMs(), AllowInvoke: config.GetAllowInvoke(),
-		URL: describeURLAccess(config.GetUrl()), CORSOrigins: config.GetUrl().GetCorsOrigins(), CORSCredentials: config.GetUrl().GetCorsCredentials(),
+		URL: describeURLAccess(config), CORSOrigins: url.GetCorsOrigins(), CORSCredentials: url.GetCorsCredentials(),
 	}
 }
 
-func describeURLAccess(url *wire.FunctionURL) string {
-	switch {
+func describeURLAccess(config *wire.FunctionConfig) string {
+	switch url := config.GetUrl(); {
+	case config.GetDisabledUrl() != nil:
+		return api.URLOff
 	case url == nil:
 		return ""
 	case url.IsPublic:

@@ -130,7 +130,9 @@ type FunctionConfig struct {
 	// Before the first of them. Zero selects the default.
 	AsyncRetryDelayMs uint32 `protobuf:"varint,15,opt,name=async_retry_delay_ms,json=asyncRetryDelayMs,proto3" json:"async_retry_delay_ms,omitempty"`
 	// The functions that a handler may call.
-	AllowInvoke   []string `protobuf:"bytes,16,rep,name=allow_invoke,json=allowInvoke,proto3" json:"allow_invoke,omitempty"`
+	AllowInvoke []string `protobuf:"bytes,16,rep,name=allow_invoke,json=allowInvoke,proto3" json:"allow_invoke,omitempty"`
+	// Set in place of url while a URL with CORS settings is off.
+	DisabledUrl   *FunctionURL `protobuf:"bytes,30,opt,name=disabled_url,json=disabledUrl,proto3" json:"disabled_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *FunctionConfig) GetAsyncRetryDelayMs() uint32 {
 func (x *FunctionConfig) GetAllowInvoke() []string {
 	if x != nil {
 		return x.AllowInvoke
+	}
+	return nil
+}
+
+func (x *FunctionConfig) GetDisabledUrl() *FunctionURL {
+	if x != nil {
+		return x.DisabledUrl
 	}
 	return nil
 }
@@ -815,7 +824,7 @@ var File_common_proto protoreflect.FileDescriptor
 const file_common_proto_rawDesc = "" +
 	"\n" +
 	"\fcommon.proto\x12\bburst.v1\"\a\n" +
-	"\x05Empty\"\xf2\x03\n" +
+	"\x05Empty\"\xac\x04\n" +
 	"\x0eFunctionConfig\x12\x18\n" +
 	"\aruntime\x18\x01 \x01(\tR\aruntime\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x1b\n" +
@@ -831,7 +840,8 @@ const file_common_proto_rawDesc = "" +
 	"\x14reserved_concurrency\x18\r \x01(\rR\x13reservedConcurrency\x12(\n" +
 	"\rasync_retries\x18\x0e \x01(\rH\x00R\fasyncRetries\x88\x01\x01\x12/\n" +
 	"\x14async_retry_delay_ms\x18\x0f \x01(\rR\x11asyncRetryDelayMs\x12!\n" +
-	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvokeB\x10\n" +
+	"\fallow_invoke\x18\x10 \x03(\tR\vallowInvoke\x128\n" +
+	"\fdisabled_url\x18\x1e \x01(\v2\x15.burst.v1.FunctionURLR\vdisabledUrlB\x10\n" +
 	"\x0e_async_retries\"x\n" +
 	"\vFunctionURL\x12\x1b\n" +
 	"\tis_public\x18\x01 \x01(\bR\bisPublic\x12!\n" +
@@ -918,13 +928,14 @@ var file_common_proto_goTypes = []any{
 }
 var file_common_proto_depIdxs = []int32{
 	3, // 0: burst.v1.FunctionConfig.url:type_name -> burst.v1.FunctionURL
-	2, // 1: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
-	0, // 2: burst.v1.Member.role:type_name -> burst.v1.Role
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: burst.v1.FunctionConfig.disabled_url:type_name -> burst.v1.FunctionURL
+	2, // 2: burst.v1.Version.config:type_name -> burst.v1.FunctionConfig
+	0, // 3: burst.v1.Member.role:type_name -> burst.v1.Role
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

@@ -18,7 +18,7 @@ const (
 	// closedShare of the limit is closed at once, so that a flood needs few searches.
 	closedShare = 16
 	// tokenIdleFactor is how much longer a connection that has shown a token may be idle. A new one has shown none yet.
-	tokenIdleFactor = 16
+	tokenIdleFactor = 256
 )
 
 // Conn is a counted connection. The methods of a nil Conn do nothing.

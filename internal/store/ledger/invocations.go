@@ -2,12 +2,11 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -15,7 +14,21 @@ import (
 func (l *Ledger) ListRecords() []*wire.LedgerRecord {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return slices.AppendSeq(make([]*wire.LedgerRecord, 0, len(l.records)), maps.Values(l.records))
+	records := make([]*wire.LedgerRecord, 0, len(l.records))
+	for _, record := range l.records {
+		records = append(records, shortenRecord(record))
+	}
+	return records
+}
+
+// shortenRecord makes a record, which may be nil, fit into a message. The stored one keeps an oversized setting of an earlier release,
+// because every replica must write the same bytes for that release's commands.
+func shortenRecord(record *wire.LedgerRecord) *wire.LedgerRecord {
+	if settinglimits.IsOversized(record.GetVersion().GetConfig()) {
+		record = proto.CloneOf(record)
+		settinglimits.Shorten(record.Version.Config)
+	}
+	return record
 }
 
 // HasRecord reports whether an invocation is accepted and unfinished.
@@ -45,7 +58,7 @@ func (l *Ledger) applyAccept(state kv.ReadWriter, accept *wire.LedgerCommand_Acc
 	if known := l.findInvocation(state, key); known != (Outcome{}) {
 		return known
 	}
-	version := l.GetVersion(key.Function)
+	version := l.getStoredVersion(key.Function)
 	if !AdmitsCaller(version, accept.CallerKind) {
 		return Outcome{}
 	}

@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"github.com/burst-runtime/burst/internal/store/kv"
+	"github.com/burst-runtime/burst/internal/store/settinglimits"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -105,6 +106,12 @@ func (l *Ledger) readTables(state kv.Reader) error {
 
 // Apply executes one committed command that DecodeCommand has accepted. It may modify command.
 func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
+	outcome := l.applyCommand(state, command)
+	outcome.Record = shortenRecord(outcome.Record)
+	return outcome
+}
+
+func (l *Ledger) applyCommand(state kv.ReadWriter, command *wire.LedgerCommand) Outcome {
 	switch kind := command.Kind.(type) {
 	case *wire.LedgerCommand_Accept_:
 		return l.applyAccept(state, kind.Accept)
@@ -133,6 +140,10 @@ func (l *Ledger) Apply(state kv.ReadWriter, command *wire.LedgerCommand) Outcome
 
 // GetVersion returns a function's current version, or nil if it is unknown or deleted.
 func (l *Ledger) GetVersion(function string) *wire.Version {
+	return settinglimits.ShortenVersion(l.getStoredVersion(function))
+}
+
+func (l *Ledger) getStoredVersion(function string) *wire.Version {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if entry := l.functions[function]; !entry.GetDeleted() {

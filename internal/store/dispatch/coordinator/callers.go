@@ -26,6 +26,8 @@ type Caller struct {
 
 	// isConfirmed is set once the leader has been confirmed after the request arrived.
 	isDone, isConfirmed bool
+	// index is the caller's position among the callers of its invocation, if it is one of them.
+	index int
 }
 
 // IsFinal reports whether no reply follows state.
@@ -78,9 +80,16 @@ func (c *Coordinator) Get(caller *Caller) {
 // dropped; any other goes on.
 func (c *Coordinator) Detach(caller *Caller) {
 	caller.isDone = true
-	if inv := c.invocations[caller.Key]; inv != nil {
-		inv.callers = slices.DeleteFunc(inv.callers, func(other *Caller) bool { return other == caller })
+	// One ID can have 100,000 callers that leave at once, so this must not search.
+	if inv := c.invocations[caller.Key]; inv != nil && caller.index < len(inv.callers) && inv.callers[caller.index] == caller {
+		last := inv.callers[len(inv.callers)-1]
+		inv.callers[caller.index], last.index = last, caller.index
+		inv.callers = slices.Delete(inv.callers, len(inv.callers)-1, len(inv.callers))
 	}
+}
+
+func (inv *invocation) addCaller(caller *Caller) {
+	caller.index, inv.callers = len(inv.callers), append(inv.callers, caller)
 }
 
 // attachCaller adds a request for an ID that is already in the invocation table.
@@ -90,7 +99,7 @@ func (c *Coordinator) attachCaller(inv *invocation, caller *Caller) {
 		c.replyConfirmed(caller, stateEventMismatch)
 		return
 	}
-	inv.callers = append(inv.callers, caller)
+	inv.addCaller(caller)
 	if record == nil {
 		return
 	}
@@ -130,7 +139,7 @@ func (c *Coordinator) announceAcceptance(inv *invocation, submitter *Caller) {
 		caller.isConfirmed = true
 		caller.replyState(ledger.DescribeRecord(inv.record))
 		if !caller.isDone {
-			inv.callers = append(inv.callers, caller)
+			inv.addCaller(caller)
 		}
 	}
 }

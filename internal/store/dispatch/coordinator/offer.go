@@ -25,7 +25,7 @@ func (c *Coordinator) completeOffer(inv *invocation, request *wire.SubmitRequest
 	state := inv.admission
 	state.submitter, state.draft, state.isOffer = caller, buildDraft(request, caller), false
 	state.isIDNew = request.IsIdNew
-	inv.callers = append(inv.callers, caller)
+	inv.addCaller(caller)
 	inv.event = request.Event
 	c.proposeAcceptance(inv, state.heldSlot)
 }
