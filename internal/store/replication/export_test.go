@@ -99,11 +99,12 @@ func RemoveClusterID(disk vfs.FS) error {
 	return db.close()
 }
 
-// HasCompactedLog reports whether a group has compacted its log to less than MaxLogBytes.
+// HasCompactedLog reports whether a group has compacted its stored log to less than MaxLogBytes.
 func (n *Node) HasCompactedLog(groupID uint32) bool {
 	var isCompacted bool
 	err := n.callEngine(func(e *engine) error {
-		isCompacted = e.replicas[groupID].byteCount < e.config.MaxLogBytes && e.replicas[groupID].baseIndex > 2
+		log := loadStableLog(e.db, groupID)
+		isCompacted = log.byteCount < e.config.MaxLogBytes && log.baseIndex > 2
 		return nil
 	})
 	return err == nil && isCompacted

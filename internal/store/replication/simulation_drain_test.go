@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/router"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// startDrains settles a cluster of all stores, and drains the first count stores of shard 1 with one change.
+func (s *simulation) startDrains(count int) (drained []*simulatedStore) {
+	s.setMembers(slices.Clone(s.stores))
+	for _, member := range s.members {
+		s.start(member)
+	}
+	s.settle()
+	s.run(2 * stableTicks)
+	directory := s.stores[0].engine.directory
+	var entries []*wire.StoreEntry
+	for _, store := range s.stores {
+		if slices.Contains(directory.Placements[1].StoreIds[:count], getStoreID(store.endpoint.Name())) {
+			drained = append(drained, store)
+			entries = append(entries, &wire.StoreEntry{Name: store.endpoint.Name(), Address: store.endpoint.Address(), State: wire.StoreState_STORE_STATE_DRAINING})
+		}
+	}
+	s.runUntil("the drain has begun", func() bool {
+		for _, store := range s.stores {
+			if store.engine.directory.Version > directory.Version {
+				return true
+			}
+			if l := store.engine.replicas[router.DirectoryGroup].leadership; l != nil {
+				l.group.Submit(mustMarshal(makeNextDirectory(directory, entries...)))
+			}
+		}
+		return false
+	})
+	return drained
+}
+
+func (s *simulation) runUntil(description string, isSatisfied func() bool) {
+	for tick := 0; !isSatisfied(); tick++ {
+		require.Less(s.t, tick, maxRecoveryTicks, "expected that %s", description)
+		s.run(1)
+	}
+}
+
+func (s *simulation) runUntilRemoved(drained []*simulatedStore) {
+	s.runUntil("the drained stores are removed from a fully replicated cluster", func() bool {
+		return !slices.ContainsFunc(s.stores, func(store *simulatedStore) bool {
+			e := store.engine
+			return e == nil || !e.isFullyReplicated() || slices.Contains(drained, store) && isExpected(findEntry(e.directory, e.storeID))
+		})
+	})
+}
+
+func TestSimulationOfAPowerLossDuringThreeDrains(t *testing.T) {
+	runSeeds(t, 4, func(s *simulation, _ uint64) {
+		drained := s.startDrains(replicaCount)
+		for _, store := range s.stores {
+			s.stop(store, false)
+		}
+		for _, store := range s.stores {
+			if !slices.Contains(drained, store) {
+				s.start(store)
+			}
+		}
+		s.run(3 * stableTicks)
+		for _, store := range drained {
+			s.start(store)
+		}
+		s.runUntilRemoved(drained)
+	})
+}
+
+func TestSimulationOfAStoreThatIsWipedDuringItsDrain(t *testing.T) {
+	runSeeds(t, 2, func(s *simulation, _ uint64) {
+		drained := s.startDrains(1)
+		store := drained[0]
+		s.stop(store, false)
+		store.disk = vfs.NewCrashableMem()
+		s.start(store)
+		s.runUntilRemoved(drained)
+		s.run(2 * stableTicks)
+		require.False(s.t, isExpected(findEntry(store.engine.directory, store.engine.storeID)), "the drain was undone")
+	})
+}
