@@ -52,8 +52,6 @@ func (s *meteredSandbox) Invoke(ctx context.Context, invocation runtimeapi.Invoc
 		return runtimeapi.Result{}, err
 	}
 	defer s.account.EndRun()
-	s.SetMemoryShare(s.account.GetShare())
-	defer s.SetMemoryShare(0)
 	onDelivered := invocation.OnDelivered
 	invocation.OnDelivered = func(deliveredAt time.Time) {
 		s.account.MarkDelivered()

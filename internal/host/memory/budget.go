@@ -27,6 +27,8 @@ type Sandbox interface {
 	IsRunnable() bool
 	// StallTime returns the total time for which it has waited for pages.
 	StallTime() time.Duration
+	// SetMemoryShare names the fraction of the capacity within which the sandbox should not be killed for lack of memory.
+	SetMemoryShare(share float64)
 }
 
 // Config configures a Budget. No callback is called with the budget locked.
@@ -51,9 +53,7 @@ type Budget struct {
 	// changed is broadcast when a waiting run may fit.
 	changed                              sync.Cond
 	capacityBytes, reportedCapacityBytes int64
-	// sharedBytes is the sum of the accounts' shareBytes.
-	sharedBytes int64
-	functions   map[string]*function
+	functions                            map[string]*function
 	// running holds the functions with a run.
 	running map[*function]struct{}
 	// accounts holds every open *Account, least recently sampled first.
@@ -69,6 +69,7 @@ type function struct {
 	estimateBytes, reportedBytes int64
 	isMeasured                   bool
 	accountCount, runningCount   int
+	admittedBytes                int64 // the sum over its accounts
 	usedAt                       time.Time
 }
 
@@ -101,8 +102,8 @@ type Account struct {
 	// isStale is set unless the sandbox was sampled after its last run. An idle one is frozen, and does not change.
 	isStale              bool
 	usedBytes, peakBytes int64
-	// shareBytes is zero between runs.
-	shareBytes int64
+	// admittedBytes is what the run in progress was admitted with, and zero between runs.
+	admittedBytes int64
 	// grownAt is when peakBytes last grew, and stallAtGrowth the sandbox's StallTime then.
 	grownAt       time.Time
 	stallAtGrowth time.Duration
@@ -182,6 +183,8 @@ func (a *Account) Close() {
 
 // BeginRun waits until the run fits. If it returns nil, the caller must call EndRun.
 func (a *Account) BeginRun(ctx context.Context) error {
+	var share float64
+	defer func() { a.sandbox.SetMemoryShare(share) }()
 	b := a.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -199,8 +202,9 @@ func (a *Account) BeginRun(ctx context.Context) error {
 		b.changed.Wait()
 	}
 	a.isRunning, a.isStale, b.running[a.function] = true, true, struct{}{}
-	a.shareBytes = max(0, min(a.function.getRunBytes(), b.capacityBytes-b.sharedBytes))
-	b.sharedBytes += a.shareBytes
+	a.admittedBytes = a.function.getRunBytes()
+	a.function.admittedBytes += a.admittedBytes
+	share = float64(a.admittedBytes) / float64(max(1, b.capacityBytes)) // until the next updateShares
 	// A run that needs a noticeable part of the capacity may need it before the next periodic sample.
 	if a.function.runningCount++; b.isIdle || !a.function.isMeasured || a.function.estimateBytes-a.usedBytes > b.capacityBytes/noticeableDivisor {
 		b.requestSample()
@@ -225,14 +229,6 @@ func (b *Budget) sumRunningBytesLocked(excluded *function) (bytes int64) {
 	return bytes
 }
 
-// GetShare returns the fraction of the capacity that is set aside for the run in progress. The shares never sum to more than 1,
-// although an estimate that has fallen admits runs beside those that a higher one had admitted.
-func (a *Account) GetShare() float64 {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	return float64(a.shareBytes) / float64(max(1, a.budget.capacityBytes))
-}
-
 // MarkDelivered records that the handler has its event.
 func (a *Account) MarkDelivered() {
 	a.budget.mu.Lock()
@@ -244,13 +240,15 @@ func (a *Account) MarkDelivered() {
 func (a *Account) EndRun() {
 	b := a.budget
 	b.mu.Lock()
-	a.isRunning, a.shareBytes, b.sharedBytes = false, 0, b.sharedBytes-a.shareBytes
+	a.function.admittedBytes -= a.admittedBytes
+	a.isRunning, a.admittedBytes = false, 0
 	if a.function.runningCount--; a.function.runningCount == 0 {
 		delete(b.running, a.function)
 	}
 	needsSample := a.isDelivered && !a.function.isMeasured
 	b.changed.Broadcast()
 	b.mu.Unlock()
+	a.sandbox.SetMemoryShare(0)
 	if needsSample {
 		a.takeSample()
 	}

@@ -23,7 +23,10 @@ var testVersion = &wire.Version{Function: "f", Config: &wire.FunctionConfig{Memo
 type fakeSandbox struct {
 	peakMB      int64
 	deliveredAt atomic.Pointer[time.Time]
+	share       atomic.Value
 }
+
+func (s *fakeSandbox) SetMemoryShare(share float64) { s.share.Store(share) }
 
 func (s *fakeSandbox) GetPrivateBytes() int64 {
 	if at := s.deliveredAt.Load(); at != nil {
@@ -153,16 +156,20 @@ func TestShortRunsDoNotRaiseTheSampleRate(t *testing.T) {
 	})
 }
 
-func TestSharesGoToTheEarliestRunsAndNeverExceedTheCapacity(t *testing.T) {
+func TestLargestFunctionGivesUpTheSharesThatExceedTheCapacity(t *testing.T) {
 	runWithBudget(t, func(t *testing.T, f *fixture) {
-		beginRun := func(function string) *Account {
-			account := f.Open(&wire.Version{Function: function, Config: &wire.FunctionConfig{MemoryMb: capacityMB * 3 / 4}}, &fakeSandbox{})
+		beginRun := func(function string, memoryMB uint32) (*Account, *fakeSandbox) {
+			sandbox := &fakeSandbox{}
+			account := f.Open(&wire.Version{Function: function, Config: &wire.FunctionConfig{MemoryMb: memoryMB}}, sandbox)
 			require.NoError(t, account.BeginRun(f.ctx))
-			return account
+			return account, sandbox
 		}
-		first, second := beginRun("a"), beginRun("b")
-		require.Equal(t, []float64{0.75, 0.25}, []float64{first.GetShare(), second.GetShare()})
-		first.EndRun()
-		require.Equal(t, []float64{0, 0.75}, []float64{first.GetShare(), beginRun("c").GetShare()})
+		_, large := beginRun("large", capacityMB)
+		account, small := beginRun("small", capacityMB/4)
+		time.Sleep(time.Second)
+		require.Equal(t, []any{0.75, 0.25}, []any{large.share.Load(), small.share.Load()})
+		account.EndRun()
+		time.Sleep(time.Second)
+		require.Equal(t, []any{1.0, 0.0}, []any{large.share.Load(), small.share.Load()})
 	})
 }

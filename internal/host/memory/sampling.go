@@ -45,6 +45,7 @@ func (b *Budget) Run(ctx context.Context) {
 			a.takeSample()
 		}
 		b.updateCapacity()
+		b.updateShares()
 		if !clock.Sleep(ctx, learningInterval) {
 			return
 		}

@@ -1,0 +1,48 @@
+package memory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// An estimate can be too low, and the host then runs out of memory. The kernel kills the sandbox that is furthest
+// above its share, which is the memory that its run was admitted with. If those amounts exceed the capacity, as
+// they do once a falling estimate has admitted further runs, the functions that have the most give up the excess.
+
+// getFunctionLimitLocked returns the most that the shares of one function may sum to, by max-min fairness.
+func (b *Budget) getFunctionLimitLocked() int64 {
+	remainingBytes := max(0, b.capacityBytes)
+	functions := slices.SortedFunc(maps.Keys(b.running), func(first, second *function) int { return cmp.Compare(first.admittedBytes, second.admittedBytes) })
+	for index, f := range functions {
+		if limit := remainingBytes / int64(len(functions)-index); f.admittedBytes > limit {
+			return limit
+		}
+		remainingBytes -= f.admittedBytes
+	}
+	return b.capacityBytes
+}
+
+// getShareLocked returns a fraction of the capacity.
+func (a *Account) getShareLocked(functionLimit int64) float64 {
+	if a.admittedBytes == 0 || functionLimit <= 0 {
+		return 0
+	}
+	return float64(a.admittedBytes) * min(1, float64(functionLimit)/float64(a.function.admittedBytes)) / float64(a.budget.capacityBytes)
+}
+
+// updateShares gives every running sandbox its current share.
+func (b *Budget) updateShares() {
+	shares := map[*Account]float64{}
+	b.mu.Lock()
+	limit := b.getFunctionLimitLocked()
+	for element := b.accounts.Front(); element != nil; element = element.Next() {
+		if a := element.Value.(*Account); a.isRunning {
+			shares[a] = a.getShareLocked(limit)
+		}
+	}
+	b.mu.Unlock()
+	for a, share := range shares {
+		a.sandbox.SetMemoryShare(share)
+	}
+}
