@@ -83,10 +83,10 @@ func TestRecursionLeavesSlotsToOthers(t *testing.T) {
 }
 
 func TestTwoRecursiveFunctionsLeaveSlotsToOtherCallers(t *testing.T) {
-	w := newWorld(t, 1, 1, 100)
+	w, versions := newWorld(t, 1, 1, 100), []*wire.Version{newCallerVersion("crawl", "crawl"), newCallerVersion("index", "index")}
 	for depth := range uint32(api.MaxCallChainLength) {
-		for _, function := range []string{"crawl", "index"} {
-			w.submitAll(&wire.PlaceRequest{Version: newCallerVersion(function, function), CallDepth: depth}, 100)
+		for _, version := range versions {
+			w.submitAll(&wire.PlaceRequest{Version: version, CallDepth: depth}, 100)
 		}
 	}
 	require.Equal(t, 1, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("echo")}, 1).acceptedCount)
@@ -124,9 +124,9 @@ func TestCellsWithFewUnreservedSlotsHoldAChainTogether(t *testing.T) {
 			}
 		}
 		for depth := range uint32(minCallLevels + 1) {
-			acceptedCount := 0
+			acceptedCount, version := 0, newCallerVersion(fmt.Sprint("level-", depth), "callee")
 			for range 5 {
-				o := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion(fmt.Sprint("level-", depth), "callee"), CallDepth: depth}, 32)
+				o := w.submitAll(&wire.PlaceRequest{Version: version, CallDepth: depth}, 32)
 				acceptedCount += o.acceptedCount
 			}
 			require.Positive(t, acceptedCount, "%d unreserved slots, depth %d", unreservedSlots, depth)
