@@ -24,5 +24,5 @@ In `scheduler/policy`: `TestStandbyCountsTheCallersThatItDidNotPlace`, `TestDrai
 
 ## Cost
 
-A drain can last until the callers that were running have ended. Fewer callers start when memory is short: 34 instead of 43 in the tester's case. A caller's credit may scan the cell's
+A drain can last until the callers that were running have ended. Fewer callers may start when memory is short: 33, 34 and 43 in three runs of the tester's case, against 43 before. A caller's credit may scan the cell's
 hosts once more.
