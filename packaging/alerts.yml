@@ -20,6 +20,29 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the requests get 503."
+      - alert: BurstMostInvocationsRefused
+        # This includes the gateways' own refusals, which no store counts. A function's cap is no outage.
+        expr: |
+          (
+            sum(rate(burst_gateway_decision_seconds_count{decision="refused"}[1m]))
+              - (sum(rate(burst_ledger_refused_total{cause="max_concurrency"}[1m])) or vector(0))
+          ) / sum(rate(burst_gateway_decision_seconds_count[1m])) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests get 429."
+      - alert: BurstGroupsWithoutLeader
+        expr: max(burst_cluster_leaderless_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway reaches no leader of {{ $value }} groups, so invocations or deploys fail.
+      - alert: BurstGatewayCutOff
+        expr: burst_cluster_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Gateway {{ $labels.instance }} reaches no other node, so it accepts no invocation.
       - alert: BurstInvocationStuck
         # No function's timeout exceeds 15 minutes. Lower this to suit yours.
         expr: max(burst_ledger_backlog_age_seconds) > 20 * 60
@@ -39,6 +62,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Store {{ $labels.instance }} is down, so the cluster may not survive another failure.
+      - alert: BurstStoreUnreachable
+        expr: max(burst_cluster_unavailable_nodes{role="store"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A store is down or cut off, so the cluster may not survive another failure. `burst status` names it.
+      - alert: BurstReplicasMissing
+        expr: min(burst_cluster_replicated) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A group or a chunk has fewer than three current replicas. `burst status` gives the cause.
       - alert: BurstStoreNotReplicating
         expr: max by (instance) (burst_raft_recovering_replicas > 0 or burst_raft_disk_stalled > 0)
         for: 5m
@@ -109,6 +144,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.instance }} is down.
+      - alert: BurstNodeUnavailable
+        expr: max by (role) (burst_cluster_unavailable_nodes{role!="store"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A {{ $labels.role }} is down, cut off or faulty. `burst status` names it.
       - alert: BurstRefusingInvocations
         expr: sum by (cause) (rate(burst_ledger_refused_total{cause!="max_concurrency"}[1m])) > 1
         for: 2m

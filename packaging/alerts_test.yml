@@ -88,3 +88,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: host-0, cause: queue_full}
             exp_annotations: {summary: "host-0 drops handlers' output, with the cause queue_full."}
+
+  - name: an outage and nodes that are cut off raise alerts although every scrape succeeds
+    interval: 15s
+    input_series:
+      - {series: 'burst_gateway_decision_seconds_count{decision="accepted"}', values: 500x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="refused"}', values: 0+10x40}
+      - {series: 'burst_cluster_reachable{instance="gateway-0"}', values: 0x40}
+      - {series: 'burst_cluster_reachable{instance="gateway-1"}', values: 1x40}
+      - {series: burst_cluster_leaderless_groups, values: 13x40}
+      - {series: burst_cluster_replicated, values: 0x40}
+      - {series: 'burst_cluster_unavailable_nodes{role="store"}', values: 2x40}
+      - {series: 'burst_cluster_unavailable_nodes{role="host"}', values: 1x40}
+      - {series: 'burst_cluster_unavailable_nodes{role="scheduler"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance, role) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="BurstMostInvocationsRefused"}', value: 1}
+          - {labels: '{alertname="BurstGroupsWithoutLeader"}', value: 1}
+          - {labels: '{alertname="BurstGatewayCutOff", instance="gateway-0"}', value: 1}
+          - {labels: '{alertname="BurstStoreUnreachable"}', value: 1}
+          - {labels: '{alertname="BurstReplicasMissing"}', value: 1}
+          - {labels: '{alertname="BurstNodeUnavailable", role="host"}', value: 1}
+
+  - name: neither a function's cap nor a store's short restart raises an alert
+    interval: 15s
+    input_series:
+      - {series: 'burst_gateway_decision_seconds_count{decision="accepted"}', values: 0+10x40}
+      - {series: 'burst_gateway_decision_seconds_count{decision="refused"}', values: 0+90x40}
+      - {series: 'burst_ledger_refused_total{cause="max_concurrency"}', values: 0+90x40}
+      - {series: burst_cluster_reachable, values: 1x40}
+      - {series: burst_cluster_leaderless_groups, values: 0x9 4 0x30}
+      - {series: burst_cluster_replicated, values: 1x9 0x8 1x22}
+      - {series: 'burst_cluster_unavailable_nodes{role="store"}', values: 0x9 1 1 1 0x28}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[9m])', eval_time: 9m, exp_samples: []}

@@ -18,6 +18,7 @@ import (
 	"github.com/burst-runtime/burst/internal/gateway/auth"
 	"github.com/burst-runtime/burst/internal/gateway/dashboard"
 	"github.com/burst-runtime/burst/internal/gateway/functionurl"
+	"github.com/burst-runtime/burst/internal/gateway/health"
 	"github.com/burst-runtime/burst/internal/gateway/invoker"
 	"github.com/burst-runtime/burst/internal/gateway/lambdaapi"
 	"github.com/burst-runtime/burst/internal/gateway/ledgerclient"
@@ -108,12 +109,15 @@ func Mount(mux *http.ServeMux, config Config) (handler http.Handler, shedder She
 	}
 	lambdaapi.Mount(mux, lambdaapi.Config{Invoker: g.invoker, Tokens: config.Tokens, Catalog: g.catalog})
 	dashboard.Mount(mux)
+	gauges := new(health.Gauges)
+	config.Metrics.MustRegister(gauges)
 	handler = functionurl.NewHandler(functionurl.Config{Invoker: g.invoker, Tokens: config.Tokens, Address: config.HTTPAddress}, mux)
 	return handler, newShedder(g.invoker, config.Tokens), func(ctx context.Context) error {
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		streams.Go(func() { ledger.Run(ctx) })
 		streams.Go(func() { g.pauses.run(ctx) })
+		streams.Go(func() { g.exportStatus(ctx, gauges) })
 		config.Tokens.Scoped.Run(ctx, g.tokens.ListTokens)
 		return nil
 	}

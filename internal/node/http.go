@@ -120,12 +120,18 @@ func (n *node) addRoutes() {
 			return nil
 		}))
 	}
-	for name, isolated := range map[string]bool{"isolate": true, "heal": false} {
+	for name, isolate := range map[string]func(bool){"isolate": n.endpoint.SetIsolated, "isolate-outgoing": n.endpoint.SetOutgoingIsolated} {
 		n.addFault(name, func(context.Context) error {
-			n.endpoint.SetIsolated(isolated)
+			isolate(true)
 			return nil
 		})
 	}
+	n.addFault("isolate-incoming", func(context.Context) error { return n.endpoint.SetIncomingIsolated(true) })
+	n.addFault("heal", func(context.Context) error {
+		n.endpoint.SetIsolated(false)
+		n.endpoint.SetOutgoingIsolated(false)
+		return n.endpoint.SetIncomingIsolated(false)
+	})
 	n.addFault("crash", func(context.Context) error { return syscall.Kill(os.Getpid(), syscall.SIGKILL) })
 }
 

@@ -64,10 +64,9 @@ export class FunctionTable {
       const values = load ? formatValues(load, overview) : Array(valueCount).fill("?");
       values.forEach((value, index) => setText(row.cells[index + 1], value));
       row.cells[2].className = load?.state ?? "";
-      if (!keepsOrder) { // A caption changes the row's height.
-        const isNew = Date.now() - Date.parse(load.deployed_at) < newDeployMs;
-        setText(row.querySelector("small"), load.last_error_type ?? (isNew ? "just deployed" : ""));
-      }
+      const caption = row.querySelector("small");
+      caption.title = load?.last_error_type ?? (Date.now() - Date.parse(load?.deployed_at) < newDeployMs ? "just deployed" : "");
+      setText(caption, caption.title);
     }
     setText(findElement("functions-note"), describeList(overview, search));
   }

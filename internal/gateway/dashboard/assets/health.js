@@ -1,6 +1,6 @@
 // Shows the state that the gateway computed, or that it is unknown.
 
-import { capitalize, compareNames, createElement, createLegendItem, findElement, formatCount, formatTime, replaceChanged, setText } from "./format.js";
+import { capitalize, compareNames, createElement, createLegendItem, findElement, formatCount, formatTime, replaceChanged, setText, unknown } from "./format.js";
 
 const roles = ["gateway", "scheduler", "store", "host"];
 
@@ -35,7 +35,10 @@ function showState(state) {
   document.title = `${capitalize(state)} · burst`;
 }
 
-function createRoleItem(role, nodes) {
+function createRoleItem(role, nodes, isMembershipUnknown) {
+  if (isMembershipUnknown && role !== "store") {
+    return createLegendItem("unknown", `${capitalize(role)}s`, unknown);
+  }
   const members = nodes.filter((node) => node.roles.includes(role));
   const upCount = members.filter((node) => getNodeState(node) === "up").length;
   const color = upCount === members.length ? "green" : "amber";
@@ -69,7 +72,7 @@ export function showHealth(status) {
   const troubled = nodes.filter((node) => getNodeState(node) !== "up");
   // There are few nodes other than hosts, so those come first.
   troubled.sort((a, b) => (a.roles.join() === "host") - (b.roles.join() === "host") || compareNames(a.name, b.name));
-  replaceChanged(findElement("roles"), roles.map((role) => createRoleItem(role, nodes)));
+  replaceChanged(findElement("roles"), roles.map((role) => createRoleItem(role, nodes, status.membership_unknown)));
   replaceChanged(findElement("troubled-nodes"), troubled.map(createNodeItem));
   findElement("troubled").hidden = troubled.length === 0;
   findElement("forget-hint").hidden = !status.absent_nodes;

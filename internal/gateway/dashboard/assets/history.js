@@ -6,6 +6,9 @@ const maxIntervalSeconds = 5;
 
 const counterNames = ["accepted", "refused", "unconfirmed", "reruns", "origin_bytes", "peer_bytes"];
 
+// listExpectedNodes includes the nodes that left without a drain, since one that is cut off still gets requests.
+export const listExpectedNodes = (status) => [...status.nodes, ...(status.absent_nodes ?? []).filter((node) => !node.draining)];
+
 function createInterval() {
   return { start_counts: [], ...Object.fromEntries(counterNames.map((name) => [name, 0])) };
 }
@@ -25,7 +28,7 @@ function addDifference(sum, current, previous = createInterval()) {
 
 export class History {
   // Each interval has the counters' increases, its end as time and its length as seconds. A gap has no seconds.
-  // Its roles are those of the nodes that were compared.
+  // Its roles are those of the nodes that were compared, and its partialRoles those of the nodes that were not.
   intervals = [];
   #previous = null;
   #latencyBounds = [];
@@ -35,13 +38,13 @@ export class History {
   add(overview, time, receivedAt) {
     const sources = new Map([...Object.entries(overview.totals), ...Object.entries(overview.hosts).map(([name, host]) => [`host ${name}`, host])]);
     if (this.#previous) {
-      const interval = { ...createInterval(), time, seconds: 0, roles: new Set() };
+      const interval = { ...createInterval(), time, seconds: 0, roles: new Set(), partialRoles: new Set() };
       if (time > this.#previous.time && receivedAt - this.#previous.time <= maxIntervalSeconds) {
         interval.seconds = time - this.#previous.time;
         sources.forEach((totals, name) => addDifference(interval, totals, this.#previous.sources.get(name) ?? totals));
-        for (const { name, roles } of overview.status.nodes) {
+        for (const { name, roles } of listExpectedNodes(overview.status)) {
           const isCompared = (key) => sources.has(key) && this.#previous.sources.has(key);
-          roles.filter((role) => isCompared(role === "host" ? `host ${name}` : name)).forEach((role) => interval.roles.add(role));
+          roles.forEach((role) => (isCompared(role === "host" ? `host ${name}` : name) ? interval.roles : interval.partialRoles).add(role));
         }
       }
       this.intervals = [...this.intervals, interval].filter((kept) => kept.time - kept.seconds >= time - windowSeconds);
@@ -52,10 +55,11 @@ export class History {
 
   // sumWindow sums the intervals since the last gap.
   sumWindow() {
-    const sum = { ...createInterval(), seconds: 0 };
+    const sum = { ...createInterval(), seconds: 0, partialRoles: new Set() };
     for (const interval of this.intervals.slice(this.intervals.findLastIndex(({ seconds }) => seconds === 0) + 1)) {
       addDifference(sum, interval);
       sum.seconds += interval.seconds;
+      interval.partialRoles.forEach((role) => sum.partialRoles.add(role));
     }
     return sum;
   }

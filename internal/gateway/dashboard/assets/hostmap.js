@@ -18,6 +18,9 @@ function listHosts(overview) {
     .map((node) => ({ cell: "", slots: 0, busy_count: 0, ...node, share: overview.version && node.has_session ? overview.hosts[node.name] : null }));
 }
 
+// A host measures only the versions that it has opened since its start, and may hold chunks of any other.
+const isUnopened = (share) => share && !share.is_unmeasured && !share.stored_permille;
+
 function describeHost(host) {
   const parts = [`${host.name} in ${host.cell}: ${describeNodeState(host)}`];
   if (host.has_session) {
@@ -25,6 +28,8 @@ function describeHost(host) {
   }
   if (host.share?.is_unmeasured) {
     parts.push("has opened the snapshot, share not measured");
+  } else if (isUnopened(host.share)) {
+    parts.push("reports nothing of the snapshot, share not measured");
   } else if (host.share) {
     parts.push(`${formatShare(host.share.stored_permille, 1000)} of the snapshot on disk, ${formatShare(host.share.installed_permille, 1000)} in memory`);
   }
@@ -33,7 +38,8 @@ function describeHost(host) {
 
 function formatLabel(host) {
   const state = getNodeState(host);
-  const share = host.share && (host.share.is_unmeasured ? "some" : formatShare(host.share.stored_permille, 1000));
+  const measuredShare = host.share && (isUnopened(host.share) ? "?" : formatShare(host.share.stored_permille, 1000));
+  const share = host.share?.is_unmeasured ? "some" : measuredShare;
   return [host.name, state === "up" ? share : state, host.has_session && `${host.busy_count}/${host.slots}`].filter(Boolean).join("\n");
 }
 
@@ -67,7 +73,7 @@ export class HostMap {
       tile.style.setProperty("--load", `${(100 * host.busy_count) / Math.max(1, host.slots)}%`);
     }
     const shares = hosts.filter((host) => host.share && !host.share.is_unmeasured).map((host) => host.share.stored_permille);
-    const meanShare = formatShare(shares.reduce((sum, share) => sum + share, 0), 1000 * shares.length);
+    const meanShare = (shares.includes(0) ? "≥ " : "") + formatShare(shares.reduce((sum, share) => sum + share, 0), 1000 * shares.length);
     const countState = (state) => formatCount(hosts.filter((host) => getNodeState(host) === state).length);
     replaceChanged(findElement("host-legend"), [
       createLegendItem("green", "Fill: snapshot on disk, mean", overview.is_version_unknown ? unknown : meanShare),

@@ -2,7 +2,7 @@
 
 import { Chart } from "./chart.js";
 import { absent, createElement, findElement, formatBytes, formatCount, formatDuration, formatEstimate, formatQuantity, formatShare, replaceChanged, setText, unknown } from "./format.js";
-import { History } from "./history.js";
+import { History, listExpectedNodes } from "./history.js";
 
 // The limits of the promises and alerts, beyond which a figure is colored.
 const minAcceptedShare = 0.99;
@@ -51,40 +51,41 @@ const unmeasured = { note: "Waiting for the next sample" };
 
 // describeCoverage returns the nodes of a role, those that isReported accepts, and the prefix of their sum.
 function describeCoverage(status, role, isReported) {
-  const nodes = status.nodes.filter((node) => node.roles.includes(role));
+  const nodes = listExpectedNodes(status).filter((node) => node.roles.includes(role));
   const reported = nodes.filter(isReported);
   return { nodes, reported, prefix: reported.length < nodes.length ? "≥ " : "" };
 }
 
 function describeArrivals({ status, totals }, recent) {
-  const { reported, prefix } = describeCoverage(status, "gateway", (node) => Object.hasOwn(totals, node.name));
+  const { reported } = describeCoverage(status, "gateway", (node) => Object.hasOwn(totals, node.name));
   if (reported.length === 0 || !recent.seconds) {
     return reported.length ? unmeasured : { note: "No gateway reports" };
   }
   const [last, arrivalCount] = [samples.intervals.at(-1), countArrivals(recent)];
+  const coverage = recent.partialRoles.has("gateway") ? "; not every gateway reported" : "";
   return {
-    value: `${prefix}${formatCount(countArrivals(last) / last.seconds)}/s`,
-    note: `${arrivalCount ? `${formatShare(recent.accepted, arrivalCount)} accepted` : "None"} ${describeWindow(recent)}`,
+    value: `${last.partialRoles.has("gateway") ? "≥ " : ""}${formatCount(countArrivals(last) / last.seconds)}/s`,
+    note: `${arrivalCount ? `${formatShare(recent.accepted, arrivalCount)} accepted` : "None"} ${describeWindow(recent)}${coverage}`,
     color: recent.accepted < minAcceptedShare * arrivalCount ? "amber" : "",
   };
 }
 
 function describeLatency({ status, totals }, recent) {
-  const { reported, prefix } = describeCoverage(status, "store", (node) => Object.hasOwn(totals, node.name));
+  const { reported } = describeCoverage(status, "store", (node) => Object.hasOwn(totals, node.name));
   if (reported.length === 0 || !recent.seconds) {
     return reported.length ? unmeasured : { note: "No store reports" };
   }
   const latencyMs = samples.estimateLatency(recent, 0.99);
   return {
     value: formatEstimate(latencyMs),
-    note: `${prefix}${formatQuantity(recent.start_counts.at(-1) ?? 0, "start")} ${describeWindow(recent)}`,
+    note: `${recent.partialRoles.has("store") ? "≥ " : ""}${formatQuantity(recent.start_counts.at(-1) ?? 0, "start")} ${describeWindow(recent)}`,
     color: latencyMs > maxStartLatencyMs ? "amber" : "",
   };
 }
 
 function describeBusy({ status }) {
   const { nodes, reported, prefix } = describeCoverage(status, "host", (node) => node.has_session);
-  if (reported.length === 0 && nodes.length > 0) {
+  if (reported.length === 0 && (status.membership_unknown || status.nodes.some((node) => nodes.includes(node)))) {
     return { note: "No scheduler reports a host" };
   }
   const sumField = (field) => reported.reduce((sum, host) => sum + (host[field] ?? 0), 0);

@@ -1,0 +1,71 @@
+package health
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/burst-runtime/burst/api"
+)
+
+var (
+	reachableDesc        = prometheus.NewDesc("burst_cluster_reachable", "0 if this gateway reaches no other gateway, scheduler or store.", nil, nil)
+	leaderlessGroupsDesc = prometheus.NewDesc("burst_cluster_leaderless_groups", "Shards, and the catalog, without a leader that this gateway reaches.", nil, nil)
+	replicatedDesc       = prometheus.NewDesc("burst_cluster_replicated", "0 while a group or a chunk lacks a replica in a cluster of several stores.", nil, nil)
+	unavailableNodesDesc = prometheus.NewDesc("burst_cluster_unavailable_nodes", "Nodes that are down, cut off or faulty, and were not drained.", []string{"role"}, nil)
+)
+
+// Gauges is a prometheus.Collector for the latest status. A node that is cut off still answers scrapes, so only other
+// nodes can report it. The zero value has no series, and is safe for concurrent use.
+type Gauges struct {
+	metrics atomic.Pointer[[]prometheus.Metric]
+}
+
+func newGauge(desc *prometheus.Desc, value int, labels ...string) prometheus.Metric {
+	return prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+}
+
+// SetUnreachable removes every series that describes the cluster.
+func (g *Gauges) SetUnreachable() { g.metrics.Store(&[]prometheus.Metric{newGauge(reachableDesc, 0)}) }
+
+// SetStatus takes the arguments of AssessStatus.
+func (g *Gauges) SetStatus(status api.Status, observation Observation) {
+	nodeCounts, unavailableCounts := map[string]int{}, map[string]int{}
+	for _, node := range slices.Concat(status.Nodes, status.AbsentNodes) {
+		for _, role := range node.Roles {
+			nodeCounts[role]++
+			if !node.Draining && (node.Down || role == api.RoleHost && (node.Fault != "" || !node.HasSession)) {
+				unavailableCounts[role]++
+			}
+		}
+	}
+	leaderlessCount, replicated := status.UnavailableShardCount, 0
+	if !observation.HasCatalogLeader {
+		leaderlessCount++
+	}
+	if nodeCounts[api.RoleStore] == 1 || observation.AreGroupsReplicated && observation.AreChunksReplicated {
+		replicated = 1
+	}
+	metrics := []prometheus.Metric{newGauge(reachableDesc, 1), newGauge(leaderlessGroupsDesc, leaderlessCount), newGauge(replicatedDesc, replicated)}
+	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
+		metrics = append(metrics, newGauge(unavailableNodesDesc, unavailableCounts[role], role))
+	}
+	g.metrics.Store(&metrics)
+}
+
+// Describe implements prometheus.Collector.
+func (g *Gauges) Describe(descs chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{reachableDesc, leaderlessGroupsDesc, replicatedDesc, unavailableNodesDesc} {
+		descs <- desc
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (g *Gauges) Collect(output chan<- prometheus.Metric) {
+	if metrics := g.metrics.Load(); metrics != nil {
+		for _, metric := range *metrics {
+			output <- metric
+		}
+	}
+}
