@@ -22,6 +22,9 @@ An independent tester (a model) of this change stopped a whole cluster with a na
 no group had a leader. A probe now goes to the IP address of the last connection. And failed probes count only if they single out one store while all the others
 are connected, or one host while another is reached, so a fault of all new connections leaves the existing ones in use.
 
+The same tester showed two remainders. With all roles on three nodes, a cell's two schedulers can be the ends of the failed link, so relays are now chosen among the
+other schedulers. And a scheduler that accepted no connection stayed active, which made the state `failing` and drains hang, so schedulers are probed too.
+
 Not built: one link for each direction, which detects the fault in 140 ms but splits the order of frames that the recovery poll relies on; and
 stores that report unreachable hosts, which finds a host only after it has stranded something.
 

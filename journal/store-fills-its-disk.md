@@ -15,7 +15,7 @@ The store itself keeps its room (`replication/space.go`, `statespace.go`).
 | Free space | What the store does |
 | --- | --- |
 | Below the reserve | Hands over its leaderships, and holds large results until it has |
-| Half a margin less | Declines entries and states, unless its group has no quorum without it. The leader keeps no log for it. |
+| Half a margin less | Declines entries and states, except new entries of a group that has no quorum without it. The leader keeps no log for it. |
 | Any | Takes a smaller state in place of its own, which is how it loses expired results without applying the log |
 
 A store that cannot write no longer counts in the others' admission. The number of memtables follows the disk's size, because Pebble keeps
@@ -26,7 +26,8 @@ one recycled log of 35 MiB for each until the next start.
 | Attempt | Least free space |
 | --- | --- |
 | Each state is checked alone, before its transfer | 0 MiB: four states of 65 MB fitted one by one, and their compaction then did not. The invocations did finish. |
-| **Transfers reserve their estimate** | 288 MiB |
+| Transfers reserve their estimate, and a replica that the quorum needs has no limit | 288 MiB; but 0 when an independent tester (a model) of this change paused a second store for 8 s |
+| **Being needed only lowers the limit for catching up** | The same, and the second case passes |
 
 Not built: a ballast file, which helps only after the disk is full; and declining only committed entries, which sheds nothing while
 the store keeps up.

@@ -189,7 +189,7 @@ func (l *Lease) renewAtRelay(streamCtx, callCtx context.Context, request *wire.R
 	if cell == "" || l.config.Members == nil {
 		return nil, false
 	}
-	relays := l.config.Members.View().SchedulersFor(cell)
+	relays := l.config.Members.View().ListRelays(cell, l.config.Endpoint.Address())
 	if len(relays) == 0 {
 		return nil, false
 	}

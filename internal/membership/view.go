@@ -120,7 +120,10 @@ func (v *View) IsEpochEnded(epoch uint64) bool {
 
 // SchedulersFor returns the active scheduler of a cell, then its standby. Rendezvous hashing orders
 // them, so the standby becomes active when the active one leaves. Draining schedulers come last.
-func (v *View) SchedulersFor(cell string) []*wire.Member {
+func (v *View) SchedulersFor(cell string) []*wire.Member { return v.ListRelays(cell) }
+
+// ListRelays is SchedulersFor without the schedulers at endAddresses, which cannot bypass a link that ends in their node.
+func (v *View) ListRelays(cell string, endAddresses ...string) []*wire.Member {
 	rank := func(scheduler *wire.Member) uint64 {
 		hash := xxhash.Sum64String(cell+"\x00"+scheduler.Name) >> 1
 		if scheduler.Draining {
@@ -131,5 +134,6 @@ func (v *View) SchedulersFor(cell string) []*wire.Member {
 	ranked := slices.SortedFunc(slices.Values(v.Schedulers()), func(a, b *wire.Member) int {
 		return cmp.Compare(rank(a), rank(b))
 	})
+	ranked = slices.DeleteFunc(ranked, func(scheduler *wire.Member) bool { return slices.Contains(endAddresses, scheduler.Address) })
 	return ranked[:min(len(ranked), schedulersPerCell)]
 }

@@ -40,3 +40,15 @@ func TestStandbyBecomesActiveWhenTheActiveSchedulerLeavesOrDrains(t *testing.T) 
 	pair[0].Draining = true
 	require.Same(t, pair[1], NewView(schedulers).SchedulersFor("cell-0")[0])
 }
+
+func TestRelaysAreOnNeitherEndOfALink(t *testing.T) {
+	var schedulers []*wire.Member
+	for index, name := range []string{"a", "b", "c"} {
+		schedulers = append(schedulers, &wire.Member{Role: wire.Role_ROLE_SCHEDULER, Name: name, Address: name, Epoch: uint64(index + 1)})
+	}
+	view := NewView(schedulers)
+	ends := view.SchedulersFor("cell")
+	relays := view.ListRelays("cell", ends[0].Address, ends[1].Address)
+	require.Len(t, relays, 1)
+	require.NotContains(t, ends, relays[0])
+}

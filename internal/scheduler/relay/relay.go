@@ -30,10 +30,11 @@ type server struct {
 	router *router.Router
 }
 
-// Register makes a scheduler tunnel the stores' connections to hosts, and forward the hosts' ListOutdated.
+// Register makes a scheduler tunnel the stores' connections to hosts and other schedulers, and forward the hosts' ListOutdated.
 func Register(config Config) {
 	config.Endpoint.ServeDetours(func(targetAddress string) bool {
-		return slices.ContainsFunc(config.Members.View().Hosts(), func(host *wire.Member) bool { return host.Address == targetAddress })
+		view, isTarget := config.Members.View(), func(member *wire.Member) bool { return member.Address == targetAddress }
+		return slices.ContainsFunc(view.Hosts(), isTarget) || slices.ContainsFunc(view.Schedulers(), isTarget)
 	})
 	wire.RegisterRunRelayServer(config.Endpoint, server{router: config.Router})
 }
@@ -51,7 +52,7 @@ func ListOutdated(ctx context.Context, config Config, request *wire.OutdatedRequ
 		return response, nil
 	}
 	errs, view := []error{directErr}, config.Members.View()
-	for _, scheduler := range view.SchedulersFor(view.MemberByEpoch(request.HostEpoch).GetCell()) {
+	for _, scheduler := range view.ListRelays(view.MemberByEpoch(request.HostEpoch).GetCell(), config.Endpoint.Address()) {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := wire.NewRunRelayClient(config.Endpoint.Conn(scheduler.Address, transport.ClassControl)).ListOutdated(callCtx, request)
 		if cancel(); err == nil {

@@ -50,8 +50,8 @@ type leaseTable struct {
 	probeFailures map[uint64]time.Time
 	// revoked holds the epochs that are no longer renewed.
 	revoked map[uint64]bool
-	// lastReachedAt is the start of the latest probe that has succeeded.
-	lastReachedAt time.Time
+	// lastReachedAt holds the start of the latest probe that has succeeded, by role.
+	lastReachedAt map[wire.Role]time.Time
 }
 
 // contender is a process that waits for the name of a live epoch. That is the successor of a dead process,
@@ -69,6 +69,7 @@ func newLeaseTable(duration time.Duration, now time.Time) *leaseTable {
 		expired:       make(map[uint64]struct{}),
 		contenders:    make(map[uint64]*contender),
 		probeFailures: make(map[uint64]time.Time),
+		lastReachedAt: make(map[wire.Role]time.Time),
 		revoked:       make(map[uint64]bool),
 		checkedAt:     now,
 		lastRenewal:   now,
@@ -104,13 +105,14 @@ func (t *leaseTable) renew(epochs []uint64, isLive func(uint64) bool, now time.T
 }
 
 // recordProbe reports whether it has revoked the lease: the epoch was renewed after a failed probe, and the next one
-// that began has failed too. A partition that heals does not do that. Another host must have been reached
-// meanwhile, or the fault may be this store's, and the invocations have nowhere to go.
-func (t *leaseTable) recordProbe(epoch uint64, isReachable bool, startTime time.Time) bool {
+// that began has failed too. A partition that heals does not do that. Another member of its role must have been reached
+// meanwhile, or the fault may be this store's, and its work has nowhere to go.
+func (t *leaseTable) recordProbe(member *wire.Member, isReachable bool, startTime time.Time) bool {
+	epoch := member.Epoch
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if isReachable && startTime.After(t.lastReachedAt) {
-		t.lastReachedAt = startTime
+	if isReachable && startTime.After(t.lastReachedAt[member.Role]) {
+		t.lastReachedAt[member.Role] = startTime
 	}
 	_, isLive := t.deadlines[epoch]
 	switch renewalTime, hasFailed := t.probeFailures[epoch]; {
@@ -118,7 +120,7 @@ func (t *leaseTable) recordProbe(epoch uint64, isReachable bool, startTime time.
 		delete(t.probeFailures, epoch)
 	case !hasFailed:
 		t.probeFailures[epoch] = time.Time{}
-	case !renewalTime.IsZero() && renewalTime.Before(startTime) && renewalTime.Before(t.lastReachedAt):
+	case !renewalTime.IsZero() && renewalTime.Before(startTime) && renewalTime.Before(t.lastReachedAt[member.Role]):
 		t.revoked[epoch] = true
 		return true
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // A host renews its lease over connections that it opens, but gets its runs over those that the stores open. One that
-// accepts none would keep its invocations for ever, so the leader probes every host, and revokes the lease of one that
+// accepts none would keep its invocations for ever, so the leader probes every host and scheduler, and revokes the lease of one that
 // renews between two failed probes.
 const (
 	// maxProbeRate, in probes a second, makes a large fleet take longer for a round.
@@ -25,37 +26,37 @@ const (
 	probeIntervalDivisor = 5
 )
 
-// probeHosts runs until the term ends.
-func (l *leader) probeHosts() {
+// probeMembers runs until the term ends.
+func (l *leader) probeMembers() {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	var probedEpochs sync.Map
 	limiter := rate.NewLimiter(maxProbeRate, 1)
 	for clock.Sleep(l.termCtx, l.config.LeaseDuration/probeIntervalDivisor) {
 		view := membership.NewView(l.state.listMembers())
-		for _, cell := range view.Cells() {
-			relays := view.SchedulersFor(cell.Name)
-			for _, host := range cell.Hosts {
-				if limiter.Wait(l.termCtx) != nil {
-					return
-				}
-				if _, isProbed := probedEpochs.LoadOrStore(host.Epoch, nil); !isProbed {
-					probes.Go(func() {
-						defer probedEpochs.Delete(host.Epoch)
-						l.probeHost(host, relays)
-					})
-				}
+		for _, member := range slices.Concat(view.Schedulers(), view.Hosts()) {
+			if member.Address == l.config.Endpoint.Address() {
+				continue
+			}
+			if limiter.Wait(l.termCtx) != nil {
+				return
+			}
+			if _, isProbed := probedEpochs.LoadOrStore(member.Epoch, nil); !isProbed {
+				probes.Go(func() {
+					defer probedEpochs.Delete(member.Epoch)
+					l.probeMember(member, view.ListRelays(member.Cell, l.config.Endpoint.Address(), member.Address))
+				})
 			}
 		}
 	}
 }
 
-func (l *leader) probeHost(host *wire.Member, relays []*wire.Member) {
+func (l *leader) probeMember(member *wire.Member, relays []*wire.Member) {
 	startTime := time.Now()
-	isReachable := l.canConnect(l.termCtx, host.Address, relays)
-	if l.termCtx.Err() == nil && l.leases.recordProbe(host.Epoch, isReachable, startTime) {
-		l.unreachableAddresses.Store(host.Address, nil)
-		l.config.Logger.Warn("revoked the lease of a host that accepts no connection", "member", host.Name, "address", host.Address)
+	isReachable := l.canConnect(l.termCtx, member.Address, relays)
+	if l.termCtx.Err() == nil && l.leases.recordProbe(member, isReachable, startTime) {
+		l.unreachableAddresses.Store(member.Address, nil)
+		l.config.Logger.Warn("revoked the lease of a member that accepts no connection", "member", member.Name, "role", member.Role, "address", member.Address)
 	}
 }
 
@@ -79,13 +80,13 @@ func (l *leader) canConnect(ctx context.Context, address string, relays []*wire.
 	return false
 }
 
-// checkReachable keeps a host whose lease was revoked from getting new work before it accepts connections again.
+// checkReachable keeps a member whose lease was revoked from getting new work before it accepts connections again.
 func (l *leader) checkReachable(ctx context.Context, member *wire.Member) error {
-	if _, isUnreachable := l.unreachableAddresses.Load(member.Address); !isUnreachable || member.Role != wire.Role_ROLE_HOST {
+	if _, isUnreachable := l.unreachableAddresses.Load(member.Address); !isUnreachable || member.Role == wire.Role_ROLE_GATEWAY {
 		return nil
 	}
 	if !l.canConnect(ctx, member.Address, nil) {
-		return status.Errorf(codes.FailedPrecondition, "store %s cannot connect to host %s at %s; check the firewalls and --advertise", l.config.Endpoint.Name(), member.Name, member.Address)
+		return status.Errorf(codes.FailedPrecondition, "store %s cannot connect to node %s at %s; check the firewalls and --advertise", l.config.Endpoint.Name(), member.Name, member.Address)
 	}
 	l.unreachableAddresses.Delete(member.Address)
 	return nil

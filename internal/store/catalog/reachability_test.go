@@ -19,22 +19,22 @@ func TestOnlyARenewalBetweenFailedProbesRevokesALease(t *testing.T) {
 	table := newLeaseTable(defaultLeaseDuration, now)
 	advance := func() time.Time { now = now.Add(time.Millisecond); return now }
 	renew := func() bool { return len(table.renew([]uint64{1}, func(uint64) bool { return true }, advance())) == 0 }
-	probe := func(isReachable bool) bool { return table.recordProbe(1, isReachable, advance()) }
+	probe := func(isReachable bool) bool { return table.recordProbe(&wire.Member{Epoch: 1}, isReachable, advance()) }
 	require.True(t, renew())
 
 	// A partition heals during the last probe that fails.
 	require.False(t, probe(false))
 	startTime := advance()
 	require.True(t, renew())
-	table.recordProbe(2, true, advance())
-	require.False(t, table.recordProbe(1, false, startTime))
+	table.recordProbe(&wire.Member{Epoch: 2}, true, advance())
+	require.False(t, table.recordProbe(&wire.Member{Epoch: 1}, false, startTime))
 	require.False(t, probe(true))
 
 	require.False(t, probe(false))
 	require.True(t, renew())
 	renewalTime := now
 	require.False(t, probe(false), "no host has been reached since")
-	table.recordProbe(2, true, advance())
+	table.recordProbe(&wire.Member{Epoch: 2}, true, advance())
 	require.True(t, probe(false))
 	require.False(t, renew())
 
@@ -47,16 +47,24 @@ func TestOnlyARenewalBetweenFailedProbesRevokesALease(t *testing.T) {
 }
 
 func TestHostThatAcceptsNoConnectionHoldsNoLease(t *testing.T) {
+	checkLeaseIsRevoked(t, wire.Role_ROLE_HOST)
+}
+
+func TestSchedulerThatAcceptsNoConnectionHoldsNoLease(t *testing.T) {
+	checkLeaseIsRevoked(t, wire.Role_ROLE_SCHEDULER)
+}
+
+func checkLeaseIsRevoked(t *testing.T, role wire.Role) {
 	f := startFixture(t, defaultLeaseDuration)
-	startHost := func(name string) (*transport.Endpoint, *membership.Lease) {
+	startMember := func(name string) (*transport.Endpoint, *membership.Lease) {
 		endpoint, routes := f.NewClient(name)
-		lease := membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: routes, Member: &wire.Member{Role: wire.Role_ROLE_HOST}})
+		lease := membership.NewLease(membership.LeaseConfig{Endpoint: endpoint, Router: routes, Member: &wire.Member{Role: role}})
 		transporttest.Start(t, endpoint.Serve, lease.Run)
 		f.waitUntil(func() bool { return lease.State().Valid })
 		return endpoint, lease
 	}
-	startHost("reachable")
-	endpoint, lease := startHost("host")
+	startMember("reachable")
+	endpoint, lease := startMember("unreachable")
 	epoch := lease.State().Epoch
 
 	setBlocked := func(isBlocked bool) {
@@ -67,10 +75,10 @@ func TestHostThatAcceptsNoConnectionHoldsNoLease(t *testing.T) {
 	setBlocked(true)
 	f.waitUntil(func() bool { return f.members.View().IsEpochEnded(epoch) })
 	// A new leader of the catalog lets the host register once more.
-	request := &wire.RegisterRequest{Member: &wire.Member{Name: "other", Address: endpoint.Address(), Role: wire.Role_ROLE_HOST}}
+	request := &wire.RegisterRequest{Member: &wire.Member{Name: "other", Address: endpoint.Address(), Role: role}}
 	f.waitUntil(func() bool {
 		_, err := router.CallMethod(t.Context(), f.router, router.CatalogGroup, wire.NewMembershipClient, wire.MembershipClient.Register, request)
-		return err != nil && strings.Contains(err.Error(), "cannot connect to host other")
+		return err != nil && strings.Contains(err.Error(), "cannot connect to node other")
 	})
 	setBlocked(false)
 	f.waitUntil(func() bool { return lease.State().Valid })

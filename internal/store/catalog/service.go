@@ -115,7 +115,7 @@ type leader struct {
 	leases  *leaseTable
 	// storeDrains is held from reading the store directory to proposing what was decided from it.
 	storeDrains *semaphore.Weighted
-	// unreachableAddresses holds those of the hosts whose lease was revoked.
+	// unreachableAddresses holds those of the members whose lease was revoked.
 	unreachableAddresses sync.Map
 }
 
@@ -133,7 +133,7 @@ func (m stateMachine) Lead(ctx context.Context, group *replication.Group, _ uint
 	defer m.service.leader.Store(nil)
 	var loops sync.WaitGroup
 	loops.Go(l.expireLeases)
-	loops.Go(l.probeHosts)
+	loops.Go(l.probeMembers)
 	loops.Go(l.propagateFunctions)
 	for _, duty := range []func(context.Context){l.runDuePrewarms, l.removeStores} {
 		loops.Go(func() {

@@ -113,7 +113,7 @@ func (s *Service) startDialing(link *hostLink, directDelay time.Duration, isSusp
 	}
 	go dial(link.address, directDelay)
 	if view := s.config.Members.View(); isSuspected {
-		for _, scheduler := range view.SchedulersFor(view.MemberByEpoch(link.epoch).GetCell()) {
+		for _, scheduler := range view.ListRelays(view.MemberByEpoch(link.epoch).GetCell(), s.config.Endpoint.Address(), link.address) {
 			go dial(transport.FormatDetour(scheduler.Address, link.address), detourDelay)
 		}
 	}

@@ -17,7 +17,8 @@ import (
 
 // A store frees space only by writing: a flush releases a log, and a compaction releases expired results. So it keeps
 // the room for those. Below its reserve it hands over its leaderships. Half a margin further down it declines entries and
-// states, unless the group has no quorum without it, and catches up later from a state that fits.
+// states, and catches up later from a state that fits. A group that has no quorum without it may use most of that
+// half margin to catch up, and all of the reserve for new entries, which admission bounds and expiry needs.
 const (
 	spaceInterval = 100 * time.Millisecond
 	// The margin is maxMarginBytes, or 1/diskMarginDivisor of a smaller disk.
@@ -104,6 +105,15 @@ func (d *diskSpace) countRoomBytes() int64 {
 	return d.countFreeBytes() - d.reservedBytes - countCompactionBytes(d.tableBytes+d.reservedBytes) - d.measured.MarginBytes/2
 }
 
+// countRoomBytes is that of the disk, with more of the margin if the group needs this replica.
+func (r *replica) countRoomBytes() int64 {
+	d := &r.engine.disk
+	if d.measured == nil || r.hasQuorumWithout(r.engine.storeID) {
+		return d.countRoomBytes()
+	}
+	return d.countRoomBytes() + max(0, d.measured.MarginBytes/2-2*memTableBytes)
+}
+
 // GetDiskSpace returns the last measurement of the disk, which the caller must not modify, or nil.
 func (n *Node) GetDiskSpace() *wire.StoreSpace {
 	if e := n.engine.Load(); e != nil {
@@ -172,7 +182,8 @@ func (r *replica) filterForSpace(message *raftpb.Message) bool {
 	for _, entry := range message.Entries {
 		byteCount += spaceAmplification * int64(len(entry.Data))
 	}
-	if disk := &r.engine.disk; byteCount == 0 || byteCount <= disk.countRoomBytes() || !r.hasQuorumWithout(r.engine.storeID) {
+	isAwaited := func() bool { return message.GetCommit() <= message.GetIndex() && !r.hasQuorumWithout(r.engine.storeID) }
+	if disk := &r.engine.disk; byteCount == 0 || byteCount <= disk.countRoomBytes() || byteCount <= r.countRoomBytes() || isAwaited() {
 		disk.admittedBytes[0] += byteCount
 		return true
 	}

@@ -1,12 +1,15 @@
 package replication_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/internal/store/replication/replicationtest"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -53,6 +56,25 @@ func TestStoreKeepsItsReserveAndCatchesUpWhenItHasRoom(t *testing.T) {
 	c.WaitForStatus("store 0 has caught up", func(status *wire.StoreClusterStatus) bool { return status.FullyReplicated && len(status.Problems) == 0 })
 	c.Kill(1)
 	c.requireAll(1, savedValue)
+	c.requireAll(2, savedValue)
+}
+
+func TestStoreThatIsBehindKeepsItsReserveWhileItIsNeeded(t *testing.T) {
+	c, freeBytes := startSizedCluster(t)
+	freeBytes[0].Store(10 << 20)
+	c.WaitForStatus("store 0 leads nothing", func(status *wire.StoreClusterStatus) bool { return status.Stores[0].LeaderCount == 0 })
+	c.writeAll(1, savedValue)
+	c.WaitForStatus("store 0 declines writes", func(status *wire.StoreClusterStatus) bool { return reportsProblem(status, "the disk of store store-0") })
+	c.writeAll(2, savedValue)
+	group, leaderIndex := c.waitForGroup(1)
+	c.Kill(3 - leaderIndex)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := group.Propose(ctx, makeRequest(1, operationWrite, 3, savedValue))
+	require.Error(t, err)
+
+	freeBytes[0].Store(testDiskBytes)
+	c.writeAll(4, savedValue)
 	c.requireAll(2, savedValue)
 }
 

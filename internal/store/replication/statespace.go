@@ -57,19 +57,12 @@ func (a *stateAdmission) callWithDisk(function func(*diskSpace, *wire.StoreSpace
 	return e.call(func() error { return function(&e.disk, e.disk.measured) })
 }
 
-func (a *stateAdmission) isNeeded() bool {
-	return !a.engine.replicas[a.groupID].hasQuorumWithout(a.engine.storeID)
-}
-
 // countMaxBytes returns the size of the largest state that fits. A byte may take two, with its compaction.
 func (a *stateAdmission) countMaxBytes(d *diskSpace, space *wire.StoreSpace) int64 {
-	if a.isNeeded() {
-		return math.MaxInt64
-	}
-	roomBytes := d.countRoomBytes()
+	roomBytes := a.engine.replicas[a.groupID].countRoomBytes()
 	tableBytes := d.tableBytes + d.reservedBytes
 	fittingBytes := max(0, roomBytes-min(roomBytes/2, countCompactionBytes(tableBytes+roomBytes)-countCompactionBytes(tableBytes)))
-	return max(fittingBytes, min(a.smallerBytes, max(space.MarginBytes/smallStateDivisor, (roomBytes+space.MarginBytes/4)/2)))
+	return max(fittingBytes, min(a.smallerBytes, max(space.MarginBytes/smallStateDivisor, (d.countRoomBytes()+space.MarginBytes/4)/2)))
 }
 
 // getMaxBytes returns the limit that lets the sender refuse before it sends anything.
@@ -89,7 +82,7 @@ func (a *stateAdmission) reserve(byteCount int64) error {
 		if byteCount > a.countMaxBytes(d, space) {
 			return errNoSpace
 		}
-		a.reservedBytes, a.isSmall = byteCount, byteCount <= min(a.smallerBytes, space.MarginBytes/smallStateDivisor)
+		a.reservedBytes, a.isSmall = byteCount, byteCount < min(a.smallerBytes, space.MarginBytes/smallStateDivisor)
 		d.reservedBytes += byteCount
 		return nil
 	})
@@ -103,7 +96,7 @@ func (a *stateAdmission) admitPart(byteCount int64) error {
 		a.receivedBytes += byteCount
 		d.admittedBytes[0] += 2 * byteCount
 		isSmall := a.isSmall && a.receivedBytes <= 2*space.MarginBytes/smallStateDivisor
-		if reservedBytes < byteCount && !isSmall && d.countRoomBytes() < -space.MarginBytes/4 && !a.isNeeded() {
+		if reservedBytes < byteCount && !isSmall && d.countRoomBytes() < -space.MarginBytes/4 && a.engine.replicas[a.groupID].countRoomBytes() < 0 {
 			return errNoSpace
 		}
 		return nil
