@@ -20,16 +20,18 @@ Announcements carry the ID, and every client states it in the TLS handshake, whi
 cluster for life: its own store's, or else the working cluster with most of its seeds. A restore ends every epoch. Only a sole store that was
 not restored takes a caller of another cluster for proof of a fork.
 
-A disk from before the upgrade has no ID, and may be the cluster's own or another installation's. Refusing all such disks would have broken
-the promise for rolled-back ones. The directory instead records the groups' terms once every store has the ID. A disk without an ID that has reached
-those terms is foreign; one below them cannot lead.
+A disk from before the upgrade has no ID, and may be the cluster's own or another installation's. It is accepted until every store has saved the ID,
+and refused from then on. A first attempt refused only those whose terms had reached the terms of the upgrade, on the premise that the others could not lead.
+An independent tester (a model) showed that such a disk catches up, because its terms and indexes match the real log's. It was outvoted, but served once one of its
+two rivals stopped: 8 of 120 results got 404. That second step was a bug of its own, so an outvoted replica now stays so while a rival is down
+(`TestOutvotedReplicaDoesNotServeWhenARivalGoesDown`).
 
 Deriving an upgraded cluster's ID from its old identity was rejected, because two installations with equal flags would share it.
 
 **Tests.** `TestDiskOfAnEarlierClusterIsIgnored`, `TestRestoredStoresDoNotJoinAnEarlierRestore`, `TestStoreOfTheOldClusterDoesNotStopARestoredSoleStore`,
-`TestUpgradedClusterCommitsAnID`, `TestUpgradedClusterIgnoresAnEarlierInstallationThatCouldLead`, `TestSimulationWithLateStoresAndForeignDisks`,
-`TestRouterFollowsOneCluster`, `TestNodesOfDifferentClustersDoNotConnect` and `TestRestoreEndsEveryEpoch`. The testers' five cases were rerun and pass.
+`TestUpgradedClusterCommitsAnID`, `TestUpgradedClusterIgnoresAnEarlierInstallation`, `TestSimulationWithLateStoresAndForeignDisks`,
+`TestRouterFollowsOneCluster`, `TestNodesOfDifferentClustersDoNotConnect` and `TestRestoreEndsEveryEpoch`. The testers' six cases were rerun and pass.
 
 **Cost.** Cluster version 4. Nodes that keep running through a restore or a new bootstrap must be restarted. A node whose first answer comes from a
 store that lists under half of its seeds waits 1 s for the others. Until every store of an upgraded cluster has run the new binary, an earlier
-installation's disk is not recognized.
+installation's disk is not recognized. After that, a store's own disk from before the upgrade no longer catches up, and must be emptied.

@@ -225,9 +225,8 @@ type StoreDirectory struct {
 	Removals map[string]*StoreRemoval `protobuf:"bytes,5,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The random ID of a cluster whose identity has no nonce. Its first leader of cluster version 4 commits it.
 	AssignedClusterId uint64 `protobuf:"fixed64,6,opt,name=assigned_cluster_id,json=assignedClusterId,proto3" json:"assigned_cluster_id,omitempty"`
-	// By group. With assigned_cluster_id: the terms at a time when every store had saved it. Without any ID: the terms
-	// on the disk of the store that holds this directory.
-	UpgradeTerms  map[uint32]uint64 `protobuf:"bytes,7,rep,name=upgrade_terms,json=upgradeTerms,proto3" json:"upgrade_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Every store has saved assigned_cluster_id, so a disk without it is not accepted.
+	IsIdRequired  bool `protobuf:"varint,8,opt,name=is_id_required,json=isIdRequired,proto3" json:"is_id_required,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,11 +303,11 @@ func (x *StoreDirectory) GetAssignedClusterId() uint64 {
 	return 0
 }
 
-func (x *StoreDirectory) GetUpgradeTerms() map[uint32]uint64 {
+func (x *StoreDirectory) GetIsIdRequired() bool {
 	if x != nil {
-		return x.UpgradeTerms
+		return x.IsIdRequired
 	}
-	return nil
+	return false
 }
 
 // StoreRemoval is the outcome of an administrative change that drains a store.
@@ -2310,7 +2309,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15ConnectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8f\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa3\x04\n" +
 	"\x0eStoreDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\bidentity\x18\x02 \x01(\v2\x19.burst.v1.ClusterIdentityR\bidentity\x12.\n" +
@@ -2319,17 +2318,14 @@ const file_replication_proto_rawDesc = "" +
 	"placements\x18\x04 \x03(\v2(.burst.v1.StoreDirectory.PlacementsEntryR\n" +
 	"placements\x12B\n" +
 	"\bremovals\x18\x05 \x03(\v2&.burst.v1.StoreDirectory.RemovalsEntryR\bremovals\x12.\n" +
-	"\x13assigned_cluster_id\x18\x06 \x01(\x06R\x11assignedClusterId\x12O\n" +
-	"\rupgrade_terms\x18\a \x03(\v2*.burst.v1.StoreDirectory.UpgradeTermsEntryR\fupgradeTerms\x1aW\n" +
+	"\x13assigned_cluster_id\x18\x06 \x01(\x06R\x11assignedClusterId\x12$\n" +
+	"\x0eis_id_required\x18\b \x01(\bR\fisIdRequired\x1aW\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.burst.v1.GroupPlacementR\x05value:\x028\x01\x1aS\n" +
 	"\rRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\x1a?\n" +
-	"\x11UpgradeTermsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.burst.v1.StoreRemovalR\x05value:\x028\x01\"J\n" +
 	"\fStoreRemoval\x12\x1b\n" +
 	"\tchange_id\x18\x01 \x01(\x04R\bchangeId\x12\x1d\n" +
 	"\n" +
@@ -2537,7 +2533,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_replication_proto_goTypes = []any{
 	(StoreState)(0),             // 0: burst.v1.StoreState
 	(*WatchLeadersRequest)(nil), // 1: burst.v1.WatchLeadersRequest
@@ -2573,70 +2569,68 @@ var file_replication_proto_goTypes = []any{
 	nil,                         // 31: burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	nil,                         // 32: burst.v1.StoreDirectory.PlacementsEntry
 	nil,                         // 33: burst.v1.StoreDirectory.RemovalsEntry
-	nil,                         // 34: burst.v1.StoreDirectory.UpgradeTermsEntry
-	nil,                         // 35: burst.v1.StateChecksum.BucketsEntry
-	nil,                         // 36: burst.v1.ShutdownRecord.WitnessesEntry
-	(*Store)(nil),               // 37: burst.v1.Store
-	(*StoreSpace)(nil),          // 38: burst.v1.StoreSpace
-	(*Empty)(nil),               // 39: burst.v1.Empty
+	nil,                         // 34: burst.v1.StateChecksum.BucketsEntry
+	nil,                         // 35: burst.v1.ShutdownRecord.WitnessesEntry
+	(*Store)(nil),               // 36: burst.v1.Store
+	(*StoreSpace)(nil),          // 37: burst.v1.StoreSpace
+	(*Empty)(nil),               // 38: burst.v1.Empty
 }
 var file_replication_proto_depIdxs = []int32{
-	37, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
+	36, // 0: burst.v1.LeaderAnnouncement.stores:type_name -> burst.v1.Store
 	30, // 1: burst.v1.LeaderAnnouncement.terms:type_name -> burst.v1.LeaderAnnouncement.TermsEntry
 	31, // 2: burst.v1.LeaderAnnouncement.connection_counts:type_name -> burst.v1.LeaderAnnouncement.ConnectionCountsEntry
 	5,  // 3: burst.v1.StoreDirectory.identity:type_name -> burst.v1.ClusterIdentity
 	6,  // 4: burst.v1.StoreDirectory.entries:type_name -> burst.v1.StoreEntry
 	32, // 5: burst.v1.StoreDirectory.placements:type_name -> burst.v1.StoreDirectory.PlacementsEntry
 	33, // 6: burst.v1.StoreDirectory.removals:type_name -> burst.v1.StoreDirectory.RemovalsEntry
-	34, // 7: burst.v1.StoreDirectory.upgrade_terms:type_name -> burst.v1.StoreDirectory.UpgradeTermsEntry
-	0,  // 8: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
-	8,  // 9: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
-	11, // 10: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
-	10, // 11: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
-	35, // 12: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
-	14, // 13: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
-	3,  // 14: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
-	20, // 15: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
-	16, // 16: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
-	37, // 17: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
-	3,  // 18: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
-	36, // 19: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
-	18, // 20: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
-	17, // 21: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
-	19, // 22: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
-	38, // 23: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
-	38, // 24: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
-	37, // 25: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
-	12, // 26: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
-	21, // 27: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
-	21, // 28: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
-	8,  // 29: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
-	10, // 30: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
-	23, // 31: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
-	9,  // 32: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
-	14, // 33: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
-	28, // 34: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
-	29, // 35: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
-	6,  // 36: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
-	7,  // 37: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
-	4,  // 38: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
-	1,  // 39: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
-	39, // 40: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
-	39, // 41: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
-	39, // 42: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
-	26, // 43: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
-	25, // 44: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
-	2,  // 45: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
-	39, // 46: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
-	3,  // 47: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
-	27, // 48: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
-	39, // 49: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
-	22, // 50: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
-	45, // [45:51] is the sub-list for method output_type
-	39, // [39:45] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	0,  // 7: burst.v1.StoreEntry.state:type_name -> burst.v1.StoreState
+	8,  // 8: burst.v1.AppliedState.replicas:type_name -> burst.v1.ReplicaSet
+	11, // 9: burst.v1.AppliedState.checksum:type_name -> burst.v1.StateChecksum
+	10, // 10: burst.v1.AppliedState.term_starts:type_name -> burst.v1.LogPosition
+	34, // 11: burst.v1.StateChecksum.buckets:type_name -> burst.v1.StateChecksum.BucketsEntry
+	14, // 12: burst.v1.PeerFrame.hello:type_name -> burst.v1.PeerHello
+	3,  // 13: burst.v1.PeerFrame.directories:type_name -> burst.v1.StoreDirectory
+	20, // 14: burst.v1.PeerFrame.messages:type_name -> burst.v1.GroupMessage
+	16, // 15: burst.v1.PeerFrame.heartbeats:type_name -> burst.v1.PeerHeartbeat
+	36, // 16: burst.v1.PeerHello.sender:type_name -> burst.v1.Store
+	3,  // 17: burst.v1.PeerHello.directory:type_name -> burst.v1.StoreDirectory
+	35, // 18: burst.v1.ShutdownRecord.witnesses:type_name -> burst.v1.ShutdownRecord.WitnessesEntry
+	18, // 19: burst.v1.PeerHeartbeat.report:type_name -> burst.v1.StoreReport
+	17, // 20: burst.v1.PeerHeartbeat.leaderships:type_name -> burst.v1.GroupHeartbeat
+	19, // 21: burst.v1.StoreReport.replicas:type_name -> burst.v1.ReplicaReport
+	37, // 22: burst.v1.StoreReport.space:type_name -> burst.v1.StoreSpace
+	37, // 23: burst.v1.StoreReport.disk_space:type_name -> burst.v1.StoreSpace
+	36, // 24: burst.v1.StoreReport.unreachable_stores:type_name -> burst.v1.Store
+	12, // 25: burst.v1.ReplicaReport.checksums:type_name -> burst.v1.ChecksumSample
+	21, // 26: burst.v1.GroupMessage.poll:type_name -> burst.v1.RecoveryPoll
+	21, // 27: burst.v1.GroupMessage.poll_answer:type_name -> burst.v1.RecoveryPoll
+	8,  // 28: burst.v1.RecoveryPoll.replicas:type_name -> burst.v1.ReplicaSet
+	10, // 29: burst.v1.RecoveryPoll.committed:type_name -> burst.v1.LogPosition
+	23, // 30: burst.v1.SnapshotPart.header:type_name -> burst.v1.SnapshotHeader
+	9,  // 31: burst.v1.SnapshotHeader.state:type_name -> burst.v1.AppliedState
+	14, // 32: burst.v1.ExportGroupRequest.hello:type_name -> burst.v1.PeerHello
+	28, // 33: burst.v1.StoreClusterStatus.stores:type_name -> burst.v1.StoreStatus
+	29, // 34: burst.v1.StoreClusterStatus.groups:type_name -> burst.v1.GroupStatus
+	6,  // 35: burst.v1.StoreStatus.entry:type_name -> burst.v1.StoreEntry
+	7,  // 36: burst.v1.StoreDirectory.PlacementsEntry.value:type_name -> burst.v1.GroupPlacement
+	4,  // 37: burst.v1.StoreDirectory.RemovalsEntry.value:type_name -> burst.v1.StoreRemoval
+	1,  // 38: burst.v1.StoreRouting.WatchLeaders:input_type -> burst.v1.WatchLeadersRequest
+	38, // 39: burst.v1.StoreRouting.Ping:input_type -> burst.v1.Empty
+	38, // 40: burst.v1.StorePeer.GetDirectory:input_type -> burst.v1.Empty
+	38, // 41: burst.v1.StoreAdmin.GetStatus:input_type -> burst.v1.Empty
+	26, // 42: burst.v1.StoreAdmin.RemoveStore:input_type -> burst.v1.RemoveStoreRequest
+	25, // 43: burst.v1.StoreAdmin.ExportGroup:input_type -> burst.v1.ExportGroupRequest
+	2,  // 44: burst.v1.StoreRouting.WatchLeaders:output_type -> burst.v1.LeaderAnnouncement
+	38, // 45: burst.v1.StoreRouting.Ping:output_type -> burst.v1.Empty
+	3,  // 46: burst.v1.StorePeer.GetDirectory:output_type -> burst.v1.StoreDirectory
+	27, // 47: burst.v1.StoreAdmin.GetStatus:output_type -> burst.v1.StoreClusterStatus
+	38, // 48: burst.v1.StoreAdmin.RemoveStore:output_type -> burst.v1.Empty
+	22, // 49: burst.v1.StoreAdmin.ExportGroup:output_type -> burst.v1.SnapshotPart
+	44, // [44:50] is the sub-list for method output_type
+	38, // [38:44] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2653,7 +2647,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

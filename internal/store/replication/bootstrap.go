@@ -45,7 +45,6 @@ type discovery struct {
 // startDiscovery publishes the saved directory at once, because stores that wait for each other must all answer.
 func (n *Node) startDiscovery(db *database) *discovery {
 	saved := readDirectory(db)
-	addDiskTerms(db, saved)
 	n.directory.Store(saved)
 	return &discovery{node: n, directory: saved, isEmpty: saved.Version == 0}
 }

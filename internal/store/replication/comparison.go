@@ -89,6 +89,19 @@ func (r *replica) getReportedChecksums(storeID uint64) []*wire.ChecksumSample {
 
 // isOutvoted reports whether a store's replica is outvoted, and must therefore not lead.
 func (r *replica) isOutvoted(storeID uint64) bool {
+	return storeID == r.engine.storeID && r.comparison.wasOutvoted || r.isOutvotedByLiveStores(storeID)
+}
+
+// updateOutvoted keeps this replica outvoted when a rival goes down, since that proves nothing about its records.
+func (r *replica) updateOutvoted() {
+	c, own := &r.comparison, r.listChecksums()
+	others := subtract(r.replicas.GetVoters(), []uint64{r.engine.storeID})
+	isConfirmed := slices.ContainsFunc(others, func(id uint64) bool { return haveAgreement(own, r.getReportedChecksums(id)) }) &&
+		!slices.ContainsFunc(others, func(id uint64) bool { return haveConflict(own, r.getReportedChecksums(id)) })
+	c.wasOutvoted = r.isOutvotedByLiveStores(r.engine.storeID) || c.wasOutvoted && len(own) > 0 && !isConfirmed && !r.hasAllVotes()
+}
+
+func (r *replica) isOutvotedByLiveStores(storeID uint64) bool {
 	var reports []*wire.ReplicaReport
 	for _, id := range r.recovery.newestReplicas.GetVoters() {
 		reports = append(reports, r.getReplicaReport(id))
@@ -113,6 +126,8 @@ type comparison struct {
 	agreements map[uint64]bool
 	// keptRivals holds the stores that were found to lack records of this replica.
 	keptRivals map[uint64]bool
+	// wasOutvoted is set from a vote against this replica until it is replaced, agrees again, or is not outvoted in a complete vote.
+	wasOutvoted bool
 	// isVerified is set once the state may serve requests.
 	isVerified bool
 }
@@ -148,6 +163,7 @@ func (r *replica) canVerify() bool {
 func (r *replica) resolveConflicts() {
 	e, c := r.engine, &r.comparison
 	r.updateAgreements()
+	r.updateOutvoted()
 	r.serveIfVerified()
 	for _, id := range subtract(r.replicas.GetVoters(), []uint64{e.storeID}) {
 		isLeaderInvolved := r.leadership != nil || id == r.softState.Lead

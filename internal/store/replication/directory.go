@@ -60,9 +60,7 @@ func listActiveIDs(directory *wire.StoreDirectory) []uint64 {
 func makeNextDirectory(directory *wire.StoreDirectory, entries ...*wire.StoreEntry) *wire.StoreDirectory {
 	next := &wire.StoreDirectory{Version: directory.Version + 1, Identity: directory.Identity, Entries: slices.Concat(entries, directory.Entries)}
 	next.Removals, next.AssignedClusterId = maps.Clone(directory.Removals), directory.AssignedClusterId
-	if next.AssignedClusterId != 0 {
-		next.UpgradeTerms = directory.UpgradeTerms
-	}
+	next.IsIdRequired = directory.IsIdRequired
 	slices.SortStableFunc(next.Entries, func(a, b *wire.StoreEntry) int { return strings.Compare(a.Name, b.Name) })
 	next.Entries = slices.CompactFunc(next.Entries, func(a, b *wire.StoreEntry) bool { return a.Name == b.Name })
 	next.Placements = planPlacements(directory.Placements, directory.Identity.ShardCount, listActiveIDs(next))

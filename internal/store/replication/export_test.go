@@ -110,8 +110,18 @@ func (n *Node) HasCompactedLog(groupID uint32) bool {
 	return err == nil && isCompacted
 }
 
-// HasUpgradeTerms reports whether the store's directory is that of an upgraded cluster whose stores all have its ID.
-func (n *Node) HasUpgradeTerms() bool {
-	directory := n.directory.Load()
-	return directory.GetAssignedClusterId() != 0 && len(directory.UpgradeTerms) > 0
+// IsIDRequired reports whether the store's directory is that of an upgraded cluster whose stores all have its ID.
+func (n *Node) IsIDRequired() bool { return n.directory.Load().GetIsIdRequired() }
+
+// CountOutvotedReplicas returns the number of groups in which the store knows that it is outvoted.
+func (n *Node) CountOutvotedReplicas() (count int) {
+	_ = n.callEngine(func(e *engine) error { // The count of a stopped store is zero.
+		for _, r := range e.orderedReplicas {
+			if r.comparison.wasOutvoted {
+				count++
+			}
+		}
+		return nil
+	})
+	return count
 }

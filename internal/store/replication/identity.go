@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/burst-runtime/burst/internal/wire"
@@ -48,34 +47,15 @@ func isSameCluster(earlier, later *wire.StoreDirectory) bool {
 	return proto.Equal(identity, later.Identity) && (earlier.AssignedClusterId == later.AssignedClusterId || mayPrecedeID(earlier, later))
 }
 
-// mayPrecedeID reports whether earlier can be that of a disk from before its cluster was assigned the ID of later. Such
-// a disk may also be from another installation with the same flags. That is certain if it has reached a term of the
-// time after the assignment. With lower terms it cannot lead, and its checksums show the difference.
+// mayPrecedeID reports whether earlier counts as that of a disk from before its cluster was assigned the ID of later.
+// Nothing tells such a disk from one of another installation with the same flags, so it does only while it is needed.
 func mayPrecedeID(earlier, later *wire.StoreDirectory) bool {
-	for groupID, term := range later.UpgradeTerms {
-		if earlier.UpgradeTerms[groupID] >= term {
-			return false
-		}
-	}
-	return earlier.AssignedClusterId == 0 && earlier.Version < later.Version
-}
-
-// addDiskTerms sets UpgradeTerms in a directory that has no ID.
-func addDiskTerms(db *database, directory *wire.StoreDirectory) {
-	if directory.Version == 0 || getClusterID(directory) != 0 || isAwaitingID(directory) {
-		return
-	}
-	directory.UpgradeTerms = map[uint32]uint64{}
-	for groupID := range directory.Placements {
-		hardState := &raftpb.HardState{}
-		readMessage(db, makeGroupKey(kindHardState, groupID), hardState)
-		directory.UpgradeTerms[groupID] = hardState.GetTerm()
-	}
+	return earlier.AssignedClusterId == 0 && earlier.Version < later.Version && !later.IsIdRequired
 }
 
 // planUpgrade returns the next directory of a cluster that began without an ID, or nil if no step is due.
 func (e *engine) planUpgrade() *wire.StoreDirectory {
-	if e.directory.Identity.Nonce != 0 || e.directory.AssignedClusterId != 0 && len(e.directory.UpgradeTerms) > 0 {
+	if e.directory.Identity.Nonce != 0 || e.directory.IsIdRequired {
 		return nil
 	}
 	if e.directory.AssignedClusterId == 0 {
@@ -94,10 +74,7 @@ func (e *engine) planUpgrade() *wire.StoreDirectory {
 		return nil
 	}
 	next := makeNextDirectory(e.directory)
-	next.UpgradeTerms = map[uint32]uint64{}
-	for _, r := range e.orderedReplicas {
-		next.UpgradeTerms[r.groupID] = e.makeGroupStatus(r).Term
-	}
+	next.IsIdRequired = true
 	return next
 }
 
@@ -149,7 +126,7 @@ func (e *engine) describeForeignCallers() (warnings []string) {
 			delete(e.foreignCallerTicks, name)
 			continue
 		}
-		warnings = append(warnings, fmt.Sprintf("%s runs with the disk of another cluster or of another restore, and is ignored. "+
+		warnings = append(warnings, fmt.Sprintf("%s runs with the disk of another cluster, or with one from before a restore or an upgrade, and is ignored. "+
 			"Stop it; if it should be a store of this cluster, start it with an empty data directory", name))
 	}
 	slices.Sort(warnings)

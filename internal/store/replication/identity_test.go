@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,13 @@ import (
 func (c *testCluster) reconnect() {
 	c.Reconnect()
 	_, c.routes = c.NewClient("client")
+}
+
+func (c *testCluster) waitForWarning(expected string) {
+	c.t.Helper()
+	c.WaitForStatus("a warning says: "+expected, func(status *wire.StoreClusterStatus) bool {
+		return strings.Contains(strings.Join(status.Warnings, "\n"), expected)
+	})
 }
 
 func (c *testCluster) waitForClusterID(index int) uint64 {
@@ -83,7 +91,7 @@ func TestDiskOfAnEarlierClusterIsIgnored(t *testing.T) {
 			c.Kill(2)
 			c.SetDisk(2, oldDisk)
 			c.Restart(2)
-			c.waitForProblem("store-2 runs with the disk of another cluster")
+			c.waitForWarning("store-2 runs with the disk of another cluster")
 			c.requireAll(1, savedValue)
 
 			c.Kill(2)
@@ -139,7 +147,7 @@ func TestStoreOfTheOldClusterDoesNotStopARestoredSoleStore(t *testing.T) {
 	c.reconnect()
 	c.requireAll(1, savedValue)
 	c.Restart(1)
-	c.waitForProblem("store-1 runs with the disk of another cluster")
+	c.waitForWarning("store-1 runs with the disk of another cluster")
 	c.Kill(0)
 	c.Restart(0)
 	c.requireAll(1, savedValue)
@@ -147,36 +155,29 @@ func TestStoreOfTheOldClusterDoesNotStopARestoredSoleStore(t *testing.T) {
 
 func TestUpgradedClusterCommitsAnID(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, replicationtest.Config{}, nil)
+	c := startCluster(t, replicationtest.Config{StoreCount: 4}, nil)
 	c.writeAll(1, savedValue)
-	var oldDisk *vfs.MemFS
-	c.restartAll(func(index int) {
+	for index := range 4 {
+		c.Kill(index)
 		require.NoError(t, replication.RemoveClusterID(c.Disk(index)))
-		oldDisk = c.CopyDisk(index)
-	})
-	c.reconnect()
-	c.WaitFullyReplicated()
+	}
+	for index := range 3 {
+		c.Restart(index)
+	}
 	id := c.waitForClusterID(0)
-	require.Equal(t, []uint64{id, id}, []uint64{c.waitForClusterID(1), c.waitForClusterID(2)})
-	require.Eventually(t, c.Store(0).Node.HasUpgradeTerms, testTimeout, 10*time.Millisecond)
-
-	c.restartAll(func(index int) {
-		if index == 2 {
-			c.SetDisk(index, oldDisk)
-		}
-	})
-	require.Equal(t, []uint64{id, id}, []uint64{c.waitForClusterID(0), c.waitForClusterID(2)})
+	c.Restart(3) // It is late, and has no ID.
+	for index := range 4 {
+		require.Equal(t, id, c.waitForClusterID(index))
+	}
+	c.reconnect()
 	c.WaitFullyReplicated()
 	c.requireAll(1, savedValue)
 }
 
-func TestUpgradedClusterIgnoresAnEarlierInstallationThatCouldLead(t *testing.T) {
+func TestUpgradedClusterIgnoresAnEarlierInstallation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, replicationtest.Config{}, nil)
-	for range 12 { // The terms become higher than those of the next cluster.
-		c.writeAll(1, []byte("earlier cluster"))
-		c.restartAll(func(int) {})
-	}
+	c.writeAll(1, []byte("earlier cluster"))
 	var oldDisk *vfs.MemFS
 	c.restartAll(func(index int) {
 		require.NoError(t, replication.RemoveClusterID(c.Disk(index)))
@@ -189,12 +190,12 @@ func TestUpgradedClusterIgnoresAnEarlierInstallationThatCouldLead(t *testing.T) 
 	c.restartAll(func(index int) { require.NoError(t, replication.RemoveClusterID(c.Disk(index))) })
 	c.reconnect()
 	for index := range 2 {
-		require.Eventually(t, c.Store(index).Node.HasUpgradeTerms, testTimeout, 10*time.Millisecond)
+		require.Eventually(t, c.Store(index).Node.IsIDRequired, testTimeout, 10*time.Millisecond)
 	}
 
 	c.Kill(2)
 	c.SetDisk(2, oldDisk)
 	c.Restart(2)
-	c.waitForProblem("store-2 runs with the disk of another cluster")
+	c.waitForWarning("store-2 runs with the disk of another cluster")
 	c.requireAll(1, savedValue)
 }

@@ -129,5 +129,5 @@ func TestStatusNamesAStoreListThatPermitsAFork(t *testing.T) {
 	c.WaitForStatus("only a warning names store-0", func(status *wire.StoreClusterStatus) bool {
 		return len(status.Problems) == 0 && len(status.Warnings) == 1
 	})
-	c.waitForProblem("the --stores of store-0 lists no other store")
+	c.waitForWarning("the --stores of store-0 lists no other store")
 }

@@ -20,7 +20,7 @@ import (
 func (c *testCluster) waitForProblem(expected string) {
 	c.t.Helper()
 	c.WaitForStatus("a problem says: "+expected, func(status *wire.StoreClusterStatus) bool {
-		return slices.ContainsFunc(slices.Concat(status.Problems, status.Warnings), func(problem string) bool { return strings.Contains(problem, expected) })
+		return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, expected) })
 	})
 }
 
