@@ -112,7 +112,17 @@ func (c *Cluster) Isolate(ctx context.Context, name string) error {
 	return c.injectFault(ctx, name, "isolate")
 }
 
-// Heal undoes Isolate.
+// IsolateIncoming is Isolate for the connections that other nodes open.
+func (c *Cluster) IsolateIncoming(ctx context.Context, name string) error {
+	return c.injectFault(ctx, name, "isolate-incoming")
+}
+
+// IsolateOutgoing is Isolate for the connections that the node opens.
+func (c *Cluster) IsolateOutgoing(ctx context.Context, name string) error {
+	return c.injectFault(ctx, name, "isolate-outgoing")
+}
+
+// Heal ends every kind of isolation.
 func (c *Cluster) Heal(ctx context.Context, name string) error {
 	return c.injectFault(ctx, name, "heal")
 }

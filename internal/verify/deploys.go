@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/examples"
-	"github.com/burst-runtime/burst/internal/bench"
 	"github.com/burst-runtime/burst/internal/bench/probe"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 	"github.com/burst-runtime/burst/internal/verify/history"
@@ -67,8 +65,6 @@ func newDeployLoop(ctx context.Context, s *runState) (*deployLoop, error) {
 func (l *deployLoop) deployRepeatedly(ctx, loadCtx context.Context) {
 	for l.options.DeployInterval > 0 && probe.Sleep(loadCtx, l.options.DeployInterval) {
 		_ = l.deployNext(ctx)
-		// The cluster retains few versions, so their counters are read while they exist.
-		l.readOriginUse(loadCtx, l.deploys[max(0, len(l.deploys)-2*len(l.functions)):])
 	}
 }
 
@@ -77,11 +73,12 @@ func (l *deployLoop) deployNext(ctx context.Context) error {
 	defer cancel()
 	function := l.functions[len(l.deploys)%len(l.functions)]
 	function.Seed = uint64(l.origin.UnixMilli())*1000 + uint64(len(l.deploys))
-	deploy := history.Deploy{Function: function.Name, Seed: function.Seed, Call: l.getElapsed()}
+	deploy := history.Deploy{Function: function.Name, Seed: function.Seed, Call: l.getElapsed(), IsUnderLoad: len(l.deploys) >= len(l.functions)}
 	version, err := l.deployer.Deploy(ctx, function)
 	deploy.Return = l.getElapsed()
 	if err == nil {
 		deploy.Version = version.Version
+		l.originReads.addVersion(version)
 		l.caller.invokeEverywhere(ctx, function.Name)
 	} else {
 		deploy.Error = err.Error()
@@ -89,19 +86,4 @@ func (l *deployLoop) deployNext(ctx context.Context) error {
 	l.deploys = append(l.deploys, deploy)
 	l.finishedDeployCount.Add(1)
 	return err
-}
-
-// readOriginUse keeps the highest reading for each version that the cluster still knows.
-func (l *deployLoop) readOriginUse(ctx context.Context, deploys []history.Deploy) {
-	for index, deploy := range deploys {
-		if deploy.Version == "" {
-			continue
-		}
-		readCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-		use, err := bench.ReadVersionUse(readCtx, l.cluster, api.Version{Function: deploy.Function, Version: deploy.Version})
-		cancel()
-		if err == nil && use.OriginReadBytes >= deploy.Use.OriginReadBytes {
-			deploys[index].Use = use
-		}
-	}
 }

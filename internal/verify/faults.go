@@ -41,7 +41,7 @@ func ListFaultKinds() []string {
 	}
 	appendKinds(history.RoleAll, history.ActionKill, actionRollbackUngrown)
 	for _, role := range []string{api.RoleGateway, api.RoleScheduler, api.RoleStore, api.RoleHost} {
-		appendKinds(role, history.ActionKill, history.ActionPause, history.ActionIsolate)
+		appendKinds(role, history.ActionKill, history.ActionPause, history.ActionIsolate, history.ActionIsolateIncoming, history.ActionIsolateOutgoing)
 		if role == api.RoleStore || role == api.RoleHost {
 			appendKinds(role, history.ActionWipe, history.ActionCorrupt, history.ActionRollback)
 		}
@@ -93,7 +93,7 @@ func planFaults(seed uint64, faultCount int, kinds []string, nodes []localcluste
 				if fault.Action == actionRollbackUngrown {
 					node = candidates[0]
 				}
-				fault.Node, fault.NodeRoles = node.Name, node.Roles
+				fault.Node, fault.NodeRoles, fault.NodeURL = node.Name, node.Roles, node.URL
 			}
 			plan = append(plan, fault)
 		}
@@ -115,7 +115,12 @@ func (s *runState) injectFaults(ctx context.Context, plan []plannedFault) []hist
 		fault.Began = s.getElapsed()
 		fmt.Fprintf(s.options.Progress, "%6.1f s  fault %d/%d: %s; %d invocations so far\n", fault.Began.Seconds(),
 			index+1, len(plan), fault.Describe(), s.invocationCount.Load())
-		err := s.injectFault(ctx, &fault)
+		// A fault that restarts a node would hide its crash.
+		err := s.checkNodesRunning()
+		if err == nil {
+			s.originReads.readRecent(ctx) // The fault may erase counts.
+			err = s.injectFault(ctx, &fault)
+		}
 		if err == nil {
 			err = s.waitForRecovery(ctx)
 		}
@@ -183,6 +188,10 @@ func (s *runState) listSteps(fault *plannedFault) []step {
 		return []step{cluster.Pause, wait, cluster.Resume}
 	case history.ActionIsolate:
 		return []step{cluster.Isolate, wait, cluster.Heal}
+	case history.ActionIsolateIncoming:
+		return s.listOneWaySteps(fault, cluster.IsolateIncoming, wait)
+	case history.ActionIsolateOutgoing:
+		return s.listOneWaySteps(fault, cluster.IsolateOutgoing, wait)
 	case history.ActionWipe:
 		return []step{cluster.Kill, cluster.Wipe, wait, cluster.Restart}
 	case history.ActionCorrupt:
@@ -219,24 +228,33 @@ func (s *runState) restoreDisk(_ context.Context, node string) error {
 func (s *runState) waitForRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	nodeCount := len(s.options.Cluster.ListNodes())
 	for {
-		description, err := s.options.Cluster.Describe()
-		if err != nil {
+		if err := s.checkNodesRunning(); err != nil {
 			return err
-		}
-		for _, node := range description.Nodes {
-			if !node.IsRunning() {
-				return fmt.Errorf("%s exited by itself; see %s", node.Name, s.options.Cluster.LogPath(node.Name))
-			}
 		}
 		statusCtx, cancelStatus := context.WithTimeout(ctx, statusTimeout)
 		status, err := s.cluster.GetStatus(statusCtx)
 		cancelStatus()
-		if err == nil && status.FullyReplicated && len(status.Nodes) >= len(description.Nodes) {
+		if err == nil && status.FullyReplicated && len(status.Nodes) >= nodeCount {
 			return nil
 		}
 		if !probe.Sleep(ctx, 5*retryDelay) {
-			return errors.Join(fmt.Errorf("no recovery within %s: %d of %d nodes, problems %q", recoveryTimeout, len(status.Nodes), len(description.Nodes), status.Problems), err)
+			return errors.Join(fmt.Errorf("no recovery within %s: %d of %d nodes, problems %q", recoveryTimeout, len(status.Nodes), nodeCount, status.Problems), err)
 		}
 	}
+}
+
+// checkNodesRunning fails if the process of a local cluster's node has exited.
+func (s *runState) checkNodesRunning() error {
+	if s.options.Cluster == nil {
+		return nil
+	}
+	description, err := s.options.Cluster.Describe()
+	for _, node := range description.Nodes {
+		if !node.IsRunning() {
+			return fmt.Errorf("%s exited by itself; see %s", node.Name, s.options.Cluster.LogPath(node.Name))
+		}
+	}
+	return err
 }

@@ -104,7 +104,7 @@ func (s *runState) injectResultLoss(ctx context.Context, fault *plannedFault) er
 	}
 	for _, node := range cluster.ListNodes() {
 		if slices.Contains(intactNodes, node.Name) {
-			fault.Pause = &history.Fault{Action: history.ActionPause, Node: node.Name, NodeRoles: node.Roles, Began: pauseTime, Recovered: s.getElapsed()}
+			fault.Pause = &history.Fault{Action: history.ActionPause, Node: node.Name, NodeRoles: node.Roles, NodeURL: node.URL, Began: pauseTime, Recovered: s.getElapsed()}
 		}
 	}
 	if err := s.waitForRecovery(ctx); err != nil {

@@ -16,8 +16,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/client"
+	"github.com/burst-runtime/burst/internal/bench"
 	"github.com/burst-runtime/burst/internal/bench/probe"
+	"github.com/burst-runtime/burst/internal/bench/report"
 	"github.com/burst-runtime/burst/internal/bench/workload"
 	"github.com/burst-runtime/burst/internal/localcluster"
 	"github.com/burst-runtime/burst/internal/verify/history"
@@ -69,6 +72,7 @@ type runState struct {
 	functions []workload.Function
 	// faultCaller makes the invocations that are part of a fault.
 	faultCaller *caller
+	originReads originReadTracker
 
 	invocationCount     atomic.Int64
 	finishedDeployCount atomic.Int64
@@ -88,6 +92,9 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 		return nil, err
 	}
 	defer s.cluster.Close()
+	s.originReads.readUse = func(ctx context.Context, version api.Version) (report.VersionUse, error) {
+		return bench.ReadVersionUse(ctx, s.cluster, version)
+	}
 	if s.pool, err = probe.Open(ctx, options.ClientConfig.Endpoints, options.ClientConfig.Token, 2*options.ClientCount); err != nil {
 		return nil, err
 	}
@@ -113,10 +120,16 @@ func Run(ctx context.Context, options Options) (_ *history.History, err error) {
 
 func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*history.History, error) {
 	s.functions = listFunctions(s.runName, s.options.StateMB, witnessAddress)
-	limits, err := s.listLimits(ctx)
+	status, err := s.cluster.GetStatus(ctx)
 	if err != nil {
+		return nil, fmt.Errorf("read cluster status: %w", err)
+	}
+	retention := time.Duration(status.ResultRetentionMs) * time.Millisecond
+	if err := errors.Join(s.checkLocalCluster(), checkRetention(retention, s.options.MinDuration)); err != nil {
 		return nil, err
 	}
+	ctx, cancel := limitToRetention(ctx, retention)
+	defer cancel()
 	deploys, err := newDeployLoop(ctx, s)
 	if err != nil {
 		return nil, err
@@ -128,6 +141,7 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	var load sync.WaitGroup
 	load.Go(func() { deploys.deployRepeatedly(ctx, loadCtx) })
+	load.Go(func() { s.originReads.readRepeatedly(loadCtx) })
 	limiter := rate.NewLimiter(rate.Limit(s.options.MaxRate), s.options.ClientCount)
 	callers := make([]*caller, s.options.ClientCount)
 	for index := range callers {
@@ -140,7 +154,7 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 	}
 	record := &history.History{
 		BeganAt: s.origin, Seed: s.options.Seed, StateMB: s.options.StateMB, HasWitness: witnessAddress != "", HasOutsideFaults: s.options.Cluster == nil,
-		Limits: limits, Faults: s.runUntilDone(ctx),
+		Limits: s.listLimits(status), Faults: s.runUntilDone(ctx),
 	}
 	stopLoad()
 	load.Wait()
@@ -152,24 +166,28 @@ func (s *runState) recordHistory(ctx context.Context, witnessAddress string) (*h
 		record.Invocations = append(record.Invocations, caller.invocations...)
 	}
 	load.Wait()
-	deploys.readOriginUse(ctx, deploys.deploys)
 	record.Deploys = deploys.deploys
-	return record, ctx.Err()
+	s.originReads.completeDeploys(ctx, record.Deploys, serviceTimeout)
+	// A fault that failed may have left its node stopped.
+	if err := s.checkNodesRunning(); err != nil && !hasFailedFault(record.Faults) {
+		record.ExitError = err.Error()
+	}
+	return record, context.Cause(ctx)
 }
 
-func (s *runState) listLimits(ctx context.Context) (history.Limits, error) {
+func (s *runState) listLimits(status api.Status) history.Limits {
 	limits := history.Limits{ByHost: map[string]int{}, ByFunction: map[string]int{}}
 	for _, function := range s.functions {
 		limits.ByFunction[function.Name] = function.MaxConcurrency
 	}
-	status, err := s.cluster.GetStatus(ctx)
-	if err != nil {
-		return limits, fmt.Errorf("read cluster status: %w", err)
-	}
 	for _, node := range status.Nodes {
 		limits.ByHost[node.Name] = int(node.Slots)
 	}
-	return limits, nil
+	return limits
+}
+
+func hasFailedFault(faults []history.Fault) bool {
+	return len(faults) > 0 && faults[len(faults)-1].Error != ""
 }
 
 // runUntilDone injects the faults and then waits for the minimum duration and invocation count.
@@ -182,7 +200,7 @@ func (s *runState) runUntilDone(ctx context.Context) (faults []history.Fault) {
 		}
 		faults = s.injectFaults(ctx, plan)
 	}
-	if len(faults) > 0 && faults[len(faults)-1].Error != "" {
+	if hasFailedFault(faults) {
 		return faults
 	}
 	if s.options.UpgradesByRestart { // The first deploy to finish may have begun before the restart.

@@ -17,6 +17,9 @@ import (
 // faultSlack extends a fault past the cluster's recovery, for work that was already under way.
 const faultSlack = time.Second
 
+// minDeployCount deploys under load cannot all fail because of single faults.
+const minDeployCount = 3
+
 // Rule names one thing that a history must satisfy. It starts with the number of its promise, if it has one.
 type Rule string
 
@@ -27,6 +30,7 @@ const (
 	RuleNotLost      Rule = "1: every accepted invocation has a result"
 	RuleRefusedIdle  Rule = "1: a refused invocation never runs"
 	RuleRecovers     Rule = "1: the cluster recovers from each fault"
+	RuleServes       Rule = "1: invocations finish while a node is cut off in one direction"
 	RuleLinearizable Rule = "2: each ID has one record and one result"
 	RuleFenced       Rule = "2: a superseded run never completes"
 	RuleSuspended    Rule = "2: a superseded run has no egress"
@@ -148,14 +152,32 @@ func (c *checker) checkLimits(limits map[string]int, runs map[string][]report.Pe
 }
 
 func (c *checker) checkRun() {
+	failedCount, acknowledgedCount := 0, 0
 	for _, deploy := range c.history.Deploys {
+		if deploy.IsUnderLoad && deploy.Version == "" {
+			failedCount++
+		} else if deploy.IsUnderLoad {
+			acknowledgedCount++
+		}
+		if deploy.UseError != "" {
+			c.summary.addViolation(RuleOrigin, fmt.Sprintf("%s version %s: unknown: %s", deploy.Function, deploy.Version, deploy.UseError))
+		}
 		ratio := deploy.Use.GetOriginRatio()
 		c.summary.MaxOriginRatio = max(c.summary.MaxOriginRatio, ratio)
 		if ratio >= report.OriginRatioLimit {
 			c.summary.addViolation(RuleOrigin, fmt.Sprintf("%s version %s: %.2fx", deploy.Function, deploy.Version, ratio))
 		}
 	}
+	if failedCount >= minDeployCount && acknowledgedCount == 0 {
+		c.summary.addViolation(RuleExercised, fmt.Sprintf("all %d deploys under load failed", failedCount))
+	}
+	if c.history.ExitError != "" {
+		c.summary.addViolation(RuleRecovers, c.history.ExitError)
+	}
 	for _, fault := range c.history.Faults {
+		if fault.ServiceError != "" {
+			c.summary.addViolation(RuleServes, fmt.Sprintf("%s at %s: %s", fault.Describe(), fault.Began, fault.ServiceError))
+		}
 		if fault.Error != "" {
 			c.summary.addViolation(RuleRecovers, fmt.Sprintf("%s at %s: %s", fault.Describe(), fault.Began, fault.Error))
 		}
@@ -217,7 +239,10 @@ func (c *checker) checkDecided(s *subject) error {
 // checkDecisionTime excuses only a gateway that was itself paused.
 func (c *checker) checkDecisionTime(s *subject) error {
 	for _, exchange := range s.Exchanges {
-		if exchange.Decision > report.DecisionLimit && !c.hasPause(api.RoleGateway, exchange.Call, exchange.Return) {
+		isOwnPause := func(fault Fault) bool {
+			return fault.Action == ActionPause && fault.hasRole(api.RoleGateway) && fault.NodeURL == exchange.Gateway
+		}
+		if exchange.Decision > report.DecisionLimit && !c.hasFault(exchange.Call, exchange.Return, isOwnPause) {
 			return fmt.Errorf("the decision %d at %s took %s, of which %s in %s",
 				exchange.Status, exchange.Call, exchange.Decision, exchange.GatewayDecision, exchange.Gateway)
 		}
@@ -261,8 +286,14 @@ func (r Run) getFirstReport() time.Duration {
 	return r.Started
 }
 
-// checkFenced requires that the saved result belongs to the last attempt that ran.
+// checkFenced requires that the saved result belongs to the last attempt that ran. A stalled host may forward one
+// write of a superseded run late, but no timing explains a whole run after the saved one began.
 func (c *checker) checkFenced(s *subject) error {
+	for _, run := range s.Runs {
+		if s.savedRun != nil && !c.history.HasOutsideFaults && run.ID != s.savedRun.ID && min(run.Started, run.Ended) > s.savedRun.getFirstReport() {
+			return fmt.Errorf("run %s began and ended after the saved run %s began: %+v", run.ID, s.answer.RunID, s.Runs)
+		}
+	}
 	if s.result != nil && len(s.Runs) > s.result.Attempt {
 		return fmt.Errorf("the result is from attempt %d, and the witness saw %d runs: %+v", s.result.Attempt, len(s.Runs), s.Runs)
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,19 @@ func TestCheckNamesEachViolation(t *testing.T) {
 			h.Faults[0].Began = 10 * second
 			h.Faults[0].Pause = &Fault{Action: ActionPause, NodeRoles: []string{"store", "gateway"}, Began: 10 * second, Recovered: 11 * second}
 		}, []Rule{RuleDecisionTime}},
+		"slow decision while another gateway is paused": {func(h *History, i *Invocation) {
+			i.Exchanges[4].Decision, i.Exchanges[4].Gateway = second, "http://b"
+			h.Faults[0].Pause = &Fault{Role: "gateway", Action: ActionPause, NodeURL: "http://a", Began: 22 * second, Recovered: 23 * second}
+		}, []Rule{RuleDecisionTime}},
+		"crash after the last fault":    {func(h *History, _ *Invocation) { h.ExitError = "store-0 exited" }, []Rule{RuleRecovers}},
+		"outage during a one-way fault": {func(h *History, _ *Invocation) { h.Faults[0].ServiceError = "no result" }, []Rule{RuleServes}},
+		"origin reads are unknown":      {func(h *History, _ *Invocation) { h.Deploys[1].UseError = "503" }, []Rule{RuleOrigin}},
+		"every deploy under load fails": {func(h *History, _ *Invocation) {
+			h.Deploys = append(h.Deploys, slices.Repeat([]Deploy{{IsUnderLoad: true}}, 3)...)
+		}, []Rule{RuleExercised}},
+		"whole run after the saved one, despite a pause": {func(h *History, i *Invocation) {
+			i.Runs[0].Started, i.Runs[0].Ended, h.Faults[0].Action = 26*second, 27*second, ActionPause
+		}, []Rule{RuleFenced}},
 		"record disappears": {func(_ *History, i *Invocation) { i.Exchanges[6].Status = 404 }, []Rule{RuleNotLost, RuleLinearizable}},
 		"never finishes": {func(_ *History, i *Invocation) {
 			setResults(i, func(e *Exchange) { e.Status = 202 })

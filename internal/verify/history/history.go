@@ -93,6 +93,9 @@ type Deploy struct {
 	Version string            `json:"version,omitempty"`
 	Error   string            `json:"error,omitempty"`
 	Use     report.VersionUse `json:"use"`
+	// UseError is set if no read of Use succeeded, or the last one of a current version failed.
+	UseError    string `json:"use_error,omitempty"`
+	IsUnderLoad bool   `json:"under_load,omitempty"`
 }
 
 const (
@@ -114,6 +117,9 @@ const (
 	// ActionCleanRollback returns to a copy of the disk that was taken after an orderly stop.
 	ActionCleanRollback = "clean-rollback"
 	ActionUpgrade       = "upgrade"
+	// These isolate the connections that other nodes open, or those that the node opens.
+	ActionIsolateIncoming = "isolate-incoming"
+	ActionIsolateOutgoing = "isolate-outgoing"
 )
 
 // Fault is one injected fault. Faults do not overlap and are listed in order.
@@ -122,12 +128,16 @@ type Fault struct {
 	Action string `json:"action"`
 	Node   string `json:"node,omitempty"`
 	// NodeRoles are all roles of Node. The fault affects each of them.
-	NodeRoles []string      `json:"node_roles,omitempty"`
-	Began     time.Duration `json:"began_ns"`
+	NodeRoles []string `json:"node_roles,omitempty"`
+	// NodeURL is set for a gateway, as in Exchange.Gateway.
+	NodeURL string        `json:"node_url,omitempty"`
+	Began   time.Duration `json:"began_ns"`
 	// Recovered is the time at which the cluster could lose another node again.
 	Recovered time.Duration `json:"recovered_ns"`
 	// Error is set if the cluster did not recover, or a node exited by itself.
 	Error string `json:"error,omitempty"`
+	// ServiceError is set if the other nodes did not finish invocations while the fault lasted.
+	ServiceError string `json:"service_error,omitempty"`
 	// Damage describes what was done to a file.
 	Damage string `json:"damage,omitempty"`
 	// Pause is that of another node, if the fault includes one.
@@ -183,6 +193,8 @@ type History struct {
 	Faults           []Fault       `json:"faults"`
 	Deploys          []Deploy      `json:"deploys"`
 	Invocations      []*Invocation `json:"-"`
+	// ExitError names a node that had exited by itself at the end of the run.
+	ExitError string `json:"exit_error,omitempty"`
 }
 
 // Write encodes the history as JSON lines: first the run, then one line for each invocation.

@@ -21,7 +21,7 @@ const (
 )
 
 var allRules = []Rule{
-	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleLinearizable,
+	RuleDecided, RuleDecisionTime, RuleNotLost, RuleRefusedIdle, RuleRecovers, RuleServes, RuleLinearizable,
 	RuleFenced, RuleSuspended, RuleRerunCause, RuleAnswer, RuleCurrent, RuleSuperseded, RuleIdempotent,
 	RuleOrigin, RuleEgress, RuleLimits, RuleExercised,
 }
@@ -76,9 +76,10 @@ type Summary struct {
 
 func newSummary(history *History) *Summary {
 	s := &Summary{Seed: history.Seed, DurationSeconds: history.Duration.Seconds(), FaultCount: len(history.Faults), DeployCount: len(history.Deploys)}
-	hasChanges := false
+	hasChanges, hasOneWayFault := false, false
 	for _, fault := range history.Faults {
 		hasChanges = hasChanges || fault.Change != nil
+		hasOneWayFault = hasOneWayFault || fault.Action == ActionIsolateIncoming || fault.Action == ActionIsolateOutgoing
 		if fault.IsSkipped {
 			s.SkippedFaults = append(s.SkippedFaults, fault.Describe())
 		}
@@ -86,7 +87,7 @@ func newSummary(history *History) *Summary {
 	for _, rule := range allRules {
 		isUnchecked := history.HasOutsideFaults && slices.Contains(rulesThatNeedFaults, rule) ||
 			!history.HasWitness && slices.Contains(rulesThatNeedWitness, rule) ||
-			!hasChanges && slices.Contains(rulesThatNeedChanges, rule)
+			!hasChanges && slices.Contains(rulesThatNeedChanges, rule) || !hasOneWayFault && rule == RuleServes
 		s.Verdicts = append(s.Verdicts, Verdict{Rule: rule, Unchecked: isUnchecked})
 	}
 	for _, deploy := range history.Deploys {

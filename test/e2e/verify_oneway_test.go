@@ -1,0 +1,18 @@
+//go:build slow
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/verify/history"
+)
+
+func TestInvocationsFinishWhileAnyRoleIsCutOffInOneDirection(t *testing.T) {
+	actual := decodeJSON[history.Summary](t, runOnTemporaryCluster(t,
+		"verify --fault-kinds *:isolate-* --stores 4 --hosts 3 --slots 16 --seed 1 --clients 8 --rate 30 --state-mb 2 --deploy-interval 10s --duration 0 --ignore-timing --json"))
+	require.Equal(t, 8, actual.FaultCount)
+	require.Contains(t, actual.Verdicts, history.Verdict{Rule: history.RuleServes})
+}
