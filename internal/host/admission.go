@@ -17,7 +17,7 @@ func (h *Host) canRun(version *wire.Version) bool {
 }
 
 func (h *Host) canStart(version *wire.Version) bool {
-	return h.selfTest.GetFault() == nil && h.canRun(version)
+	return h.getFault() == nil && h.canRun(version)
 }
 
 // schedulerInterface implements schedulerclient.Host.

@@ -102,6 +102,7 @@ type Host struct {
 	runs       *runs.Table[*meteredSandbox]
 	calls      *calls.Server
 	selfTest   *selftest.Tester
+	diskWatch  *diskWatch
 	logs       *logexport.Exporter
 	lease      *membership.Lease
 	sessions   *schedulerclient.Client
@@ -121,7 +122,7 @@ func New(config Config) (*Host, error) {
 	config.Slots = cmp.Or(config.Slots, DefaultSlots)
 	config.CPUFeatures = cmp.Or(config.CPUFeatures, cpufeature.Detect())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	h := &Host{config: config}
+	h := &Host{config: config, diskWatch: newDiskWatch(config.DataDirectory)}
 	if config.OwnsProcess {
 		h.processors = parallelism.New()
 	}
@@ -230,6 +231,7 @@ func (h *Host) Run(ctx context.Context) error {
 	group.Go(func() error { h.runMaintenance(ctx); return nil })
 	group.Go(func() error { h.retireOutdatedVersions(ctx); return nil })
 	group.Go(func() error { h.memory.Run(ctx); return nil })
+	group.Go(func() error { return h.diskWatch.run(ctx) })
 	group.Go(func() error { h.selfTest.Run(ctx); return nil })
 	group.Go(func() error { h.runs.Run(ctx); h.runs.Close(); return nil })
 	group.Go(func() error { h.calls.Run(ctx); return nil })
@@ -247,8 +249,11 @@ func (h *Host) CheckReady() error {
 	if !h.lease.State().Valid {
 		return errors.New("host has no valid lease")
 	}
-	return h.selfTest.GetFault()
+	return h.getFault()
 }
+
+// getFault returns the reason why the host takes no work, or nil.
+func (h *Host) getFault() error { return cmp.Or(h.diskWatch.getFault(), h.selfTest.GetFault()) }
 
 // DropCaches discards all idle sandboxes, open versions and cached chunks.
 func (h *Host) DropCaches(context.Context) error {

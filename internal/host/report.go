@@ -42,7 +42,7 @@ func (h schedulerInterface) GetLoad() *wire.HostLoad {
 		PeerBytes: h.swarm.GetPeerBytes(), EvictedOwnedBytes: cache.GetEvictedOwnedBytes(),
 	}
 	load.CpuQueueLength, load.CpuQueueLimit = h.measureCPUQueue(cpuLoad, counts)
-	if err := h.selfTest.GetFault(); err != nil {
+	if err := h.getFault(); err != nil {
 		load.Fault = strings.ToValidUTF8(err.Error(), "\uFFFD")
 	}
 	return load

@@ -33,10 +33,12 @@ func (s service) Build(stream wire.Host_BuildServer) error {
 	defer s.processors.Boost()()
 	reader := &bundleReader{stream: stream}
 	var response *wire.BuildResponse
-	// A host that reaches no store fails before it reads the bundle, so the gateway asks another.
-	err = origin.RunWhileReachable(stream.Context(), s.config.Endpoint, s.config.Router, func(ctx context.Context) (err error) {
-		response, err = s.builder.Build(ctx, first.GetSpec(), reader)
-		return err
+	// A host that reaches no store, or whose disk has stalled, fails before it reads the bundle, so the gateway asks another.
+	err = origin.RunWhileReachable(stream.Context(), s.config.Endpoint, s.config.Router, func(ctx context.Context) error {
+		return runUntilFault(ctx, s.diskWatch.getFault, func(ctx context.Context) (err error) {
+			response, err = s.builder.Build(ctx, first.GetSpec(), reader)
+			return err
+		})
 	})
 	if err == nil {
 		return stream.SendAndClose(response)

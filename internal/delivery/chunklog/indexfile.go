@@ -18,8 +18,8 @@ const (
 	indexTrailerSize = 8 + crc32.Size
 )
 
-func getIndexPath(segmentFile *os.File) string {
-	return strings.TrimSuffix(segmentFile.Name(), segmentSuffix) + indexSuffix
+func getIndexPath(file segmentFile) string {
+	return strings.TrimSuffix(file.Name(), segmentSuffix) + indexSuffix
 }
 
 func appendTrailer(headers []byte, segmentSize int64) []byte {
@@ -28,19 +28,19 @@ func appendTrailer(headers []byte, segmentSize int64) []byte {
 }
 
 // buildIndexFile scans a segment and returns its headers. It fails only if the scan does, and then returns the headers before the failure.
-func buildIndexFile(segmentFile *os.File) (headers []byte, err error) {
-	size, err := scanRecords(segmentFile, func(hash chunk.Hash, _ int64, length uint32) error {
+func buildIndexFile(file segmentFile) (headers []byte, err error) {
+	size, err := scanRecords(file, func(hash chunk.Hash, _ int64, length uint32) error {
 		headers = appendHeader(headers, hash, length)
 		return nil
 	})
 	if err == nil {
-		_ = os.WriteFile(getIndexPath(segmentFile), appendTrailer(headers, size), 0o600) // A full disk must not prevent Open.
+		_ = os.WriteFile(getIndexPath(file), appendTrailer(headers, size), 0o600) // A full disk must not prevent Open.
 	}
 	return headers, err
 }
 
-func readIndexFile(segmentFile *os.File, segmentSize int64) (headers []byte, isValid bool) {
-	content, err := os.ReadFile(getIndexPath(segmentFile))
+func readIndexFile(file segmentFile, segmentSize int64) (headers []byte, isValid bool) {
+	content, err := os.ReadFile(getIndexPath(file))
 	if err != nil || len(content)%RecordOverhead != indexTrailerSize {
 		return nil, false
 	}
@@ -49,15 +49,15 @@ func readIndexFile(segmentFile *os.File, segmentSize int64) (headers []byte, isV
 }
 
 // scanIndexedRecords is scanRecords by way of the segment's index file.
-func scanIndexedRecords(segmentFile *os.File, visit recordVisitor) (int64, error) {
-	size, err := segmentFile.Seek(0, io.SeekEnd)
+func scanIndexedRecords(file segmentFile, visit recordVisitor) (int64, error) {
+	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return 0, err
 	}
-	headers, isValid := readIndexFile(segmentFile, size)
+	headers, isValid := readIndexFile(file, size)
 	var scanErr error
 	if !isValid {
-		headers, scanErr = buildIndexFile(segmentFile)
+		headers, scanErr = buildIndexFile(file)
 	}
 	offset := int64(0)
 	for header := range slices.Chunk(headers, RecordOverhead) {

@@ -63,8 +63,8 @@ type SegmentInfo struct {
 	ID        uint64
 	SizeBytes int64
 	LiveBytes int64
-	// HasReadError means that an I/O error hides chunks, which may be readable after the next Open.
-	HasReadError bool
+	// HasIOError means that an I/O error hides chunks, which may be readable after the next Open.
+	HasIOError bool
 }
 
 // HasSegments reports whether a log in directory has any file of chunks.
@@ -127,14 +127,19 @@ func (l *Log) loadSegment(id uint64) error {
 	if err != nil {
 		return err
 	}
+	return l.indexSegment(loaded, loaded.file)
+}
+
+// indexSegment adds the records of a segment's file to the index, up to the first that cannot be read.
+func (l *Log) indexSegment(loaded *segment, file segmentFile) (err error) {
 	scan := scanRecords
 	if l.hasIndexFiles {
 		scan = scanIndexedRecords
 		// After a failed write-back, the kernel keeps pages that the disk lacks, and tells only the process of that time.
 		_ = unix.Fadvise(loaded.descriptor, 0, 0, unix.FADV_DONTNEED)
 	}
-	loaded.size, err = scan(loaded.file, func(hash chunk.Hash, offset int64, length uint32) error {
-		position := location{segmentID: id, offset: offset, length: length}
+	loaded.size, err = scan(file, func(hash chunk.Hash, offset int64, length uint32) error {
+		position := location{segmentID: loaded.id, offset: offset, length: length}
 		if _, isDuplicate := l.index[hash]; isDuplicate {
 			// A copy that a power loss damaged must not supersede its durable original.
 			if _, err := loaded.read(nil, hash, position); err != nil {
@@ -146,7 +151,7 @@ func (l *Log) loadSegment(id uint64) error {
 	})
 	l.size += loaded.size
 	if isUnreadable(err) {
-		loaded.hasReadError.Store(true)
+		loaded.hasIOError.Store(true)
 		return nil
 	}
 	return err
@@ -251,7 +256,7 @@ func (l *Log) ListSegments() []SegmentInfo {
 	defer l.indexMu.Unlock()
 	infos := make([]SegmentInfo, len(l.segments))
 	for index, listed := range l.segments {
-		infos[index] = SegmentInfo{ID: listed.id, SizeBytes: listed.size, LiveBytes: listed.liveBytes, HasReadError: listed.hasReadError.Load()}
+		infos[index] = SegmentInfo{ID: listed.id, SizeBytes: listed.size, LiveBytes: listed.liveBytes, HasIOError: listed.hasIOError.Load()}
 	}
 	return infos
 }

@@ -32,8 +32,8 @@ type segment struct {
 	syncedSize int64
 	// hashes lists every record of the file, including removed and superseded ones.
 	hashes []chunk.Hash
-	// hasReadError is SegmentInfo.HasReadError.
-	hasReadError atomic.Bool
+	// hasIOError is SegmentInfo.HasIOError.
+	hasIOError atomic.Bool
 }
 
 // isUnreadable reports whether err is that of a bad sector, or of a file system that has found damage.
@@ -47,12 +47,19 @@ func appendHeader(buffer []byte, hash chunk.Hash, length uint32) []byte {
 	return append(buffer, hash[:]...)
 }
 
+// segmentFile is what a scan needs of an *os.File.
+type segmentFile interface {
+	io.ReaderAt
+	io.Seeker
+	Name() string
+}
+
 // recordVisitor receives the position of a record's stored bytes.
 type recordVisitor func(hash chunk.Hash, offset int64, length uint32) error
 
 // scanRecords calls visit for each record, and returns the size of the file. It stops at the first
 // invalid header, such as a write that a crash interrupted. After a failed read, it returns the size and the error.
-func scanRecords(file *os.File, visit recordVisitor) (int64, error) {
+func scanRecords(file segmentFile, visit recordVisitor) (int64, error) {
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return 0, err
@@ -79,7 +86,7 @@ func (s *segment) read(buffer []byte, hash chunk.Hash, position location) ([]byt
 	stored := slices.Grow(buffer[:0], int(position.length))[:position.length]
 	if _, err := s.file.ReadAt(stored, position.offset); err != nil {
 		if !errors.Is(err, io.EOF) {
-			s.hasReadError.Store(true)
+			s.hasIOError.Store(true)
 		}
 		return nil, fmt.Errorf("read chunk %s: %w", hash, errors.Join(err, chunk.ErrCorrupt))
 	}

@@ -27,6 +27,7 @@ func (l *Log) Sync() error {
 
 	for dirty := range sizes {
 		if err := dirty.file.Sync(); err != nil {
+			dirty.hasIOError.Store(true)
 			l.SealSegment(dirty.id)
 			l.indexMu.Lock()
 			l.removeTailLocked(dirty, dirty.syncedSize)

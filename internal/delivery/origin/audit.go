@@ -185,7 +185,7 @@ func (a *auditor) completeVersion(ctx context.Context, audited *versionAudit, fi
 func (a *auditor) describeFailure(version *wire.Version, err error) string {
 	if errors.Is(err, chunk.ErrNotFound) {
 		return fmt.Sprintf("chunks of version %.6x of function %q are missing; keep a drained store running until it has copied them, "+
-			"check --origin, or else delete the function and deploy it again", version.Manifest, version.Function)
+			"check --origin, restart a store whose disk has failed, or else delete the function and deploy it again", version.Manifest, version.Function)
 	}
 	return fmt.Sprintf("store %s cannot complete version %.6x of function %q: %v", a.service.config.Endpoint.Name(), version.Manifest, version.Function, err)
 }

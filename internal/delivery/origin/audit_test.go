@@ -148,3 +148,17 @@ func TestVersionThatEveryStoreHasLostIsReported(t *testing.T) {
 	cluster.Upload(chunktest.Set{Hashes: []chunk.Hash{lastHash}, Stored: [][]byte{stored}})
 	cluster.WaitFullyReplicated()
 }
+
+func TestChunksOfARefusedUploadDoNotDelayReplication(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	for index, node := range cluster.Nodes {
+		node.Stop()
+		if index == 1 {
+			cluster.SetReservedBytes(math.MaxInt64)
+		}
+		cluster.Restart(index)
+	}
+	writeReplica(t, cluster, 0, chunktest.GenerateSet(1, 4, 100))
+	cluster.WaitFullyReplicated()
+}

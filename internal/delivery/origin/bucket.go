@@ -57,6 +57,9 @@ type bucket struct {
 	// owners is nil until this cluster is known to be one of them.
 	owners     atomic.Pointer[ownerList]
 	generation atomic.Uint64
+	// outage is the error that makes reads fail at once. outages has an element from its start until run handles it.
+	outage  atomic.Pointer[error]
+	outages chan struct{}
 	// damaged holds the chunks whose last read found no valid object. A listing does not show a corrupt one.
 	damaged *lru.Cache[chunk.Hash, struct{}]
 }
@@ -92,14 +95,13 @@ func (b *bucket) reportUploadError(ctx context.Context, err error) error {
 	return err
 }
 
-func (b *bucket) run(ctx context.Context) error {
-	<-ctx.Done()
-	return nil
-}
-
 func (b *bucket) read(ctx context.Context, _ []byte, hash chunk.Hash) ([]byte, error) {
+	if err := b.checkReadable(); err != nil {
+		return nil, err
+	}
 	// The read outlives its caller, because the bytes of an abandoned response could not be counted.
 	stored, err := b.readAnyKey(context.WithoutCancel(ctx), hash)
+	b.recordReadError(stored, err)
 	if errors.Is(err, chunk.ErrNotFound) {
 		if isKnown, _ := b.damaged.ContainsOrAdd(hash, struct{}{}); !isKnown {
 			b.advanceGeneration()

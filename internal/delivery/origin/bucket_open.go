@@ -45,7 +45,7 @@ func openBucket(config Config, metrics *metrics) (*bucket, error) {
 	}
 	b := &bucket{
 		config: config, metrics: metrics, client: client, singleAttemptClient: singleAttemptClient, uploadWarnings: rate.Sometimes{Interval: 10 * time.Second},
-		name: location.Host, prefix: path.Join(strings.Trim(location.Path, "/"), bucketLayout),
+		name: location.Host, prefix: path.Join(strings.Trim(location.Path, "/"), bucketLayout), outages: make(chan struct{}, 1),
 	}
 	b.config.Logger = cmp.Or(config.Logger, slog.Default())
 	b.lockContents, _ = lru.New[string, []string](maxCachedLockCount) // fails only for a size below one

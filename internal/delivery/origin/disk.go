@@ -31,6 +31,7 @@ const (
 type disk struct {
 	config     Config
 	replica    *replica
+	reader     *timedReader
 	others     *ReplicaSource
 	repairer   *repairer
 	writeSlots *semaphore.Weighted
@@ -46,6 +47,7 @@ func openDisk(config Config, metrics *metrics) (*disk, error) {
 		Name: "burst_origin_stored_bytes", Help: "Size of this store's origin files.",
 	}, func() float64 { return float64(local.log.SizeBytes()) })
 	d := &disk{config: config, replica: local, others: NewReplicaSource(config.Endpoint, config.Router), writeSlots: semaphore.NewWeighted(maxReplicaWrites)}
+	d.reader = &timedReader{read: local.readInto, timeout: diskReadTimeout}
 	d.repairer = newRepairer(d)
 	return d, nil
 }
@@ -71,8 +73,10 @@ func isReplica(stores []*wire.Store, name string, hash chunk.Hash) bool {
 }
 
 func (d *disk) read(_ context.Context, buffer []byte, hash chunk.Hash) ([]byte, error) {
-	return d.replica.readInto(buffer, hash)
+	return d.reader.readInto(buffer, hash)
 }
+
+func (d *disk) checkReadable() error { return d.reader.checkReadable() }
 
 // Get implements chunk.Source.
 func (d *disk) Get(ctx context.Context, hash chunk.Hash) ([]byte, error) {

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -131,7 +134,11 @@ func (r *repairer) checkStore(ctx context.Context, store *wire.Store, peer *peer
 	}
 	hashes = slices.DeleteFunc(hashes, func(hash chunk.Hash) bool { return !isReplica(stores, store.Name, hash) })
 	for batch := range slices.Chunk(hashes, checkBatchCount) {
-		if err := r.copyMissing(ctx, store, batch); err != nil {
+		err := r.copyMissing(ctx, store, batch)
+		// A store without room names the live chunks that it lacks in its audit, and later reads them from the listed stores.
+		if grpcstatus.Code(err) == codes.FailedPrecondition && slices.Contains(listNames(stores), r.disk.config.Endpoint.Name()) {
+			break
+		} else if err != nil {
 			return err
 		}
 	}

@@ -200,7 +200,7 @@ func (r *replica) removeGarbage(cutoff time.Time, isGarbage func(chunk.Hash) boo
 }
 
 // compactSegments rewrites the sparse segments, the emptiest first, as a full disk has no room for the others. One with
-// a read error may hold the only copy of a chunk, so it is kept unless isComplete says that no chunk is missing.
+// an I/O error may hold the only copy of a chunk, so it is kept unless isComplete says that no chunk is missing.
 func (r *replica) compactSegments(ctx context.Context, isComplete bool) error {
 	segments := r.log.ListSegments()
 	slices.SortStableFunc(segments, func(a, b chunklog.SegmentInfo) int { return cmp.Compare(a.LiveBytes, b.LiveBytes) })
@@ -208,7 +208,7 @@ func (r *replica) compactSegments(ctx context.Context, isComplete bool) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if segment.LiveBytes*100 < segment.SizeBytes*maxLivePercent && (isComplete || !segment.HasReadError) {
+		if segment.LiveBytes*100 < segment.SizeBytes*maxLivePercent && (isComplete || !segment.HasIOError) {
 			if err := r.rewriteSegment(segment.ID); err != nil {
 				return fmt.Errorf("rewrite segment %d: %w", segment.ID, err)
 			}
@@ -220,18 +220,12 @@ func (r *replica) compactSegments(ctx context.Context, isComplete bool) error {
 func (r *replica) rewriteSegment(segmentID uint64) error {
 	r.sweepMu.Lock()
 	defer r.sweepMu.Unlock()
-	r.log.SealSegment(segmentID)
-	for _, record := range r.log.ListRecords(segmentID) {
-		stored, err := r.read(record.Hash)
-		if err != nil { // The next collection decides about the segment, after a repair.
-			return err
-		}
-		if err := r.log.Append(record.Hash, stored, record.Tag); err != nil {
-			return err
-		}
+	err := r.log.RewriteSegment(segmentID)
+	if errors.Is(err, chunk.ErrCorrupt) {
+		r.metrics.hashFailures.Inc()
 	}
-	if err := r.sync(nil); err != nil {
-		return err
+	if err != nil { // A failed read or sync removes chunks.
+		r.generation.Add(1)
 	}
-	return r.log.DeleteSegment(segmentID)
+	return err
 }

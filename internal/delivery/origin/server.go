@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -160,5 +161,8 @@ func (s *server) GetReplicationStatus(context.Context, *wire.Empty) (*wire.Origi
 }
 
 func (s *server) AuditChunks(ctx context.Context, _ *wire.Empty) (*wire.OriginAudit, error) {
+	if err := s.service.backend.checkReadable(); err != nil {
+		return &wire.OriginAudit{Problem: fmt.Sprintf("store %s cannot read chunks: %v", s.service.config.Endpoint.Name(), err)}, nil
+	}
 	return s.service.auditor.requestAudit(ctx), nil
 }

@@ -65,6 +65,8 @@ type backend interface {
 	// read returns this store's verified copy of a chunk, or an error that wraps chunk.ErrNotFound.
 	// Beside an error it returns any bytes that the origin sent in vain. It may use the capacity of buffer.
 	read(ctx context.Context, buffer []byte, hash chunk.Hash) ([]byte, error)
+	// checkReadable returns the reason why read fails at once, or nil.
+	checkReadable() error
 	// Get reads a chunk from any replica.
 	chunk.Source
 	// retain implements Origin.Retain, and upload implements Origin.Upload for verified chunks.
@@ -147,6 +149,9 @@ func (s *Service) handleRequests(requests []exchange.Request) {
 }
 
 func (s *Service) answerClaim(ctx context.Context, buffer []byte, c claim) *wire.ChunkReply {
+	if s.backend.checkReadable() != nil {
+		return &wire.ChunkReply{Status: wire.ChunkStatus_CHUNK_STATUS_UNAVAILABLE}
+	}
 	decision, holders, revoke := s.arbiter.decide(ctx, c)
 	s.metrics.verdicts[decision].Inc()
 	switch decision {

@@ -139,6 +139,11 @@ func (c *Cluster) SetURL(url string) { c.config.URL = url }
 // SetCollectionGrace sets Config.CollectionGrace for the stores that start from now on.
 func (c *Cluster) SetCollectionGrace(grace time.Duration) { c.config.CollectionGrace = grace }
 
+// SetReservedBytes sets Config.GetReservedBytes for the stores that start from now on.
+func (c *Cluster) SetReservedBytes(byteCount int64) {
+	c.config.GetReservedBytes = func() int64 { return byteCount }
+}
+
 // RestartUnlisted starts a removed store, as one runs after its drain.
 func (c *Cluster) RestartUnlisted(index int) {
 	node := c.Nodes[index]
