@@ -162,7 +162,7 @@ func New(config Config) (*Host, error) {
 	h.calls = calls.New(calls.Config{Endpoint: config.Endpoint, Router: config.Router, Clock: config.Clock})
 	h.runs = runs.New(runs.Config[*meteredSandbox]{
 		Name: config.Endpoint.Name(), Slots: h.slots, GetLease: h.lease.State, CanRun: h.canStart,
-		SelfTest: h.selfTest, NewCaller: h.calls.NewCaller,
+		SelfTest: h.newOutageTest(), NewCaller: h.calls.NewCaller,
 		Clock: config.Clock, Logs: h.logs, StageSeconds: stageSeconds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	registerSandboxGauges(config.Metrics, h.slots.GetCounts)

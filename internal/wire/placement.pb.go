@@ -771,9 +771,11 @@ type PlanEntry struct {
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Level   PlanLevel              `protobuf:"varint,2,opt,name=level,proto3,enum=burst.v1.PlanLevel" json:"level,omitempty"`
 	// The host stores versions in descending order, as far as its disk allows.
-	Priority      float32 `protobuf:"fixed32,3,opt,name=priority,proto3" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Priority float32 `protobuf:"fixed32,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Set for a home copy: the host that has the other one.
+	OtherHomeAddress string `protobuf:"bytes,4,opt,name=other_home_address,json=otherHomeAddress,proto3" json:"other_home_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanEntry) Reset() {
@@ -825,6 +827,13 @@ func (x *PlanEntry) GetPriority() float32 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *PlanEntry) GetOtherHomeAddress() string {
+	if x != nil {
+		return x.OtherHomeAddress
+	}
+	return ""
 }
 
 // PlanUpdate changes which versions a host holds ahead of their invocations. Entries apply in order.
@@ -1101,11 +1110,12 @@ const file_placement_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x01(\v2\x16.burst.v1.VersionUsageR\x05usage\x12'\n" +
 	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
-	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\"\x7f\n" +
+	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\"\xad\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x02R\bpriority\"\x80\x01\n" +
+	"\bpriority\x18\x03 \x01(\x02R\bpriority\x12,\n" +
+	"\x12other_home_address\x18\x04 \x01(\tR\x10otherHomeAddress\"\x80\x01\n" +
 	"\n" +
 	"PlanUpdate\x12\x19\n" +
 	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12-\n" +

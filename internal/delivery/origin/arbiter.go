@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/tree"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -33,6 +34,8 @@ type arbiter struct {
 	mu     sync.Mutex
 	budget *budget
 	owners map[string]*ownerState // by name
+	// olderVersions holds the versions that existed when this store started, or when the list of stores last changed.
+	olderVersions map[chunk.Hash]bool
 }
 
 type ownerState struct {
@@ -69,7 +72,20 @@ func (a *arbiter) decide(ctx context.Context, c claim) (verdict, []string, func(
 func (a *arbiter) decideLocally(c claim) (verdict, []string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	c.isVersionOlder = a.olderVersions[c.version]
 	return a.budget.decide(time.Now(), c)
+}
+
+func (a *arbiter) setOlderVersions(versions []*wire.Version) {
+	older := map[chunk.Hash]bool{}
+	for _, version := range versions {
+		if hash, err := chunk.HashFromBytes(version.Manifest); err == nil {
+			older[hash] = true
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.olderVersions = older
 }
 
 func (a *arbiter) revokeLocally(c claim) {

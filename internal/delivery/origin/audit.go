@@ -18,6 +18,8 @@ import (
 
 const (
 	auditInterval = 5 * time.Second
+	// firstAuditInterval applies until the catalog has answered.
+	firstAuditInterval = 100 * time.Millisecond
 	// auditWaitTimeout is how long a request waits for its pass. It is below the timeout of a status request.
 	auditWaitTimeout = 1500 * time.Millisecond
 	// auditCallTimeout bounds a pass's calls to the catalog.
@@ -46,6 +48,8 @@ type auditor struct {
 	stores     []string
 	digest     []byte
 	versions   []*versionAudit
+	// budgetStores is the list of stores for which the arbiter knows the older versions.
+	budgetStores []string
 }
 
 type auditPass struct {
@@ -84,9 +88,13 @@ func (a *auditor) requestAudit(ctx context.Context) *wire.OriginAudit {
 
 func (a *auditor) run(ctx context.Context) {
 	for {
+		interval := auditInterval
+		if a.digest == nil {
+			interval = firstAuditInterval
+		}
 		select {
 		case <-a.wakeups:
-		case <-time.After(auditInterval):
+		case <-time.After(interval):
 		case <-ctx.Done():
 			return
 		}
@@ -141,6 +149,10 @@ func (a *auditor) updateVersions(ctx context.Context) error {
 	stored, err := listStoredVersions(ctx, a.service.config, a.digest)
 	if err != nil || a.digest != nil && slices.Equal(stored.Digest, a.digest) {
 		return err
+	}
+	if !slices.Equal(a.budgetStores, a.stores) {
+		a.budgetStores = a.stores
+		a.service.arbiter.setOlderVersions(stored.Versions)
 	}
 	previous := map[string]*versionAudit{}
 	for _, audited := range a.versions {

@@ -162,3 +162,21 @@ func TestChunksOfARefusedUploadDoNotDelayReplication(t *testing.T) {
 	writeReplica(t, cluster, 0, chunktest.GenerateSet(1, 4, 100))
 	cluster.WaitFullyReplicated()
 }
+
+func TestRestartedStoreDemandsASearchBeforeItsFirstRead(t *testing.T) {
+	t.Parallel()
+	cluster := origintest.StartCluster(t, origintest.Config{})
+	cluster.WaitFullyReplicated()
+	live, hashes := buildVersion(t, cluster, 1)
+	cluster.SetRoots(listRoots(live))
+	cluster.WaitFullyReplicated()
+	root := chunktest.Set{Hashes: hashes[:1]}
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_OK, requestChunks(t, cluster, cluster.Stores()[0], root)[0].Status)
+
+	for index, node := range cluster.Nodes {
+		node.Stop()
+		cluster.Restart(index)
+	}
+	cluster.WaitFullyReplicated()
+	require.Equal(t, wire.ChunkStatus_CHUNK_STATUS_SEARCH, requestChunks(t, cluster, cluster.Stores()[0], root)[0].Status)
+}

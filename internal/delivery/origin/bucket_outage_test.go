@@ -10,6 +10,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/delivery/chunk/chunktest"
+	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/wire"
 )
@@ -39,8 +40,29 @@ func TestStoreWithoutItsBucketRefusesReadsAtOnceAndIsNamed(t *testing.T) {
 	}
 	require.EqualValues(t, 1, readCount.Load())
 	waitForProblem(t, cluster, "store store-0 cannot read chunks")
+	require.Error(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, chunks.Hashes[0]))
 
 	isDown.Store(false)
 	cluster.WaitFullyReplicated()
+	for _, hash := range []chunk.Hash{chunks.Hashes[0], {}} {
+		require.NoError(t, origin.CheckReadable(t.Context(), cluster.Client, cluster, hash))
+	}
 	require.Equal(t, len(chunks.Hashes), countCopies(t, cluster, 0, chunks.Hashes))
+}
+
+func TestImportRepeatsARefusedUpload(t *testing.T) {
+	bucket := origintest.StartMemoryBucket(t)
+	importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL("prefix")})
+	require.NoError(t, err)
+	var hasRefused atomic.Bool
+	bucket.Intercept(func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+		if request.Method == http.MethodPut && !hasRefused.Swap(true) {
+			writer.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		server.ServeHTTP(writer, request)
+	})
+	chunks := chunktest.GenerateSet(1, 1, 100)
+	require.NoError(t, importer.Import(t.Context(), &wire.ChunkBatch{Hashes: chunk.JoinHashes(chunks.Hashes), Stored: chunks.Stored}))
+	require.Len(t, bucket.ListKeys(chunkKeyPrefix), 1)
 }

@@ -56,6 +56,8 @@ type claim struct {
 	hash, version chunk.Hash
 	reader        string
 	report        *wire.ReaderReport
+	// isVersionOlder means that the version was deployed before this budget took over its chunks.
+	isVersionOlder bool
 }
 
 func newBudget() *budget {
@@ -87,6 +89,10 @@ func (b *budget) decide(now time.Time, c claim) (verdict, []string) {
 	})
 	isEvicted := len(state.holders) == 0 && c.report.GetSearched() && now.Sub(state.lastReadTime) > evictionAge
 	decision := judgeClaim(state, c.report, isEvicted)
+	// An earlier budget may have sent the chunk.
+	if decision == grantFirstRead && c.isVersionOlder && !c.report.GetSearched() {
+		decision = searchHolders
+	}
 	// An overtaken request may also carry a report, but not one that lists its own reader.
 	if isRepeat && decision > grantFirstRead && !c.report.Searched && !slices.Contains(c.report.LostHolders, c.reader) {
 		decision = searchHolders

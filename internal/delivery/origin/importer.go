@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/burst-runtime/burst/internal/retry"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -37,10 +41,16 @@ func (i *Importer) Import(ctx context.Context, batch *wire.ChunkBatch) error {
 	if err != nil {
 		return err
 	}
-	if i.bucket != nil {
-		return i.bucket.upload(ctx, chunks)
+	if i.bucket == nil {
+		return i.replica.write(chunks)
 	}
-	return i.replica.write(chunks)
+	// The client repeats neither a truncated listing nor an upload that was corrupted on its way.
+	for delays, attempt := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay), 1; ; attempt++ {
+		err := i.bucket.upload(ctx, chunks)
+		if err == nil || attempt == bucketRetryCount || status.Code(err) == codes.PermissionDenied || !delays.Sleep(ctx) {
+			return err
+		}
+	}
 }
 
 // Close releases the store's files.

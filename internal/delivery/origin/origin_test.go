@@ -39,6 +39,7 @@ func TestUploadSkipsKnownChunks(t *testing.T) {
 	cluster := origintest.StartCluster(t, origintest.Config{})
 	half, whole := chunktest.GenerateSet(1, 40, chunk.Size), chunktest.GenerateSet(1, 80, chunk.Size)
 	require.Equal(t, half.StoredBytes, cluster.Upload(half))
+	cluster.WaitFullyReplicated() // With two copies, a slow store makes the next upload send a chunk again.
 	require.Equal(t, whole.StoredBytes-half.StoredBytes, cluster.Upload(whole))
 	cluster.WaitFullyReplicated()
 	for index := range cluster.Nodes {

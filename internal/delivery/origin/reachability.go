@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/burst-runtime/burst/internal/delivery/chunk"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/transport"
 	"github.com/burst-runtime/burst/internal/wire"
@@ -40,23 +43,31 @@ func RunWhileReachable(ctx context.Context, endpoint *transport.Endpoint, router
 
 // checkReachable returns nil as soon as any store answers. The call does not queue behind reads or uploads.
 func checkReachable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	if err := askUntilAnswered(ctx, router, statusTimeout, func(ctx context.Context, store *wire.Store) error {
+		_, err := newControlClient(endpoint, store).GetReplicationStatus(ctx, &wire.Empty{}, grpc.WaitForReady(true))
+		return err
+	}); err != nil {
+		return fmt.Errorf("%w within %s: %w", ErrUnreachable, statusTimeout, err)
+	}
+	return nil
+}
+
+// askUntilAnswered asks all stores at once, and returns nil after the first success or else the last error.
+func askUntilAnswered(ctx context.Context, router StoreLister, timeout time.Duration, ask func(context.Context, *wire.Store) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stores := router.Stores()
 	results := make(chan error, len(stores))
 	for _, store := range stores {
-		go func() {
-			_, err := newControlClient(endpoint, store).GetReplicationStatus(ctx, &wire.Empty{}, grpc.WaitForReady(true))
-			results <- err
-		}()
+		go func() { results <- ask(ctx, store) }()
 	}
 	err := errNoStores
 	for range stores {
 		if err = <-results; err == nil {
-			return nil
+			break
 		}
 	}
-	return fmt.Errorf("%w within %s: %w", ErrUnreachable, statusTimeout, err)
+	return err
 }
 
 // waitUntilUnreachable returns the error of checkReachable once it has failed maxFailedCheckCount times in
@@ -70,4 +81,16 @@ func waitUntilUnreachable(ctx context.Context, endpoint *transport.Endpoint, rou
 		}
 	}
 	return ctx.Err()
+}
+
+// CheckReadable returns nil as soon as a store returns a chunk, or reports that it does not exist. Otherwise the origin
+// has an outage, which says nothing about the chunk.
+func CheckReadable(ctx context.Context, endpoint *transport.Endpoint, router StoreLister, hash chunk.Hash) error {
+	return askUntilAnswered(ctx, router, bucketTimeout+statusTimeout, func(ctx context.Context, store *wire.Store) error {
+		_, err := newControlClient(endpoint, store).ReadReplica(ctx, &wire.HashList{Hashes: hash[:]})
+		if status.Code(err) == codes.NotFound {
+			return nil
+		}
+		return err
+	})
 }

@@ -97,6 +97,11 @@ func (s *fillSet) waitForTurn(ctx context.Context, priority Priority) {
 
 // Fill brings chunks to the cache, in about the given order. Origin reads are counted for version.
 func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority) error {
+	return n.fillFrom(ctx, version, hashes, priority, "")
+}
+
+// fillFrom first asks the host at holderAddress, if that is set, for its own copies.
+func (n *Node) fillFrom(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority Priority, holderAddress string) error {
 	hashes = slices.DeleteFunc(slices.Clone(hashes), n.cache.Has)
 	if priority != fillAhead {
 		n.fills.demandedCount.Add(1)
@@ -124,6 +129,10 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 			}
 			fillPacer.charge(len(batch) * estimatedChunkBytes)
 			for _, index := range batch {
+				if holderAddress != "" {
+					holder := tree.Source{Address: holderAddress, Level: tree.OriginLevel}
+					joining.route = append([]tree.Source{holder}, n.fetcher.getTopology().plan.GetStripe(hashes[index]).TreeRoute...)
+				}
 				if !n.fetcher.join(version, hashes[index], joining) {
 					joining.finish(nil, nil)
 				}
@@ -138,8 +147,9 @@ func (n *Node) Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash
 }
 
 // StoreAhead pins chunks in the cache, in about the given order, and fetches those that are missing within the
-// store-ahead budget. It stops with cache.ErrFull.
-func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error {
+// store-ahead budget. It stops with cache.ErrFull. holderAddress, if set, is a host that probably has them, and that a
+// search from another cell would not find.
+func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error {
 	// A round is not pinned until it has arrived, so it must fit beside the pinned chunks.
 	unpinnedBytes := n.cache.GetCapacityBytes() - n.cache.GetPinCapacityBytes()
 	for round := range slices.Chunk(hashes, int(min(unpinnedBytes/chunk.Size+1, fillRoundCount))) {
@@ -148,7 +158,7 @@ func (n *Node) StoreAhead(ctx context.Context, version chunk.Hash, hashes []chun
 		n.fills.waitForTurn(ctx, fillAhead)
 		missing, err := n.cache.Pin(round)
 		if err == nil {
-			err = n.Fill(ctx, version, missing, fillAhead)
+			err = n.fillFrom(ctx, version, missing, fillAhead, holderAddress)
 		}
 		if err == nil {
 			missing, err = n.cache.Pin(missing)

@@ -16,7 +16,7 @@ import (
 )
 
 func storeAhead(ctx context.Context, host *testHost, deployed version) error {
-	return host.StoreAhead(ctx, deployed.id, deployed.Hashes)
+	return host.StoreAhead(ctx, deployed.id, deployed.Hashes, "")
 }
 
 func TestFillFetchesEveryChunkOrFails(t *testing.T) {

@@ -48,7 +48,7 @@ type Delivery interface {
 	HasChunk(hash chunk.Hash) bool
 	Subscribe(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, access chunk.Access, deliver func(index int, stored []byte)) error
 	Fill(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, priority swarm.Priority) error
-	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash) error
+	StoreAhead(ctx context.Context, version chunk.Hash, hashes []chunk.Hash, holderAddress string) error
 }
 
 // Disk is the cache that Delivery fills. *cache.Cache implements it.

@@ -30,6 +30,8 @@ type PlanEntry struct {
 	Version  *wire.Version
 	Level    Level
 	Priority float32
+	// OtherHomeAddress, if set, is a host that is to have the whole version too.
+	OtherHomeAddress string
 }
 
 // plan is the set of versions that the host is to hold, and the state of the goroutine that stores them.
@@ -170,30 +172,30 @@ func (c *Cache) storePlannedVersions(ctx context.Context) {
 func (c *Cache) storeNextVersion(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	item, version, shouldRelease := c.plan.selectNext(c.config.Disk, cancel)
+	item, planned, shouldRelease := c.plan.selectNext(c.config.Disk, cancel)
 	if shouldRelease {
 		c.config.Disk.ReleaseUnpinned()
 	}
 	if item == nil {
 		return shouldRelease
 	}
-	err := c.storeVersion(ctx, version)
+	err := c.storeVersion(ctx, planned.Version, planned.OtherHomeAddress)
 	c.plan.mutex.Lock()
 	defer c.plan.mutex.Unlock()
 	item.isPinned, c.plan.isFull = err == nil, errors.Is(err, cache.ErrFull)
 	if err != nil && !c.plan.isFull && ctx.Err() == nil {
-		c.config.Logger.Warn("version not stored ahead", "version", chunk.Hash(version.Manifest), "error", err)
+		c.config.Logger.Warn("version not stored ahead", "version", chunk.Hash(planned.Version.Manifest), "error", err)
 		item.storeRetry.postpone(time.Now())
 	}
 	return true
 }
 
 // selectNext returns the item to store, if any, and begins a generation if that needs one. stop ends the storing.
-func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, version *wire.Version, shouldRelease bool) {
+func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, planned PlanEntry, shouldRelease bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if time.Now().Before(p.pausedUntil) {
-		return nil, nil, false
+		return nil, PlanEntry{}, false
 	}
 	next, leastPinnedPriority := p.findBestLocked()
 	isOutranked := p.isFull && next != nil && next.Priority > leastPinnedPriority
@@ -207,10 +209,10 @@ func (p *plan) selectNext(disk Disk, stop context.CancelFunc) (next *planItem, v
 	}
 	if next == nil || p.isFull {
 		shouldRelease, p.hasUnreleased = p.hasUnreleased, false
-		return nil, nil, shouldRelease
+		return nil, PlanEntry{}, shouldRelease
 	}
 	next.stopStoring = stop
-	return next, next.Version, false
+	return next, next.PlanEntry, false
 }
 
 // findBestLocked returns the unpinned item of the highest priority that is due.
@@ -227,13 +229,13 @@ func (p *plan) findBestLocked() (best *planItem, leastPinnedPriority float32) {
 	return best, leastPinnedPriority
 }
 
-func (c *Cache) storeVersion(ctx context.Context, version *wire.Version) error {
+func (c *Cache) storeVersion(ctx context.Context, version *wire.Version, holderAddress string) error {
 	hash := chunk.Hash(version.Manifest)
 	hashes, err := manifest.ListChunks(ctx, c.config.Delivery.Source(hash), version)
 	if err != nil {
 		return err
 	}
-	err = c.config.Delivery.StoreAhead(ctx, hash, hashes)
+	err = c.config.Delivery.StoreAhead(ctx, hash, hashes, holderAddress)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

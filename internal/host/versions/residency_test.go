@@ -91,7 +91,7 @@ func (d *fakeDelivery) Fill(ctx context.Context, version chunk.Hash, hashes []ch
 }
 
 // StoreAhead fetches nothing, so that the tests of this fixture see only the work of fills.
-func (*fakeDelivery) StoreAhead(ctx context.Context, _ chunk.Hash, _ []chunk.Hash) error {
+func (*fakeDelivery) StoreAhead(ctx context.Context, _ chunk.Hash, _ []chunk.Hash, _ string) error {
 	<-ctx.Done()
 	return ctx.Err()
 }

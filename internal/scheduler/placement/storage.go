@@ -236,11 +236,17 @@ func (h *Host) sendPlanEntry(f *function, descriptor *wire.Version) {
 	case isCurrent && h.stored[f] > 0:
 		level, priority = wire.PlanLevel_PLAN_LEVEL_STORED, h.stored[f]
 	}
-	if sent := h.planned[key]; sent.GetLevel() != level || sent.GetPriority() != priority {
+	otherHomeAddress := ""
+	if index := slices.Index(f.homeHosts[:], h); index >= 0 && level == wire.PlanLevel_PLAN_LEVEL_STORED {
+		if other := f.homeHosts[(index+1)%homeCopyCount]; other != nil {
+			otherHomeAddress = other.Member.Address
+		}
+	}
+	if sent := h.planned[key]; sent.GetLevel() != level || sent.GetPriority() != priority || sent.GetOtherHomeAddress() != otherHomeAddress {
 		if h.planned == nil {
 			h.planned = make(map[VersionKey]*wire.PlanEntry)
 		}
-		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority}
+		entry := &wire.PlanEntry{Version: descriptor, Level: level, Priority: priority, OtherHomeAddress: otherHomeAddress}
 		if h.planned[key] = entry; level == wire.PlanLevel_PLAN_LEVEL_NONE {
 			delete(h.planned, key)
 		}

@@ -1,0 +1,19 @@
+# A store or host whose disk or bucket half works
+
+Independent testers (models) of delivery, of the durability path and of the operator's tools found these cases. Each was rerun after its fix and passes.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| One store's disk stalled, and a cold start took minutes or saved `Platform.AttemptsExhausted`. Now 4 s. | The store answered probes, so every fault waited 10 s again. It had also granted the read, so other stores redirected the host to itself. | A read times out after 4 s and revokes its grant. Until it returns, the store refuses reads at once, and the status names it. | `TestStalledDiskFailsLaterReadsAtOnceUntilItAnswers` |
+| One store got no answer from S3, and a cold start took 2 minutes. Now 10 s. | The same, with 8 s. | After one failed read the store refuses reads until a probe is answered. | `TestStoreWithoutItsBucketRefusesReadsAtOnceAndIsNamed` |
+| A host's disk stalled, and 5 of 8 deploys never ended. | The build blocked in a system call, and the host kept its lease. | The host probes its disk. After 30 s without an answer it ends its builds, declines new ones and reports a fault. | `TestStalledDiskEndsABuildAndDeclinesLaterOnes` |
+| An S3 outage of 2.5 minutes saved `Platform.AttemptsExhausted`, although no handler had run. | The hosts passed their self-test with a cached version, so each failed start counted. | A failed start costs no attempt if no store can read the version's root. | `TestFailedStartDuringAnOriginOutageIsNotTheVersionsFault` |
+
+A shorter timeout for a read from S3 was rejected: with a bucket that is slower than it, no read would ever finish. A timeout in the gateway's wait
+for a builder was rejected too, because that wait includes the builder's queue, and a disk can stall later.
+
+Deploys that failed on a host which the status named as faulty already passed, since a failed build moves to another host (`failed-builders.md`).
+
+## Cost
+
+Each read of the origin's disk takes a goroutine and one copy. A handler that has started and then misses a page during an outage still uses an attempt, because it may have had effects.
