@@ -46,16 +46,16 @@ func (r *timedReader) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 	if own == nil {
 		own = new([]byte)
 	}
-	result := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		stored, err := r.read(*own, hash)
-		*own = stored
-		result <- err
+		defer close(done)
+		*own, err = r.read(*own, hash)
 	}()
 	timer := time.NewTimer(r.timeout)
 	defer timer.Stop()
 	select {
-	case err := <-result:
+	case <-done:
 		defer r.buffers.Put(own)
 		if err != nil {
 			return nil, err
@@ -64,7 +64,7 @@ func (r *timedReader) readInto(buffer []byte, hash chunk.Hash) ([]byte, error) {
 	case <-timer.C:
 		r.stalledCount.Add(1)
 		go func() {
-			<-result
+			<-done
 			r.stalledCount.Add(-1)
 		}()
 		return nil, fmt.Errorf("read chunk %s: no answer from the disk within %s", hash, r.timeout)
