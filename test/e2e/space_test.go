@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -75,14 +76,30 @@ const (
 	smallDiskStore = "store-1"
 )
 
+func (c *testCluster) moveToSmallDisk(t *testing.T, store string) (disk string) {
+	disk, directory := mountSmallDisk(t, smallDiskBytes), c.DataDirectory(store)
+	require.NoError(t, c.Kill(t.Context(), store))
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(disk, directory)))
+	require.NoError(t, c.Restart(newContext(t), store))
+	c.waitFullyReplicated(t)
+	return disk
+}
+
+// countTableBytes returns the size of a store's tables, which its log files do not count toward.
+func (c *testCluster) countTableBytes(store string) (byteCount int64) {
+	paths, _ := filepath.Glob(filepath.Join(c.DataDirectory(store), "raft", "*.sst")) // The pattern is valid.
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
 // startSmallDiskCluster fails the test if the disk is ever full.
 func startSmallDiskCluster(t *testing.T, retention string) *smallDiskCluster {
 	c := &smallDiskCluster{testCluster: startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-retention", retention}})}
-	disk, directory := mountSmallDisk(t, smallDiskBytes), c.DataDirectory(smallDiskStore)
-	require.NoError(t, c.Kill(t.Context(), smallDiskStore))
-	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Symlink(disk, directory)))
-	require.NoError(t, c.Restart(newContext(t), smallDiskStore))
-	c.waitFullyReplicated(t)
+	disk := c.moveToSmallDisk(t, smallDiskStore)
 	c.deployPython(t, "padding", paddingSource)
 
 	c.minFreeBytes.Store(smallDiskBytes)
@@ -114,22 +131,16 @@ func (c *testCluster) requireResultSizes(t *testing.T, ids []string, expectedByt
 	})
 }
 
-// With another store down, the quorum needs the small disk.
-func TestOneSmallDiskRefusesNewWorkUntilResultsExpire(t *testing.T) {
+func TestTwoSmallDisksRefuseNewWorkUntilResultsExpire(t *testing.T) {
 	const event, resultBytes = `{"bytes": 3000000, "sleep": 1}`, 3_000_002
 	c := startSmallDiskCluster(t, "40s")
-	require.NoError(t, c.Kill(t.Context(), "store-2"))
-	ids := c.fillResultSpace(t, event, "the disk of store "+smallDiskStore)
+	c.moveToSmallDisk(t, "store-2")
+	ids := c.fillResultSpace(t, event, "the disk of store store-")
+	require.Greater(t, c.countTableBytes(smallDiskStore), int64(10*resultBytes))
 	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
-	// Slow hosts let more be accepted than fit, and the last results then commit only after the first have expired.
-	retained, err := c.client.ListInvocations(newContext(t), "padding", client.ListOptions{Limit: api.MaxListLimit})
-	require.NoError(t, err)
-	retainedCount, initialBytes := len(retained.Invocations), c.freeBytes.Load()
-	t.Logf("accepted %d invocations, of which %d are retained and leave %d MB free", len(ids), retainedCount, initialBytes/1e6)
-	require.Greater(t, retainedCount, len(ids)/4)
 
-	// With no new invocation, only expiry writes to the disk.
-	require.Eventually(t, func() bool { return c.freeBytes.Load()-initialBytes > int64(retainedCount*resultBytes/2) }, waitTimeout, pollInterval)
+	// With no new invocation, only expiry writes to the disk. Slow hosts let more be accepted than fit, so the bound is on what remains.
+	require.Eventually(t, func() bool { return c.countTableBytes(smallDiskStore) < 5*resultBytes }, waitTimeout, pollInterval)
 	c.invoke(t, "padding", "", event)
 }
 
