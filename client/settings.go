@@ -11,7 +11,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 )
 
-// Update builds a new version from the current one's package, with the settings that request names changed.
+// Update changes the settings that request names. If any affects the snapshot, it builds a new version from the current package.
 // It returns as Deploy does, and fails with status 409 if another version has become current meanwhile.
 func (c *Client) Update(ctx context.Context, function string, request api.UpdateRequest) (api.Version, error) {
 	body, err := json.Marshal(request)

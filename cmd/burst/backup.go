@@ -63,7 +63,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Fill the empty data directory of a store from a backup.
 
 Stop every node of the old cluster first. Run this for each store in --stores, with the same
-file and the flags that the store will run with, and then start all nodes.
+file and the flags that the store will run with, and then start all nodes. The flags of
+"burst node" that are not listed here are accepted and have no effect.
 
 A backup cannot show which tokens were revoked and which function URLs were closed after it was
 taken. The restore therefore revokes and closes all that --keep-access does not name, and lists them.`,

@@ -37,7 +37,7 @@ func (f *settingFlags) addTo(command *cobra.Command) {
 	flags.StringArrayVar(&config.AllowEgress, "allow-egress", nil, "`HOST:PORT` that the function may connect to (repeatable)")
 	flags.StringArrayVar(&config.AllowInvoke, "allow-invoke", nil, "`NAME` of a function that this one may call with an AWS SDK (repeatable)")
 	flags.BoolVar(&config.NoReuse, "no-reuse", false, "restore a fresh sandbox for every invocation")
-	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host ahead of demand")
+	flags.BoolVar(&config.NoPreseed, "no-preseed", false, "put no chunk on any host before the version has run")
 	flags.StringArrayVar(&f.warmupPaths, "warmup-event", nil, "`FILE` with a sample event that is safe to run at deploy (repeatable)")
 	flags.Uint32Var(&f.asyncRetries, "async-retries", api.DefaultAsyncRetries, "further runs of a Lambda API invocation of type Event whose handler fails")
 	flags.DurationVar(&f.asyncRetryDelay, "async-retry-delay", api.DefaultAsyncRetryDelay, "time before the first of the --async-retries; it doubles for each")
