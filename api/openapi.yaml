@@ -534,6 +534,7 @@ components:
               address: {type: string}
               url: {type: string}
               draining: {type: boolean}
+              remaining_work: {type: string, description: Why a draining host or gateway cannot be stopped yet.}
               down: {type: boolean}
               down_since: {type: string, format: date-time}
               cell: {type: string}

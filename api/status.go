@@ -63,6 +63,8 @@ type Node struct {
 	// URL is the base of /metrics and /healthz. It is empty for a store that did not answer.
 	URL      string `json:"url,omitempty"`
 	Draining bool   `json:"draining,omitempty"`
+	// RemainingWork says why a draining host or gateway cannot be stopped yet.
+	RemainingWork string `json:"remaining_work,omitempty"`
 	// Down is set for a node that is absent or did not answer.
 	Down bool `json:"down,omitempty"`
 	// DownSince is when an absent node left, if that is known.

@@ -56,11 +56,11 @@ func drainNode(ctx context.Context, c *client.Client, name string, undo bool) er
 	return waitDrained(ctx, c, name, isOnlyHost)
 }
 
-// waitDrained waits until a node runs no invocation and, if it was a store, is one no longer and
+// waitDrained waits until a node holds no run, result or earlier request and, if it was a store, is one no longer and
 // its data is on three others. If isOnlyHost is set, the cluster's problems matter only while the node's counts are unknown.
 func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost bool) error {
 	hasWork := func(node api.Node) bool {
-		return node.Name == name && (!node.Draining || node.BusyCount > 0 || slices.Contains(node.Roles, api.RoleStore))
+		return node.Name == name && (!node.Draining || node.BusyCount > 0 || node.RemainingWork != "" || slices.Contains(node.Roles, api.RoleStore))
 	}
 	var reportedProblems []string
 	for {
@@ -78,6 +78,9 @@ func waitDrained(ctx context.Context, c *client.Client, name string, isOnlyHost 
 		if !slices.ContainsFunc(status.Nodes, hasWork) && len(status.Problems) == 0 {
 			printNotice("%s can be stopped.", name)
 			return nil
+		}
+		if index := slices.IndexFunc(status.Nodes, hasWork); index >= 0 && status.Nodes[index].RemainingWork != "" {
+			status.Problems = append(status.Problems, name+" cannot be stopped, because "+status.Nodes[index].RemainingWork)
 		}
 		if len(status.Problems) > 0 && !slices.Equal(status.Problems, reportedProblems) {
 			printNotice("Waiting until this is resolved: %s", strings.Join(status.Problems, "; "))

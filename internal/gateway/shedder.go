@@ -21,8 +21,9 @@ const (
 	nativePathPrefix = "/v1/functions/"
 	lambdaPathPrefix = "/2015-03-31/functions/"
 	shedReason       = "the function has more requests than the cluster can decide in time, and this one did not run"
-	// admissionTimeout is how long a request waits whose refusal would cost half of an acceptance: one over HTTP/1, or one
-	// that needs a lookup. Early refusals would take the CPU from the admitted, while a waiting client sends nothing more.
+	// admissionTimeout is how long a request waits over HTTP/1, whose refusal would cost half of an acceptance. Early
+	// refusals would take the CPU from the admitted, while a waiting client sends nothing more. Over HTTP/2, a wait
+	// would stop every request on the connection.
 	admissionTimeout = time.Second
 )
 
@@ -52,7 +53,7 @@ func (s Shedder) Admit(method, path string, getHeader func(string) string, isMul
 		return nil, nil
 	}
 	var timeout time.Duration
-	if !isMultiplexed || !isRefusable {
+	if !isMultiplexed {
 		timeout = admissionTimeout
 	}
 	if ticket := s.window.Admit(function, timeout); ticket != nil {

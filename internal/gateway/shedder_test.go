@@ -50,7 +50,9 @@ func TestRequestBeyondTheWindowIsRefusedAtOnceOrWaits(t *testing.T) {
 			require.Equal(t, []any{http.StatusServiceUnavailable, expectedDelay}, []any{refusal.Status, time.Since(startTime)})
 		}
 
+		startTime := time.Now()
 		ticket, refusal := shedder.Admit(http.MethodPost, "/fn/f/", getHeader, true)
+		require.Zero(t, time.Since(startTime), "the request must not hold up its connection")
 		require.Nil(t, refusal)
 		request := httptest.NewRequestWithContext(admission.WithTicket(t.Context(), ticket), http.MethodPost, "/fn/f/", strings.NewReader("event"))
 		event, err := submitter.ReadEvent(httptest.NewRecorder(), request, invoker.EventOptions{})

@@ -27,7 +27,7 @@ var roleNames = map[wire.Role]string{
 	wire.Role_ROLE_GATEWAY: api.RoleGateway, wire.Role_ROLE_SCHEDULER: api.RoleScheduler, wire.Role_ROLE_HOST: api.RoleHost,
 }
 
-// statusCollector collects the answers of many nodes into one status. It calls no host.
+// statusCollector collects the answers of many nodes into one status. It calls no host that is not draining.
 type statusCollector struct {
 	*Gateway
 	// getManifest returns the version that hosts refers to, or nil. It may block.
@@ -89,6 +89,11 @@ func (s *statusCollector) collectStatus(ctx context.Context) (api.Status, error)
 	}
 	for _, gateway := range view.Gateways() {
 		s.startNodeQuery(gateway.Name, func() error { return s.queryGateway(ctx, gateway) })
+	}
+	for _, member := range slices.Concat(view.Gateways(), view.Hosts()) {
+		if member.Draining {
+			s.queries.Go(func() { s.queryDrain(ctx, member) })
+		}
 	}
 	for index := range uint32(s.status.ShardCount) {
 		s.queries.Go(func() { s.queryShard(ctx, index+1) })

@@ -84,6 +84,16 @@ func (s *statusCollector) queryGateway(ctx context.Context, gateway *wire.Member
 	return err
 }
 
+func (s *statusCollector) queryDrain(ctx context.Context, member *wire.Member) {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout/2) // The queries that follow this round need time too.
+	defer cancel()
+	state, err := wire.NewNodeClient(s.Endpoint.Conn(member.Address, transport.ClassControl)).GetDrainState(ctx, &wire.Empty{})
+	if err != nil {
+		state = &wire.DrainState{RemainingWork: "it does not answer: " + status.Convert(err).Message()}
+	}
+	s.update(func() { s.nodes[member.Name].RemainingWork = state.RemainingWork })
+}
+
 func (s *statusCollector) queryScheduler(ctx context.Context, scheduler *wire.Member) error {
 	fleet, err := s.getSchedulerClient(scheduler).GetFleetStatus(ctx, &wire.FleetStatusRequest{Manifest: s.getManifest()})
 	s.update(func() {

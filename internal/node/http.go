@@ -69,12 +69,12 @@ func (n *node) addHTTPServer() error {
 	if err != nil {
 		return err
 	}
-	limiter := httplimit.New(limits)
+	n.limiter = httplimit.New(limits)
 	n.addRoutes()
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		server.Handler = gateway.LimitWriteTime(n.handler, transferTimeout)
-		httpserver.Configure(ctx, server, n.shedder, limiter)
-		go limiter.Run(ctx)
+		shutDown := httpserver.Configure(ctx, server, n.shedder, n.limiter)
+		go n.limiter.Run(ctx)
 		// The port opens only after every role is set up. Until then a client is refused at once,
 		// and can use another gateway, where an open port would make it wait.
 		listenConfig := net.ListenConfig{Control: limitUnsentBytes}
@@ -84,9 +84,15 @@ func (n *node) addHTTPServer() error {
 			return fmt.Errorf("listen for HTTP: %w", err)
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := serve(limiter.WrapListener(n.link.WrapListener(listener, nil))); !errors.Is(err, http.ErrServerClosed) {
+		listener = n.limiter.WrapListener(n.link.WrapListener(listener, nil))
+		n.shutDownHTTP.Store(new(func(ctx context.Context) {
+			_ = listener.Close() // fails only if it is closed already
+			shutDown(ctx)
+		}))
+		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 			return err
 		}
+		<-ctx.Done()
 		return nil
 	})
 	return nil

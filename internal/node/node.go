@@ -12,7 +12,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -22,6 +24,7 @@ import (
 	"github.com/burst-runtime/burst/api"
 	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway"
+	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 	"github.com/burst-runtime/burst/internal/host/parallelism"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/router"
@@ -52,7 +55,12 @@ type node struct {
 	members         *membership.Watcher
 	mux             *http.ServeMux
 	// handler is mux, unless the gateway role has wrapped it.
-	handler              http.Handler
+	handler http.Handler
+	limiter *httplimit.Limiter
+	// shutDownHTTP is nil until the port is open, drainStart unless the node drains, and describeHostWork unless it is a host.
+	shutDownHTTP         atomic.Pointer[func(context.Context)]
+	drainStart           atomic.Pointer[time.Time]
+	describeHostWork     func() string
 	shedder              gateway.Shedder
 	httpAddress, httpURL string
 
@@ -96,7 +104,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	logger.Info("started", "roles", config.Roles, "address", n.endpoint.Address(), "url", n.httpURL)
 
-	group, groupCtx := errgroup.WithContext(ctx)
+	runCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, groupCtx := errgroup.WithContext(runCtx)
+	defer context.AfterFunc(ctx, func() {
+		n.finishRequests(groupCtx)
+		stop()
+	})()
 	for _, task := range n.tasks {
 		group.Go(func() error { return task(groupCtx) })
 	}
@@ -149,7 +163,7 @@ func (n *node) addClusterView() (err error) {
 		return err
 	}
 	n.members = membership.NewWatcher(membership.Config{Endpoint: n.endpoint, Router: n.router, Logger: n.logger})
-	n.tasks = append(n.tasks, n.router.Run, n.members.Run, n.synchronizeClock)
+	n.tasks = append(n.tasks, n.router.Run, n.members.Run, n.followDrain, n.synchronizeClock)
 	n.readinessChecks = append(n.readinessChecks, func() error {
 		if n.router.ShardCount() == 0 {
 			return errors.New("no store has answered")

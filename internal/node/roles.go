@@ -139,6 +139,7 @@ func (n *node) addHost() error {
 	}
 	n.tasks = append(n.tasks, service.Run, n.runExitReporter)
 	n.readinessChecks = append(n.readinessChecks, service.CheckReady)
+	n.describeHostWork = service.DescribeWork
 	n.addFault("drop-caches", service.DropCaches)
 	return nil
 }

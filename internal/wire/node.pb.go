@@ -81,6 +81,51 @@ func (x *NodeInfo) GetClusterTimeUnixNs() int64 {
 	return 0
 }
 
+type DrainState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the node cannot be stopped yet, or empty.
+	RemainingWork string `protobuf:"bytes,1,opt,name=remaining_work,json=remainingWork,proto3" json:"remaining_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainState) Reset() {
+	*x = DrainState{}
+	mi := &file_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainState) ProtoMessage() {}
+
+func (x *DrainState) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainState.ProtoReflect.Descriptor instead.
+func (*DrainState) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DrainState) GetRemainingWork() string {
+	if x != nil {
+		return x.RemainingWork
+	}
+	return ""
+}
+
 type MetricsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -90,7 +135,7 @@ type MetricsRequest struct {
 
 func (x *MetricsRequest) Reset() {
 	*x = MetricsRequest{}
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +147,7 @@ func (x *MetricsRequest) String() string {
 func (*MetricsRequest) ProtoMessage() {}
 
 func (x *MetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[1]
+	mi := &file_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +160,7 @@ func (x *MetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetricsRequest.ProtoReflect.Descriptor instead.
 func (*MetricsRequest) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{1}
+	return file_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MetricsRequest) GetNames() []string {
@@ -140,7 +185,7 @@ type MetricSample struct {
 
 func (x *MetricSample) Reset() {
 	*x = MetricSample{}
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +197,7 @@ func (x *MetricSample) String() string {
 func (*MetricSample) ProtoMessage() {}
 
 func (x *MetricSample) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[2]
+	mi := &file_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +210,7 @@ func (x *MetricSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetricSample.ProtoReflect.Descriptor instead.
 func (*MetricSample) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{2}
+	return file_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MetricSample) GetName() string {
@@ -212,7 +257,7 @@ type MetricSamples struct {
 
 func (x *MetricSamples) Reset() {
 	*x = MetricSamples{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +269,7 @@ func (x *MetricSamples) String() string {
 func (*MetricSamples) ProtoMessage() {}
 
 func (x *MetricSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +282,7 @@ func (x *MetricSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetricSamples.ProtoReflect.Descriptor instead.
 func (*MetricSamples) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MetricSamples) GetSamples() []*MetricSample {
@@ -256,7 +301,10 @@ const file_node_proto_rawDesc = "" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bhttp_url\x18\x02 \x01(\tR\ahttpUrl\x12/\n" +
-	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs\"&\n" +
+	"\x14cluster_time_unix_ns\x18\x03 \x01(\x03R\x11clusterTimeUnixNs\"3\n" +
+	"\n" +
+	"DrainState\x12%\n" +
+	"\x0eremaining_work\x18\x01 \x01(\tR\rremainingWork\"&\n" +
 	"\x0eMetricsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x81\x02\n" +
 	"\fMetricSample\x12\x12\n" +
@@ -269,11 +317,12 @@ const file_node_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\rMetricSamples\x120\n" +
-	"\asamples\x18\x01 \x03(\v2\x16.burst.v1.MetricSampleR\asamples2{\n" +
+	"\asamples\x18\x01 \x03(\v2\x16.burst.v1.MetricSampleR\asamples2\xb3\x01\n" +
 	"\x04Node\x122\n" +
 	"\vGetNodeInfo\x12\x0f.burst.v1.Empty\x1a\x12.burst.v1.NodeInfo\x12?\n" +
 	"\n" +
-	"GetMetrics\x12\x18.burst.v1.MetricsRequest\x1a\x17.burst.v1.MetricSamplesB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
+	"GetMetrics\x12\x18.burst.v1.MetricsRequest\x1a\x17.burst.v1.MetricSamples\x126\n" +
+	"\rGetDrainState\x12\x0f.burst.v1.Empty\x1a\x14.burst.v1.DrainStateB.Z,github.com/burst-runtime/burst/internal/wireb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once
@@ -287,24 +336,27 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_node_proto_goTypes = []any{
 	(*NodeInfo)(nil),       // 0: burst.v1.NodeInfo
-	(*MetricsRequest)(nil), // 1: burst.v1.MetricsRequest
-	(*MetricSample)(nil),   // 2: burst.v1.MetricSample
-	(*MetricSamples)(nil),  // 3: burst.v1.MetricSamples
-	nil,                    // 4: burst.v1.MetricSample.LabelsEntry
-	(*Empty)(nil),          // 5: burst.v1.Empty
+	(*DrainState)(nil),     // 1: burst.v1.DrainState
+	(*MetricsRequest)(nil), // 2: burst.v1.MetricsRequest
+	(*MetricSample)(nil),   // 3: burst.v1.MetricSample
+	(*MetricSamples)(nil),  // 4: burst.v1.MetricSamples
+	nil,                    // 5: burst.v1.MetricSample.LabelsEntry
+	(*Empty)(nil),          // 6: burst.v1.Empty
 }
 var file_node_proto_depIdxs = []int32{
-	4, // 0: burst.v1.MetricSample.labels:type_name -> burst.v1.MetricSample.LabelsEntry
-	2, // 1: burst.v1.MetricSamples.samples:type_name -> burst.v1.MetricSample
-	5, // 2: burst.v1.Node.GetNodeInfo:input_type -> burst.v1.Empty
-	1, // 3: burst.v1.Node.GetMetrics:input_type -> burst.v1.MetricsRequest
-	0, // 4: burst.v1.Node.GetNodeInfo:output_type -> burst.v1.NodeInfo
-	3, // 5: burst.v1.Node.GetMetrics:output_type -> burst.v1.MetricSamples
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	5, // 0: burst.v1.MetricSample.labels:type_name -> burst.v1.MetricSample.LabelsEntry
+	3, // 1: burst.v1.MetricSamples.samples:type_name -> burst.v1.MetricSample
+	6, // 2: burst.v1.Node.GetNodeInfo:input_type -> burst.v1.Empty
+	2, // 3: burst.v1.Node.GetMetrics:input_type -> burst.v1.MetricsRequest
+	6, // 4: burst.v1.Node.GetDrainState:input_type -> burst.v1.Empty
+	0, // 5: burst.v1.Node.GetNodeInfo:output_type -> burst.v1.NodeInfo
+	4, // 6: burst.v1.Node.GetMetrics:output_type -> burst.v1.MetricSamples
+	1, // 7: burst.v1.Node.GetDrainState:output_type -> burst.v1.DrainState
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -322,7 +374,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_GetNodeInfo_FullMethodName = "/burst.v1.Node/GetNodeInfo"
-	Node_GetMetrics_FullMethodName  = "/burst.v1.Node/GetMetrics"
+	Node_GetNodeInfo_FullMethodName   = "/burst.v1.Node/GetNodeInfo"
+	Node_GetMetrics_FullMethodName    = "/burst.v1.Node/GetMetrics"
+	Node_GetDrainState_FullMethodName = "/burst.v1.Node/GetDrainState"
 )
 
 // NodeClient is the client API for Node service.
@@ -32,6 +33,8 @@ type NodeClient interface {
 	GetNodeInfo(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*NodeInfo, error)
 	// GetMetrics returns the series of some of the node's Prometheus metrics.
 	GetMetrics(ctx context.Context, in *MetricsRequest, opts ...grpc.CallOption) (*MetricSamples, error)
+	// GetDrainState describes the host and gateway roles of a draining node.
+	GetDrainState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DrainState, error)
 }
 
 type nodeClient struct {
@@ -62,6 +65,16 @@ func (c *nodeClient) GetMetrics(ctx context.Context, in *MetricsRequest, opts ..
 	return out, nil
 }
 
+func (c *nodeClient) GetDrainState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*DrainState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainState)
+	err := c.cc.Invoke(ctx, Node_GetDrainState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServer is the server API for Node service.
 // All implementations must embed UnimplementedNodeServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type NodeServer interface {
 	GetNodeInfo(context.Context, *Empty) (*NodeInfo, error)
 	// GetMetrics returns the series of some of the node's Prometheus metrics.
 	GetMetrics(context.Context, *MetricsRequest) (*MetricSamples, error)
+	// GetDrainState describes the host and gateway roles of a draining node.
+	GetDrainState(context.Context, *Empty) (*DrainState, error)
 	mustEmbedUnimplementedNodeServer()
 }
 
@@ -86,6 +101,9 @@ func (UnimplementedNodeServer) GetNodeInfo(context.Context, *Empty) (*NodeInfo, 
 }
 func (UnimplementedNodeServer) GetMetrics(context.Context, *MetricsRequest) (*MetricSamples, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMetrics not implemented")
+}
+func (UnimplementedNodeServer) GetDrainState(context.Context, *Empty) (*DrainState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDrainState not implemented")
 }
 func (UnimplementedNodeServer) mustEmbedUnimplementedNodeServer() {}
 func (UnimplementedNodeServer) testEmbeddedByValue()              {}
@@ -144,6 +162,24 @@ func _Node_GetMetrics_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_GetDrainState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).GetDrainState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_GetDrainState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).GetDrainState(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Node_ServiceDesc is the grpc.ServiceDesc for Node service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMetrics",
 			Handler:    _Node_GetMetrics_Handler,
+		},
+		{
+			MethodName: "GetDrainState",
+			Handler:    _Node_GetDrainState_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -47,6 +47,8 @@ type Lease struct {
 	limiter *Limiter
 	account Account
 	conn    *Conn
+	// start is the uptime at admission.
+	start int64
 	// byteCount is the charge. It includes connBytes, which is no memory but the share of the connections that the request occupies.
 	byteCount, connBytes int64
 	// writer is nil until the handler runs.
@@ -60,7 +62,7 @@ func GetFieldBytes(name, value string) int64 { return int64(fieldBytes + len(nam
 
 // Admit returns nil if a request on conn, which may be nil, does not fit. headerBytes is the sum of GetFieldBytes.
 func (l *Limiter) Admit(account Account, conn *Conn, headerBytes int64) *Lease {
-	lease := &Lease{limiter: l, account: account, conn: conn}
+	lease := &Lease{limiter: l, account: account, conn: conn, start: getUptime()}
 	byteCount := requestBytes + headerBytes
 	if conn != nil && conn.requestCount.Load() == 0 {
 		lease.connBytes = max(l.limits.RequestBytes/int64(l.limits.ConnectionCount)-byteCount, 0)

@@ -60,6 +60,7 @@ type connection struct {
 	// idleSince is when the last stream ended.
 	idleSince         time.Time
 	idleTimer         *time.Timer
+	idleTimeout       time.Duration
 	receiveWindow     receiveWindow
 	sendWindow        int64
 	initialSendWindow int64
@@ -71,7 +72,7 @@ func (s *service) newConnection(socket net.Conn, input io.Reader) *connection {
 	c := &connection{
 		service: s, socket: socket, input: bufio.NewReader(input), remoteAddress: socket.RemoteAddr().String(),
 		baseContext: context.WithValue(context.Background(), http.LocalAddrContextKey, socket.LocalAddr()),
-		streams:     map[uint32]*stream{}, idleSince: time.Now(),
+		streams:     map[uint32]*stream{}, idleSince: time.Now(), idleTimeout: s.server.IdleTimeout,
 		receiveWindow: receiveWindow{availableBytes: connectionWindowBytes}, sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes,
 	}
 	c.counted = httplimit.GetConn(socket)
@@ -93,6 +94,7 @@ func (c *connection) serve(ctx context.Context) {
 
 	err := c.readPreface()
 	if err == nil {
+		defer context.AfterFunc(c.shutdownCtx, c.announceShutdown)()
 		err = c.readFrames()
 	}
 	code := http2.ErrCodeNo
@@ -111,14 +113,26 @@ func (c *connection) serve(ctx context.Context) {
 	c.flushLocked()
 }
 
+// announceShutdown asks the client to open no further stream, and refuses none (RFC 9113, section 6.8).
+func (c *connection) announceShutdown() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isClosing {
+		_ = c.writer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+		c.startFlushLocked()
+		c.idleSince, c.idleTimeout = time.Now(), goAwayTimeout
+		c.idleTimer.Reset(c.idleTimeout)
+	}
+}
+
 // checkIdleTime interrupts the reader of a connection that has had no stream for the idle timeout.
 func (c *connection) checkIdleTime() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch remaining := c.server.IdleTimeout - time.Since(c.idleSince); {
+	switch remaining := c.idleTimeout - time.Since(c.idleSince); {
 	case c.isClosing:
 	case len(c.streams) > 0:
-		c.idleTimer.Reset(c.server.IdleTimeout)
+		c.idleTimer.Reset(c.idleTimeout)
 	case remaining > 0:
 		c.idleTimer.Reset(remaining)
 	default:

@@ -16,14 +16,22 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/net/http2"
 
+	"github.com/burst-runtime/burst/internal/clock"
 	"github.com/burst-runtime/burst/internal/gateway/httplimit"
 )
 
 // prefaceHead is the part of a client's preface that net/http reads as a request.
 const prefaceHead = "PRI * HTTP/2.0\r\n\r\n"
+
+const (
+	shutdownPollInterval = 20 * time.Millisecond
+	// goAwayTimeout is how long a connection without a stream waits for those that its client sent before it saw GOAWAY.
+	goAwayTimeout = time.Second
+)
 
 // service is what a server's connections share.
 type service struct {
@@ -31,6 +39,8 @@ type service struct {
 	handler http.Handler
 	shedder Shedder
 	limiter *httplimit.Limiter
+	// shutdownCtx ends when connections should end after their open requests.
+	shutdownCtx context.Context
 }
 
 type connKey struct{}
@@ -38,8 +48,12 @@ type connKey struct{}
 // Configure adds admission to server and takes over its HTTP/2, with TLS and in cleartext with prior knowledge, until ctx ends. It follows
 // server's Handler, ReadTimeout, IdleTimeout, MaxHeaderBytes and ErrorLog, and the MaxConcurrentStreams and
 // WriteByteTimeout of server.HTTP2. All must be set. The server's listener should be limiter's.
-func Configure(ctx context.Context, server *http.Server, shedder Shedder, limiter *httplimit.Limiter) {
-	s := &service{server: server, handler: server.Handler, shedder: shedder, limiter: limiter}
+//
+// Once that listener is closed, shutDown ends each connection after its requests, and returns when none is left or its context ends. Unlike
+// http.Server.Shutdown, it covers HTTP/2, and serves a request that has just arrived.
+func Configure(ctx context.Context, server *http.Server, shedder Shedder, limiter *httplimit.Limiter) (shutDown func(context.Context)) {
+	shutdownCtx, beginShutdown := context.WithCancel(ctx)
+	s := &service{server: server, handler: server.Handler, shedder: shedder, limiter: limiter, shutdownCtx: shutdownCtx}
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, httplimit.GetConn(socket))
 	}
@@ -65,4 +79,10 @@ func Configure(ctx context.Context, server *http.Server, shedder Shedder, limite
 			s.newConnection(socket, input).serve(ctx)
 		}
 	})
+	return func(ctx context.Context) {
+		beginShutdown()
+		for limiter.CountConnections() > 0 && clock.Sleep(ctx, shutdownPollInterval) {
+			server.SetKeepAlivesEnabled(false) // Each call closes the HTTP/1 connections that are idle.
+		}
+	}
 }

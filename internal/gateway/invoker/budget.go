@@ -15,6 +15,13 @@ const (
 	slowTransferTime  = 100 * time.Millisecond
 )
 
+// UnverifiedAccount is charged for events whose sender is known only from a signature over the whole body, and so must not
+// choose an account. Anybody can fill it, so within it a transfer also displaces one that is slower by unverifiedSpeedFactor.
+const (
+	UnverifiedAccount     = "(unverified)"
+	unverifiedSpeedFactor = 4
+)
+
 // memoryBudget lets an account hold no more bytes than remain free, so none can take them all. When a
 // lease does not fit, slow transfers are aborted to make room, so they delay nobody.
 type memoryBudget struct {
@@ -39,6 +46,7 @@ type lease struct {
 	isHeld           bool
 	isTransferEnded  bool
 	transferredBytes int
+	startTime        time.Time
 	// stepTime is when the transfer last completed a step.
 	stepTime atomic.Pointer[time.Time]
 
@@ -60,6 +68,9 @@ func (l *lease) resize(byteCount int64) bool {
 	}
 	for byteCount > l.byteCount && b.bytesByAccount[l.account]+byteCount-l.byteCount > b.freeBytes {
 		slowest := b.findSlowestLocked(l)
+		if slowest == nil && l.account == UnverifiedAccount {
+			slowest = b.findSlowerUnverifiedLocked(l, byteCount)
+		}
 		if slowest == nil {
 			return false
 		}
@@ -83,6 +94,20 @@ func (b *memoryBudget) findSlowestLocked(requester *lease) (slowest *lease) {
 		}
 	}
 	return slowest
+}
+
+// findSlowerUnverifiedLocked returns the largest transfer that is much slower than requester's, which needs byteCount, or nil. Transfers of
+// similar speed leave one another alone, so some of them finish.
+func (b *memoryBudget) findSlowerUnverifiedLocked(requester *lease, byteCount int64) (largest *lease) {
+	now := time.Now()
+	for other := range b.transfers {
+		age := now.Sub(other.startTime)
+		isSlower := unverifiedSpeedFactor*float64(other.byteCount)*float64(now.Sub(requester.startTime)) < float64(byteCount)*float64(age)
+		if other != requester && other.account == UnverifiedAccount && age > slowTransferTime && isSlower && (largest == nil || other.byteCount > largest.byteCount) {
+			largest = other
+		}
+	}
+	return largest
 }
 
 func (l *lease) resizeLocked(byteCount int64) {

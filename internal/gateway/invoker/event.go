@@ -41,7 +41,7 @@ type Event struct {
 
 // EventOptions configures ReadEvent.
 type EventOptions struct {
-	// Account is charged for the event. It is the function, unless an unknown sender could choose it.
+	// Account is charged for the event. It is the function or UnverifiedAccount.
 	Account string
 	// Hasher has received what must be equal in a retry, apart from the body. The default is a new SHA-256.
 	Hasher hash.Hash
@@ -57,7 +57,7 @@ func (i *Invoker) ReadEvent(w http.ResponseWriter, r *http.Request, options Even
 	event.isShed = admission.GetTicket(r.Context()) == admission.LookupOnly
 	// Setting the deadline fails only for a ResponseWriter that is not a server's.
 	abortRead := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) }
-	event.lease = lease{budget: i.budget, account: options.Account, abort: abortRead}
+	event.lease = lease{budget: i.budget, account: options.Account, abort: abortRead, startTime: time.Now()}
 	hasher := options.Hasher
 	if hasher == nil {
 		hasher = sha256.New()
@@ -128,6 +128,16 @@ func (e *Event) reserve(byteCount int) bool {
 		e.Release()
 	}
 	return !e.isShed
+}
+
+// Accept ends the checks that needed the whole event. It charges the event to account, or sheds it, and starts the time for the
+// decision again, because parsing megabytes would use that up.
+func (e *Event) Accept(account string) {
+	if e.receivedAt = time.Now(); account != e.lease.account {
+		e.lease.release()
+		e.lease.account = account
+		e.reserve(cap(e.data))
+	}
 }
 
 // IsShed reports whether the gateway has kept only the event's hash.

@@ -29,10 +29,6 @@ const (
 	maxLogTailBytes = 4 << 10
 	// emptyEvent stands for a payload of no bytes.
 	emptyEvent = "{}"
-
-	// budgetAccount is charged for every event of this API. A signature covers the body, so the body
-	// is read before the sender is known, and an unknown sender must not be free to choose accounts.
-	budgetAccount = "(Lambda API)"
 )
 
 var emptyPayloadHash = sha256.Sum256(nil)
@@ -64,7 +60,7 @@ func Route(mux *http.ServeMux, serveInvoke func(http.ResponseWriter, *http.Reque
 }
 
 func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
-	findGrant, err := h.parseCredentials(r)
+	findGrant, isSigned, err := h.parseCredentials(r)
 	if err != nil {
 		return err
 	}
@@ -73,7 +69,15 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set(headerRequestID, request.id)
-	event, err := h.Invoker.ReadEvent(w, r, invoker.EventOptions{Account: budgetAccount})
+	options := invoker.EventOptions{Account: invoker.UnverifiedAccount}
+	if !isSigned {
+		grant, _ := findGrant(request) // A bearer token has been looked up already.
+		if err := checkGrant(grant, request); err != nil {
+			return err
+		}
+		options.Account = request.function
+	}
+	event, err := h.Invoker.ReadEvent(w, r, options)
 	if err != nil {
 		return err
 	}
@@ -89,6 +93,7 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 	if err := validatePayload(event.Bytes()); err != nil {
 		return err
 	}
+	event.Accept(request.function)
 	if request.invocationType == typeDryRun {
 		if _, err := h.Catalog.GetVersion(r.Context(), &wire.VersionKey{Function: request.function}); err != nil {
 			return err
@@ -105,15 +110,15 @@ func (h *handler) serveInvoke(w http.ResponseWriter, r *http.Request) error {
 
 // parseCredentials accepts a signature, which can be verified only with the payload's hash, or a
 // bearer token as the native API does.
-func (h *handler) parseCredentials(r *http.Request) (findGrant func(*invokeRequest) (auth.Grant, error), err error) {
+func (h *handler) parseCredentials(r *http.Request) (findGrant func(*invokeRequest) (auth.Grant, error), isSigned bool, err error) {
 	if grant, err := h.Tokens.GetBearerGrant(r); grant.IsValid() || err != nil {
-		return func(*invokeRequest) (auth.Grant, error) { return grant, nil }, err
+		return func(*invokeRequest) (auth.Grant, error) { return grant, nil }, false, err
 	}
 	signature, err := parseSignature(r, time.Now())
 	if err != nil {
-		return nil, err
+		return nil, true, err
 	}
-	return func(request *invokeRequest) (auth.Grant, error) { return signature.findGrant(r, request, h.Tokens) }, nil
+	return func(request *invokeRequest) (auth.Grant, error) { return signature.findGrant(r, request, h.Tokens) }, true, nil
 }
 
 func checkGrant(grant auth.Grant, request *invokeRequest) error {
@@ -134,7 +139,7 @@ func (h *handler) submitEvent(w http.ResponseWriter, r *http.Request, request *i
 		replay := r.WithContext(r.Context())
 		replay.Body, replay.ContentLength = io.NopCloser(strings.NewReader(emptyEvent)), int64(len(emptyEvent))
 		event.Release()
-		if event, err = h.Invoker.ReadEvent(w, replay, invoker.EventOptions{Account: budgetAccount}); err != nil {
+		if event, err = h.Invoker.ReadEvent(w, replay, invoker.EventOptions{Account: request.function}); err != nil {
 			return nil, err
 		}
 		defer event.Release()

@@ -57,12 +57,15 @@ func parseSignature(r *http.Request, now time.Time) (*signature, error) {
 	}
 	// A name that is listed many times would make the canonical request far larger than the request.
 	names := strings.Split(s.signedHeaders, ";")
-	if !slices.Contains(names, "host") || !slices.IsSorted(names) || s.signedHeaders != strings.ToLower(s.signedHeaders) ||
+	if !slices.ContainsFunc(names, isHostHeader) || !slices.IsSorted(names) || s.signedHeaders != strings.ToLower(s.signedHeaders) ||
 		len(slices.Compact(names)) != len(names) {
 		return nil, newError(kindIncompleteSignature, "SignedHeaders %.200q must list distinct lower-case names in order, host among them", s.signedHeaders)
 	}
 	return s, nil
 }
+
+// isHostHeader includes the name that the JavaScript SDK signs over HTTP/2.
+func isHostHeader(name string) bool { return name == "host" || name == ":authority" }
 
 // findGrant returns the grant of the token that signed r.
 func (s *signature) findGrant(r *http.Request, request *invokeRequest, tokens auth.Tokens) (auth.Grant, error) {
@@ -81,7 +84,7 @@ func (s *signature) hashCanonicalRequest(r *http.Request, payloadHash [sha256.Si
 	fmt.Fprintf(hash, "%s\n%s\n%s\n", r.Method, httpbinding.EscapePath(r.URL.EscapedPath(), false), encodeCanonicalQuery(r.URL.Query()))
 	for name := range strings.SplitSeq(s.signedHeaders, ";") {
 		value := strings.Join(r.Header.Values(name), ",")
-		if name == "host" {
+		if isHostHeader(name) {
 			value = r.Host
 		}
 		fmt.Fprintf(hash, "%s:%s\n", name, strings.Join(strings.Fields(value), " "))

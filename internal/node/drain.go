@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/membership"
+	"github.com/burst-runtime/burst/internal/wire"
+)
+
+// shutdownTimeout outlasts the longest wait for a result.
+const shutdownTimeout = api.MaxWait + transferTimeout
+
+// followDrain keeps drainStart. While the node is no member, the last state holds.
+func (n *node) followDrain(ctx context.Context) error {
+	n.members.Follow(ctx, func(view *membership.View) {
+		if member := view.Member(n.config.Name); member.GetDraining() {
+			n.drainStart.CompareAndSwap(nil, new(time.Now()))
+		} else if member != nil {
+			n.drainStart.Store(nil)
+		}
+	})
+	return nil
+}
+
+// GetDrainState leaves out the requests that began during the drain. They may never end, because a client or a proxy need not read /healthz,
+// and finishRequests waits for them.
+func (s infoServer) GetDrainState(context.Context, *wire.Empty) (*wire.DrainState, error) {
+	n := s.node
+	drainStart := n.drainStart.Load()
+	if drainStart == nil {
+		return &wire.DrainState{RemainingWork: "it has not learned of the drain yet"}, nil
+	}
+	if count := n.limiter.CountRequestsBefore(*drainStart); count > 0 && n.config.HasRole(api.RoleGateway) {
+		return &wire.DrainState{RemainingWork: fmt.Sprintf("it serves %d requests that began before the drain", count)}, nil
+	}
+	if n.describeHostWork != nil {
+		return &wire.DrainState{RemainingWork: n.describeHostWork()}, nil
+	}
+	return &wire.DrainState{}, nil
+}
+
+// finishRequests lets a draining gateway answer its open requests before it stops. Any other node stops at once.
+func (n *node) finishRequests(ctx context.Context) {
+	if shutDown := n.shutDownHTTP.Load(); shutDown != nil && n.drainStart.Load() != nil && n.config.HasRole(api.RoleGateway) {
+		n.logger.Info("finishing open requests; a second signal stops the node at once")
+		ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+		defer cancel()
+		(*shutDown)(ctx)
+	}
+}
