@@ -16,6 +16,7 @@ import (
 	sdklog "go.opentelemetry.io/otel/sdk/log"
 	"go.opentelemetry.io/otel/sdk/resource"
 	"golang.org/x/net/http/httpguts"
+	"google.golang.org/grpc/credentials/insecure"
 )
 
 // The OTEL_ variables may be meant for another program. As OpenTelemetry's specification requires, a value
@@ -51,18 +52,47 @@ func newClient(logger *slog.Logger) (sdklog.Exporter, error) {
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { logger.Warn("OpenTelemetry error", "error", redactError(err)) }))
 	headers := parseHeaders(getOTLPSetting("HEADERS"), logger)
-	switch protocol := strings.ToLower(getOTLPSetting("PROTOCOL")); protocol {
+	protocol := strings.ToLower(getOTLPSetting("PROTOCOL"))
+	endpoint, isValid := parseEndpoint(protocol == "grpc")
+	if !isValid { // the exporters would send the logs to their default address
+		logger.Warn("log export is off: the OTLP endpoint is malformed, expected an http:// or https:// URL, or HOST:PORT for grpc")
+		return nil, nil
+	}
+	switch protocol {
 	case "grpc":
-		return otlploggrpc.New(context.Background(), otlploggrpc.WithHeaders(headers))
+		options := []otlploggrpc.Option{otlploggrpc.WithHeaders(headers)}
+		if endpoint.Host != "" {
+			options = append(options, otlploggrpc.WithEndpointURL(endpoint.String()))
+		}
+		if endpoint.Scheme == "http" { // a certificate variable would turn TLS on
+			options = append(options, otlploggrpc.WithTLSCredentials(insecure.NewCredentials()))
+		}
+		return otlploggrpc.New(context.Background(), options...)
 	case "", "http/protobuf":
 	default:
 		logger.Warn("ignoring the OTLP protocol, expected http/protobuf or grpc", "value", protocol)
 	}
 	options := []otlploghttp.Option{otlploghttp.WithHeaders(headers)}
-	if strings.HasPrefix(strings.ToLower(getOTLPSetting("ENDPOINT")), "http://") {
+	if endpoint.Scheme == "http" {
 		options = append(options, otlploghttp.WithTLSClientConfig(nil)) // The exporter would fail on a certificate variable.
 	}
 	return otlploghttp.New(context.Background(), options...)
+}
+
+// parseEndpoint returns an empty URL if no endpoint is set. For gRPC, HOST:PORT gets its scheme from INSECURE.
+func parseEndpoint(isGRPC bool) (endpoint *url.URL, isValid bool) {
+	value := getOTLPSetting("ENDPOINT")
+	switch {
+	case value == "":
+		return &url.URL{}, true
+	case !isGRPC || strings.Contains(value, "://"):
+	case strings.EqualFold(getOTLPSetting("INSECURE"), "true"):
+		value = "http://" + value
+	default:
+		value = "https://" + value
+	}
+	endpoint, err := url.Parse(value)
+	return endpoint, err == nil && endpoint.Hostname() != "" && (endpoint.Scheme == "http" || endpoint.Scheme == "https")
 }
 
 // parseHeaders skips empty and malformed entries. For one of those, the exporters' own parser logs the whole

@@ -54,13 +54,17 @@ func TestCollectorWarningDropsNothingAndPlainHTTPIgnoresCertificates(t *testing.
 		_, _ = w.Write([]byte("\x0a\x06\x12\x04slow")) // partial_success { error_message: "slow" }
 	}))
 	defer collector.Close()
+	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", collector.URL)
+	t.Setenv("OTEL_EXPORTER_OTLP_CERTIFICATE", writeCertificate(t))
+	e, output := exportLine(t)
+	require.Contains(t, output, "slow")
+	require.Equal(t, []float64{1, 0}, []float64{testutil.ToFloat64(e.exportedLines), testutil.ToFloat64(e.rejectedLines)})
+}
+
+func writeCertificate(t *testing.T) string {
 	secure := httptest.NewTLSServer(nil)
 	secure.Close()
 	certificatePath := filepath.Join(t.TempDir(), "ca.pem")
 	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}), 0o600))
-	t.Setenv("OTEL_EXPORTER_OTLP_ENDPOINT", collector.URL)
-	t.Setenv("OTEL_EXPORTER_OTLP_CERTIFICATE", certificatePath)
-	e, output := exportLine(t)
-	require.Contains(t, output, "slow")
-	require.Equal(t, []float64{1, 0}, []float64{testutil.ToFloat64(e.exportedLines), testutil.ToFloat64(e.rejectedLines)})
+	return certificatePath
 }
