@@ -4,6 +4,7 @@
 // resumes inside waitForRestore.
 "use strict";
 
+const { AsyncResource } = require("node:async_hooks");
 const fs = require("node:fs");
 
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -98,7 +99,7 @@ async function warmUp() {
   for (let index = 0; index < WARM_UP_COUNT; index++) {
     mayHavePendingCallbacks = index % 2 === 0;
     const request = await new Promise((resolve) => startInvocation(cannedClient, (event) => sleep(0, event), resolve));
-    await new Promise(setImmediate);
+    await new Promise((resolve) => new AsyncResource("WarmUp").runInAsyncScope(setImmediate, undefined, resolve));
     cannedClient.send(request);
     reseed();
     Math.random();
@@ -128,11 +129,13 @@ function getCPUMicroseconds() {
 }
 
 function serve(handler) {
+  // A result is sent in the handler's AsyncLocalStorage context, which the next invocation must not inherit.
+  const initialScope = new AsyncResource("Invocation");
   // The result is sent at once, since the process may exit next. The next event is requested from the
   // event loop, not from a microtask: otherwise a handler that never waits would keep the loop from running.
   const sendResult = (request) => {
     client.send(request);
-    setImmediate(serveNext);
+    initialScope.runInAsyncScope(setImmediate, undefined, serveNext);
   };
   const serveNext = (deadline) => {
     if (hasFileRequest() && (deadline ??= getCPUMicroseconds() + MAX_FILE_WAIT_US) > getCPUMicroseconds()) {

@@ -52,6 +52,9 @@ class Client {
     let filledBytes = this.#pendingBytes;
     let headBytes;
     while ((headBytes = buffer.latin1Slice(0, filledBytes).indexOf("\r\n\r\n")) < 0) {
+      if (filledBytes === buffer.length) {
+        buffer = Buffer.concat([buffer], 2 * buffer.length);
+      }
       filledBytes += this.#read(buffer, filledBytes);
     }
     const head = buffer.utf8Slice(0, headBytes + 2);
@@ -69,6 +72,7 @@ class Client {
     this.#pendingBytes = filledBytes - replyBytes;
     if (this.#pendingBytes > 0) {
       buffer.copyWithin(0, replyBytes, filledBytes);
+      this.#buffer = buffer;
     }
     return { head, body, isValidUTF8 };
   }

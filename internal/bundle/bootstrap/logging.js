@@ -34,7 +34,10 @@ function formatJSONRecord(level, message, ...parameters) {
 
 /** Replaces the console's methods. No line is lost when the process is killed. */
 function configureLogging() {
-  process.stdout._handle?.setBlocking(true);
+  // Both descriptors share O_NONBLOCK, which the first use of either stream sets.
+  for (const stream of [process.stdout, process.stderr]) {
+    stream._handle?.setBlocking(true);
+  }
   const formatRecord = isJSONFormat ? formatJSONRecord : formatTextRecord;
   const minLevelIndex = LEVELS.indexOf(process.env.AWS_LAMBDA_LOG_LEVEL?.toUpperCase());
   for (const [index, level] of LEVELS.entries()) {
