@@ -1,6 +1,10 @@
 package bundle
 
-import "fmt"
+import (
+	"fmt"
+	"os"
+	"strings"
+)
 
 const (
 	pythonExecutable = languageDirectory + "/bin/python3"
@@ -55,6 +59,16 @@ func Command(root, runtime, handler string, memoryMB int) (argv, env []string, e
 			env = append(env, fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMB*4/5), fmt.Sprintf("DOTNET_GCHeapHardLimit=%#x", memoryMB<<20*3/4))
 		}
 		return []string{TaskRoot + "/" + bootstrapName}, env, nil
+	}
+}
+
+// AddNodePreload puts the tracking of entropy first in the NODE_OPTIONS of a sandbox's variables, if code of the
+// function can run before the bootstrap. The root of an older release has no such preload.
+func AddNodePreload(root, runtime string, variables map[string]string) {
+	const preloadPath = runtimeDirectory + "/preload.js"
+	_, err := os.Lstat(root + preloadPath)
+	if err == nil && (runtime == RuntimeProvided || variables["NODE_OPTIONS"]+variables["AWS_LAMBDA_EXEC_WRAPPER"] != "") {
+		variables["NODE_OPTIONS"] = strings.TrimSpace("--require " + preloadPath + " " + variables["NODE_OPTIONS"])
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 
 const minPythonMinorVersion = 9
 
+// pythonPreload runs before sitecustomize, whatever PYTHONPATH is. A subprocess has another parent.
+const pythonPreload = runtimeDirectory + "\nimport os; os.getppid() > 1 or __import__('burst_preload')\n"
+
 var python = interpreter{
 	defaultProgram: "python3",
 	installHint:    "for example: apt-get install python3",
@@ -65,6 +68,8 @@ func (b *rootBuilder) addPython(ctx context.Context, program string) error {
 		b.root.addAlias(languageDirectory+"/bin/python", pythonExecutable),
 		b.root.addAlias(toolDirectory+"/python3", pythonExecutable),
 		b.addBootstrapFiles(".py"),
+		b.root.add(path.Join(libraryName, "site-packages/burst.pth"), newContentEntry([]byte(pythonPreload))),
+		b.root.add(path.Join(libraryName, "dist-packages/burst.pth"), newContentEntry([]byte(pythonPreload))), // Debian's name
 	)...)
 }
 

@@ -53,7 +53,7 @@ func TestRubyMatchesFresh(t *testing.T) {
 }
 
 func TestJavaMatchesFresh(t *testing.T) {
-	comparePrograms(t, java, []string{"garbage_collection", "threads", "faults"})
+	comparePrograms(t, java, []string{"garbage_collection", "threads", "faults", "constant_seeds"})
 }
 
 func TestDotnetMatchesFresh(t *testing.T) {
@@ -76,7 +76,7 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 
 func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
 	t.Parallel()
-	for generator, language := range map[string]*suite{"ThreadLocalRandom": java, "Random.Shared": dotnet} {
+	for generator, language := range map[string]*suite{"SplittableRandom": java, "Random.Shared": dotnet} {
 		require.Contains(t, strings.Join(language.newFunction(t, "threads").listEntropyCallSites(), "\n"), generator)
 	}
 }
@@ -89,7 +89,7 @@ func TestDeployRefusesJavaGeneratorsThatCannotBeRenewed(t *testing.T) {
 	f := java.newFunction(t, "random")
 	f.spec.Env["JAVA_TOOL_OPTIONS"] = "-XX:-UseCompressedOops"
 	callSites := strings.Join(f.listEntropyCallSites(), "\n")
-	for _, generator := range []string{"SecureRandom SHA1PRNG", "SecureRandom DRBG", "Math.random"} {
+	for _, generator := range []string{"SecureRandom SHA1PRNG", "SecureRandom DRBG", "Math.random", "ThreadLocalRandom"} {
 		require.Contains(t, callSites, generator+": a generator in a heap without compressed references")
 	}
 }

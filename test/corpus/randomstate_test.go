@@ -25,7 +25,7 @@ func TestGoDeployFindsUnknownState(t *testing.T) {
 func TestPythonDeployTellsUnknownStateFromValuesAndData(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, []string{
-		"main.py:3: a pool of 4096 random bytes", "main.py:4: the seed of a generator", "main.py:5", "main.py:6", "main.py:7",
+		"main.py:3: a pool of 4096 random bytes", "main.py:5", "main.py:6", "main.py:7",
 		"a read of /dev/urandom: an open file with a buffer of 4096 random bytes",
 	}, python.newInlineFunction(t, ".py", `
 import os, random, uuid

@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 
 import burst_ric as bootstrap  # the name under which Sentry looks for it
 import snapshot_restore_py
-from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, format_post, get_header
+from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect, format_post, get_header
 from burst_context import LambdaContext
 from burst_dry_run import run_dry
 from burst_json import decode_json, encode_json
@@ -158,9 +158,7 @@ def wait_for_restore(client: Client) -> None:
     except Exception as error:
         exit_with_error(client, b"/init/error", report_error(error, "Runtime.BeforeSnapshotError"))
     after_restore = snapshot_restore_py.get_after_restore()
-    reseeders, call_sites = prepare_snapshot()
-    client.send(format_post(b"/init/entropy", call_sites))
-    client.receive_reply()
+    reseeders = prepare_snapshot(client)
     flush_output()
     # A collection writes to every tracked object, which would copy the whole
     # heap into each sandbox. Frozen objects are not visited.
@@ -188,11 +186,7 @@ def wait_for_restore(client: Client) -> None:
 
 def main() -> NoReturn:
     """Initialize the function and serve its invocations."""
-    host, _, port = os.environ["AWS_LAMBDA_RUNTIME_API"].rpartition(":")
-    connection = socket.socket()
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    connection.connect((host.encode(), int(port)))
-    client = Client(connection)
+    client = Client(connect())
     configure_logging(lambda: _request_id)
     if os.environ.get("AWS_EXECUTION_ENV") == "AWS_Lambda_python":  # a host does not know the version
         os.environ["AWS_EXECUTION_ENV"] += f"3.{sys.version_info.minor}"

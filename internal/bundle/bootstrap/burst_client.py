@@ -6,6 +6,7 @@ HTTP that our server sends, and does not use http.client.
 
 from __future__ import annotations
 
+import os
 import socket
 
 _PREFIX = b"/2018-06-01/runtime"
@@ -23,6 +24,16 @@ def format_post(path: bytes, body: bytes, headers: bytes = b"") -> bytes:
 def get_header(head: bytes, marker: bytes) -> bytes:
     """Return the value after marker, a line break and a header name, or b""."""
     return head.partition(marker)[2].partition(b"\r\n")[0]
+
+
+def connect() -> socket.socket:
+    """Open a blocking connection to the Runtime API."""
+    host, _, port = os.environ["AWS_LAMBDA_RUNTIME_API"].rpartition(":")
+    connection = socket.socket()
+    connection.settimeout(None)  # the function may have set a default
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.connect((host.encode(), int(port)))
+    return connection
 
 
 class Client:

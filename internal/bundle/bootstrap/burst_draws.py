@@ -18,13 +18,15 @@ from types import FrameType, ModuleType
 from typing import Any, cast
 
 # Observers get a call's result and then its arguments.
-Observer = Callable[..., None]
+Observer = Callable[..., object]
 
 _MAX_CALL_SITE_COUNT = 256
 _MAX_DRAW_COUNT = 10_000
 _RECENT_DRAW_COUNT = 8
 _SEED_LENGTHS = range(4, 2500)
 _MAX_CLOCK_SEED_AGE_SECONDS = 180
+# uuid4 overwrites these bits of its draw with the version and the variant.
+_UUID_BYTES, _UUID_FIXED_BITS = 16, 0xF << 76 | 0x3 << 62
 # A pool is longer than any key. A call site that draws _MIN_BULK_BYTES in all is building data.
 _POOL_LENGTHS = range(128, 65536 + 1)
 _MIN_BULK_BYTES = 1 << 20
@@ -36,14 +38,13 @@ _draw_counts: dict[str, int] = {}
 _draws: list[tuple[bytes, str]] = []
 _drawn_bytes: dict[str, int] = {}
 _pool_lengths: dict[str, int] = {}
-_last_draw_site = ""
-# The call site of each random.Random whose seed was computed from a draw in a way that cannot be traced.
-_derived_generators: weakref.WeakValueDictionary[str, Any] = weakref.WeakValueDictionary()
 _variable_states: set[int] = set()
 
 # The random.Random objects whose seed differs between fresh processes, by ID: a subclass may be unhashable.
 variable_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-has_constant_numpy_seed = False
+# The others, whose seed may be constant.
+unclassified_generators: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+is_numpy_state_assigned = False
 
 
 class _Forwarder(functools.partial):  # type: ignore[type-arg]
@@ -112,8 +113,7 @@ def _describe_call_site() -> str:
 
 
 def _count_draw() -> str:
-    global _last_draw_site
-    call_site = _last_draw_site = _describe_call_site()
+    call_site = _describe_call_site()
     if call_site in _draw_counts or len(_draw_counts) < _MAX_CALL_SITE_COUNT:
         _draw_counts[call_site] = _draw_counts.get(call_site, 0) + 1
     return call_site
@@ -133,6 +133,12 @@ def _record_bytes(data: bytes, *_args: object) -> None:
 def _is_made_from(seed: object, data: bytes) -> bool:
     if isinstance(seed, (bytes, bytearray, str)):
         return seed == (data.hex() if isinstance(seed, str) else data)
+    if (
+        isinstance(seed, int)
+        and len(data) == _UUID_BYTES
+        and not (int.from_bytes(data, "big") ^ seed) & ~_UUID_FIXED_BITS
+    ):
+        return True
     # SystemRandom.getrandbits drops up to 7 bits.
     numbers = (int.from_bytes(data, "big"), int.from_bytes(data, "little"))
     return isinstance(seed, int) and any(number >> shift == seed for number in numbers for shift in range(8))
@@ -161,15 +167,14 @@ def claim_variable_seed(seed: object, draw_count: int = _MAX_DRAW_COUNT + _RECEN
 def _set_variable(generator: object, is_variable: bool) -> None:
     if is_variable:
         variable_generators[id(generator)] = generator
+        unclassified_generators.pop(id(generator), None)
     else:
+        unclassified_generators[id(generator)] = generator
         variable_generators.pop(id(generator), None)
 
 
 def _record_seed(_result: None, generator: object, seed: object = None, *_args: object) -> None:
-    is_variable = seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT)
-    _set_variable(generator, is_variable)
-    if not is_variable and _draw_counts.get(_last_draw_site, 0) > 0 and _describe_call_site() == _last_draw_site:
-        _derived_generators[_last_draw_site] = generator
+    _set_variable(generator, seed is None or claim_variable_seed(seed, _RECENT_DRAW_COUNT))
 
 
 def _record_saved_state(state: Sequence[object], generator: object) -> None:
@@ -212,13 +217,12 @@ def _track_values(random: ModuleType, name: str) -> None:
 
 
 def _track_numpy(numpy_random: ModuleType) -> None:
-    def record_seed(_result: None, seed: object = None) -> None:
-        global has_constant_numpy_seed
-        has_constant_numpy_seed = not claim_variable_seed(seed, _RECENT_DRAW_COUNT)
+    def record_assignment(*_args: object) -> None:
+        global is_numpy_state_assigned
+        is_numpy_state_assigned = True
 
-    _observe_calls(numpy_random, "seed", record_seed)
-    # Libraries save the state, set a constant seed and restore the state.
-    _observe_calls(numpy_random, "set_state", lambda *_args: record_seed(None))
+    _observe_calls(numpy_random, "seed", lambda _result, seed=None: claim_variable_seed(seed, _RECENT_DRAW_COUNT))
+    _observe_calls(numpy_random, "set_state", record_assignment)
 
 
 class _ImportObserver:
@@ -264,9 +268,7 @@ def stop_tracking() -> None:
 
 
 def _describe_state(call_site: str) -> str:
-    """Name the generator or pool that call_site has left, or return "" if it drew single values."""
-    if call_site in _derived_generators:
-        return "the seed of a generator"
+    """Name the pool that call_site has left, or return "" if it drew single values."""
     if call_site in _pool_lengths and _drawn_bytes[call_site] < _MIN_BULK_BYTES:
         return f"a pool of {_pool_lengths[call_site]} random bytes"
     return ""

@@ -51,6 +51,12 @@ def begin_fork() -> None:
     snapshot_restore_py.get_after_restore()[:0] = [(_run_fork_hook, (hook,), {}) for hook in _child_hooks]
 
 
+def run_child_hooks() -> None:
+    """Run the after_in_child hooks in a process that has no after-restore hooks."""
+    for hook in _child_hooks:
+        _run_fork_hook(hook)
+
+
 def find_instances(*types: type) -> list[Any]:
     """Search the whole heap, which only a deploy may do."""
     gc.unfreeze()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import json
 import os
 import sys
 from collections.abc import Callable
@@ -11,45 +12,79 @@ from typing import Any
 
 import burst_draws
 import burst_fork
+from burst_client import Client, format_post
+
+Reseeder = Callable[[], object]
 
 _SEED_BYTES = 32
 
 _get_random_bytes = os.urandom  # the function may replace it
 
 
+@functools.cache
 def start_tracking() -> None:
-    """Observe initialization. It must precede the function's imports."""
+    """Observe initialization from the first call on. It must precede the function's imports."""
     burst_draws.start_tracking()
     burst_fork.track_fork_hooks()
 
 
-def prepare_snapshot() -> tuple[list[Callable[[], object]], bytes]:
-    """Return the functions that each copy must call, and the body of POST /init/entropy.
+def prepare_snapshot(client: Client) -> list[Reseeder]:
+    """Report the draws that copies share, and return the functions that each copy must call.
 
     The search runs before the snapshot, so that a copy pays only for what the
     function uses. A module that a copy imports later seeds itself.
     """
     burst_fork.begin_fork()
     burst_draws.stop_tracking()
-    reseeders = _find_reseeders()
+    reseeders = _find_reseeders(client)
     for reseed in reseeders:
         reseed()  # does the libraries' one-time setup
-    return reseeders + burst_fork.pause_event_loops(), burst_draws.format_call_sites()
+    client.send(format_post(b"/init/entropy", burst_draws.format_call_sites()))
+    client.receive_reply()
+    return reseeders + burst_fork.pause_event_loops()
 
 
-def _find_reseeders() -> list[Callable[[], object]]:
+def _list_numbers(state: Any) -> tuple[object, ...]:
+    """Return the numbers in a generator's state. Their hash is the same in every process, unlike that of a str."""
+    if isinstance(state, dict):
+        return tuple(map(_list_numbers, state.values()))
+    return () if isinstance(state, str) else tuple(state.tolist()) if getattr(state, "ndim", 0) else (int(state),)
+
+
+def _select_variable(client: Client, candidates: list[tuple[object, Reseeder]]) -> list[Reseeder]:
+    """Return the reseeders of the states that differ between two initializations, which the host compares."""
+    if not candidates:
+        return []
+    digests = [f"{hash(state):x}" for state, _ in candidates]
+    client.send(format_post(b"/init/generators", json.dumps(list(set(digests))).encode()))
+    head, body = client.receive_reply()
+    if not head.startswith(b"HTTP/1.1 200"):
+        raise RuntimeError(f"cannot compare the states of {len(digests)} random generators: {body!r}")
+    variable_digests = set(json.loads(body))
+    return [candidates[index][1] for index, digest in enumerate(digests) if digest in variable_digests]
+
+
+def _find_reseeders(client: Client) -> list[Reseeder]:
     reseeders = _find_native_openssl_reseeders()
     for generator in list(burst_draws.variable_generators.values()):
-        reseeders.append(functools.partial(_reseed_generator, sys.modules["random"].Random.seed, generator))
+        reseeders.append(_create_reseeder(generator))
+    candidates: list[tuple[object, Reseeder]] = [
+        (sys.modules["_random"].Random.getstate(generator), _create_reseeder(generator))
+        for generator in list(burst_draws.unclassified_generators.values())
+    ]
     if ssl := sys.modules.get("_ssl"):
         reseeders.append(lambda: ssl.RAND_add(_get_random_bytes(_SEED_BYTES), _SEED_BYTES))
     if numpy_random := sys.modules.get("numpy.random"):
-        reseeders += _find_numpy_reseeders(numpy_random)
+        reseeders += _find_numpy_reseeders(numpy_random, candidates)
     if uuid := sys.modules.get("uuid"):
         # libuuid keeps its node and clock sequence. Without it, uuid1 draws a clock sequence for each call.
         vars(uuid)["_generate_time_safe"] = None
         reseeders.append(functools.partial(_renew_uuid_node, uuid))
-    return reseeders
+    return reseeders + _select_variable(client, candidates)
+
+
+def _create_reseeder(generator: object) -> Reseeder:
+    return functools.partial(_reseed_generator, sys.modules["random"].Random.seed, generator)
 
 
 def _reseed_generator(seed: Callable[[object, int], None], generator: object) -> None:
@@ -61,7 +96,8 @@ def _renew_uuid_node(uuid: Any) -> None:
     uuid._node = int.from_bytes(_get_random_bytes(6), "little") | multicast_bit
 
 
-def _find_numpy_reseeders(numpy_random: ModuleType) -> list[Callable[[], object]]:
+def _find_numpy_reseeders(numpy_random: ModuleType, candidates: list[tuple[object, Reseeder]]) -> list[Reseeder]:
+    """Return the reseeders of the generators whose seed is known to vary, and add the others to candidates."""
     from_buffer = sys.modules["numpy"].frombuffer
 
     def reseed_legacy(state: Any) -> None:
@@ -75,23 +111,27 @@ def _find_numpy_reseeders(numpy_random: ModuleType) -> list[Callable[[], object]
     for generator in found:
         if not isinstance(generator, numpy_random.BitGenerator):
             continue
-        is_variable = _has_variable_seed(generator)
-        if not (is_variable or (generator is shared and not burst_draws.has_constant_numpy_seed)):
-            continue
+        reseed = generator.__init__
         if id(generator) in legacy_states and isinstance(generator, numpy_random.MT19937):
-            reseeders.append(functools.partial(reseed_legacy, legacy_states[id(generator)]))
+            reseed = functools.partial(reseed_legacy, legacy_states[id(generator)])
+        # Any call of seed clears _seed_seq.
+        entropy = getattr(generator._seed_seq, "entropy", None)
+        has_variable_seed = entropy is not None and burst_draws.claim_variable_seed(entropy)
+        if generator is shared:
+            is_variable = entropy is not None and not burst_draws.is_numpy_state_assigned
         else:
-            reseeders.append(generator.__init__)
+            is_variable = has_variable_seed and _has_seeded_stream(generator)
+        if is_variable:
+            reseeders.append(reseed)
+        else:
+            candidates.append((_list_numbers(generator.state), reseed))
     return reseeders
 
 
-def _has_variable_seed(generator: Any) -> bool:
-    entropy = getattr(generator._seed_seq, "entropy", None)
-    if entropy is None or not burst_draws.claim_variable_seed(entropy):
-        return False
-    # The stream of a PCG generator shows whether its state was assigned after the seeding.
+def _has_seeded_stream(generator: Any) -> bool:
+    """Report whether generator is a PCG whose stream shows that no state was assigned after the seeding."""
     stream = generator.state["state"].get("inc")
-    return stream is None or bool(stream == type(generator)(generator._seed_seq).state["state"]["inc"])
+    return stream is not None and bool(stream == type(generator)(generator._seed_seq).state["state"]["inc"])
 
 
 def _find_native_openssl_reseeders() -> list[Callable[[], object]]:

@@ -3,9 +3,11 @@
 
 const crypto = require("node:crypto");
 const { readFileSync } = require("node:fs");
+const { syncBuiltinESMExports } = require("node:module");
 const { fileURLToPath } = require("node:url");
+const { BroadcastChannel, isMainThread, receiveMessageOnPort, threadId } = require("node:worker_threads");
 
-const { observer } = require("./generators.js");
+const { isInitializing, observer } = require("./generators.js");
 const { classifyCall, closeDebugger, MIN_POOL_BYTES, trackBuffer, trackReset } = require("./pools.js");
 
 const MAX_CALL_SITE_COUNT = 256;
@@ -24,7 +26,16 @@ const callSites = new Map();
 const classifiedFrames = new Map();
 const sources = new Map();
 const undoSteps = [];
+const exitedThreadIds = new Set();
 let isTracking = false;
+// Workers send their pools to the main thread on this channel.
+let poolChannel;
+
+function openPoolChannel() {
+  poolChannel ??= new BroadcastChannel("burst.pools");
+  poolChannel.unref();
+  return poolChannel;
+}
 
 /** Returns the frames of the function's own files, innermost first. */
 function captureFrames() {
@@ -71,13 +82,14 @@ function classifyFrame(frame, isDraw) {
 /** Records the current call. bytes is its result, which an asynchronous draw of byteCount bytes does not have yet. */
 function recordCall({ isDraw = true, isFilledInPlace = false }, bytes, byteCount) {
   const frames = captureFrames();
-  const classified = frames.slice(0, isDraw ? CLASSIFIED_FRAME_COUNT : 1).map((frame) => classifyFrame(frame, isDraw));
+  // Nothing runs in a worker at a restore, so none of its pools can be renewed.
+  const classified = frames.slice(0, isMainThread ? (isDraw ? CLASSIFIED_FRAME_COUNT : 1) : 0).map((frame) => classifyFrame(frame, isDraw));
   const resettable = classified.slice(0, 2).find((frame) => frame.reset);
   const isReset = resettable !== undefined && trackReset(resettable);
   if (!isDraw || frames.length === 0) {
     return;
   }
-  const isRefilled = ArrayBuffer.isView(bytes) && trackBuffer(bytes, isFilledInPlace, classified);
+  const isRefilled = isMainThread && ArrayBuffer.isView(bytes) && trackBuffer(bytes, isFilledInPlace, classified);
   const mayBePool = byteCount >= MIN_POOL_BYTES && byteCount <= MAX_REFUSED_POOL_BYTES;
   if (callSites.size < MAX_CALL_SITE_COUNT || mayBePool) {
     const location = [...new Set([frames[0], frames.at(-1)])].map(formatFrame).join(" from ");
@@ -86,6 +98,10 @@ function recordCall({ isDraw = true, isFilledInPlace = false }, bytes, byteCount
     sizes.totalBytes += bytes !== undefined && sizes.lastBytes === bytes ? 0 : byteCount;
     sizes.lastBytes = bytes;
     sizes.poolBytes = mayBePool && !isReset && !isRefilled ? byteCount : sizes.poolBytes;
+    if (!isMainThread && sizes.poolBytes > 0 && !sizes.isBulkReported) {
+      sizes.isBulkReported = sizes.totalBytes >= MIN_BULK_BYTES;
+      openPoolChannel().postMessage({ threadId, location, poolBytes: sizes.poolBytes, totalBytes: sizes.totalBytes });
+    }
   }
 }
 
@@ -95,6 +111,9 @@ function createObserver(options) {
   return (result, firstArgument) => {
     const byteCount = options.hasBytes ? (firstArgument.byteLength ?? firstArgument) : 0;
     const mayBePool = byteCount >= MIN_POOL_BYTES;
+    if (!isMainThread && !(mayBePool && isInitializing())) {
+      return;
+    }
     if (++callCount > UNSAMPLED_CALL_COUNT && callCount % SAMPLE_INTERVAL !== 0 && !mayBePool) {
       return;
     }
@@ -121,10 +140,13 @@ function observeCalls(owner, name, options = {}) {
   undoSteps.push(() => owner[name] === wrapper && Reflect.set(owner, name, original));
 }
 
-/** Installs the wrappers. It must precede the function's imports. */
+/** Installs the wrappers. It must precede the function's imports. A later call does nothing. */
 function startTracking() {
+  if (isTracking) {
+    return;
+  }
   const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
-  for (const name of ["generateKeyPairSync", "generateKeySync", "randomInt", "randomUUID"]) {
+  for (const name of ["generateKeyPairSync", "generateKeySync", "randomInt", "randomUUID", "randomUUIDv7"].filter((key) => key in crypto)) {
     observeCalls(crypto, name);
   }
   observeCalls(webCrypto, "randomUUID");
@@ -135,17 +157,51 @@ function startTracking() {
   observeCalls(Date, "now", { isDraw: false }); // uuid's v1 takes its node ID from a pool that is already full
   const observe = createObserver({});
   observer.onDraw = () => isTracking && observe();
+  observer.watchWorker = watchWorker;
+  syncBuiltinESMExports();
   isTracking = true;
+}
+
+function recordWorkerPool(message) {
+  if (message.isExit) {
+    exitedThreadIds.add(message.threadId);
+  } else {
+    callSites.set(`${message.location} from worker ${message.threadId}`, message);
+  }
+}
+
+/** Receives the pools of a worker and of its own workers. Those of a thread that has exited do not count. */
+function watchWorker(createWorker) {
+  if (isMainThread) {
+    openPoolChannel().onmessage = ({ data }) => recordWorkerPool(data);
+    poolChannel.unref(); // a listener references it again
+  }
+  const worker = createWorker();
+  const exit = { threadId: worker.threadId, isExit: true };
+  return worker.once("exit", () => isInitializing() && (isMainThread ? recordWorkerPool(exit) : openPoolChannel().postMessage(exit)));
+}
+
+/** Tracks the pools that a worker fills before the snapshot. */
+function startWorkerTracking() {
+  if (isInitializing()) {
+    startTracking();
+  }
 }
 
 /** Removes the wrappers, and returns the call sites that drew entropy. */
 function stopTracking() {
   isTracking = false;
   undoSteps.forEach((undo) => undo());
+  syncBuiltinESMExports();
+  for (let received; poolChannel !== undefined && (received = receiveMessageOnPort(poolChannel)); ) {
+    recordWorkerPool(received.message);
+  }
+  poolChannel?.close();
   closeDebugger();
   classifiedFrames.clear();
   sources.clear();
-  const described = [...callSites].map(([location, { poolBytes, totalBytes }]) => ({
+  const liveSites = [...callSites].filter(([, sizes]) => !exitedThreadIds.has(sizes.threadId));
+  const described = liveSites.map(([location, { poolBytes, totalBytes }]) => ({
     location,
     state: poolBytes > 0 && totalBytes < MIN_BULK_BYTES ? `a pool of ${poolBytes} random bytes` : "",
   }));
@@ -153,4 +209,4 @@ function stopTracking() {
   return described;
 }
 
-module.exports = { startTracking, stopTracking };
+module.exports = { startTracking, startWorkerTracking, stopTracking };

@@ -3,6 +3,7 @@
 "use strict";
 
 const crypto = require("node:crypto");
+const { syncBuiltinESMExports } = require("node:module");
 const vm = require("node:vm");
 const workerThreads = require("node:worker_threads");
 
@@ -11,15 +12,16 @@ const RANDOM_INT_CACHE_SIZE = 1024;
 const UNCACHED = { disableEntropyCache: true };
 const RESTORE_COUNT_KEY = "burst.restoreCount";
 
-const { randomFillSync, randomInt, randomUUID } = crypto;
+const { randomFillSync, randomInt, randomUUID, randomUUIDv7 } = crypto;
 // All threads share the count. Each generator compares it with the count at its last seeding.
-const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(4));
+// The second element is 1 once initialization has ended.
+const restoreCount = workerThreads.getEnvironmentData(RESTORE_COUNT_KEY) ?? new Int32Array(new SharedArrayBuffer(8));
 const state = new Int32Array(4);
 let stateRestoreCount = -1;
 let cacheRestoreCount = restoreCount[0];
 
-/** onDraw, if set, is called for each number from Math.random. */
-const observer = { onDraw: undefined };
+/** onDraw, if set, is called for each number from Math.random. watchWorker, if set, must call its argument and return the Worker. */
+const observer = { onDraw: undefined, watchWorker: undefined };
 
 /** Returns the next output of xoshiro128**. */
 function generateInt32() {
@@ -71,6 +73,9 @@ Script.prototype.runInContext = function (context, options) {
 
 crypto.randomUUID = () => randomUUID(UNCACHED);
 Object.getPrototypeOf(crypto.webcrypto).randomUUID = crypto.randomUUID;
+if (randomUUIDv7 !== undefined) {
+  crypto.randomUUIDv7 = (options) => randomUUIDv7({ ...options, ...UNCACHED });
+}
 
 crypto.randomInt = (...args) => {
   if (cacheRestoreCount !== restoreCount[0]) {
@@ -83,14 +88,19 @@ crypto.randomInt = (...args) => {
 };
 
 // A worker that starts before the snapshot loads this file too.
-let isInitializing = true;
+const isInitializing = () => restoreCount[1] === 0;
 workerThreads.setEnvironmentData(RESTORE_COUNT_KEY, restoreCount);
 workerThreads.Worker = new Proxy(workerThreads.Worker, {
   construct(Worker, [path, options], newTarget) {
-    const execArgv = [...(options?.execArgv ?? []), "--require", __filename];
-    return Reflect.construct(Worker, [path, isInitializing ? { ...options, execArgv } : options], newTarget);
+    if (!isInitializing()) {
+      return Reflect.construct(Worker, [path, options], newTarget);
+    }
+    const execArgv = ["--require", `${__dirname}/preload.js`, ...(options?.execArgv ?? [])];
+    const createWorker = () => Reflect.construct(Worker, [path, { ...options, execArgv }], newTarget);
+    return observer.watchWorker?.(createWorker) ?? createWorker();
   },
 });
+syncBuiltinESMExports();
 
 /** Makes the generators of every thread draw a new seed at their next use. */
 function expireSeeds() {
@@ -98,8 +108,8 @@ function expireSeeds() {
 }
 
 function endInitialization() {
-  isInitializing = false;
+  restoreCount[1] = 1;
   observer.onDraw = undefined;
 }
 
-module.exports = { endInitialization, expireSeeds, observer };
+module.exports = { endInitialization, expireSeeds, isInitializing, observer };

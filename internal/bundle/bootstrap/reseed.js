@@ -9,13 +9,21 @@ const { endInitialization, expireSeeds } = require("./generators.js");
 const { listRenewals } = require("./pools.js");
 const reseedOpenSSL = require("./reseed_openssl.node");
 
+// This file's first load precedes every module of the function, unless a wrapper has changed NODE_OPTIONS.
+const PRELOAD_OPTION = /(?:^|\s)(?:-r|--require|--import|--(?:experimental-)?loader)[\s=]+(\S+)/;
+const firstPreload = PRELOAD_OPTION.exec(`${process.env.NODE_OPTIONS} ${process.execArgv.join(" ")}`)?.[1];
+
 let renewals = [];
 let processId;
 
 /** Ends tracking, and returns the body of POST /init/entropy. */
 function reportDraws() {
   endInitialization();
-  return JSON.stringify(stopTracking());
+  const callSites = stopTracking();
+  if (firstPreload !== undefined && firstPreload !== `${__dirname}/preload.js`) {
+    callSites.push({ location: firstPreload, state: "a preload that runs before the platform's; append it to the existing NODE_OPTIONS" });
+  }
+  return JSON.stringify(callSites);
 }
 
 /** Chooses what a copy renews. It follows the last garbage collection, which drops unused pools. */

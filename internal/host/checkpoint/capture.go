@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,10 @@ const coarseClockLag = 10 * time.Millisecond
 
 // Target is a process to capture.
 type Target struct {
+	// SeedComparison and HasBootstrap are as in an entropy.StoppedProcess.
+	SeedComparison *entropy.Comparison
+	HasBootstrap   bool
+
 	// PID is a child of this process that leads its process group. It is alone
 	// in its PID namespace, apart from that namespace's init.
 	PID int
@@ -95,6 +100,7 @@ func (c *capture) captureAll() (err error) {
 		{"the Go client", c.runIfGo(c.probeGoClient)},
 		{"subprocesses", c.captureSubprocesses},
 		{"memory areas", c.readAreas},
+		{"native generators", c.prepareNativeGenerators}, // precedes the steps that write files
 		{"threads", c.captureThreads},
 		{"threads that need their process ID", c.rejectZeroMQContext},
 		{"signal actions", c.captureSignalActions},
@@ -107,7 +113,6 @@ func (c *capture) captureAll() (err error) {
 		{"process settings", c.captureProcessSettings},
 		{"memory layout", c.captureLayout},
 		{"Go runtime state", c.runIfGo(c.prepareGoRuntime)},
-		{"native generators", c.prepareNativeGenerators},
 		{"Ruby runtime state", c.findRubyOwnerFields},
 		{"loaded libraries", c.findLinkerFileIDs},
 		{"SQLite connections", c.findSQLiteFileIDs},
@@ -131,13 +136,23 @@ func (c *capture) runIfGo(step func() error) func() error {
 }
 
 // prepareNativeGenerators makes each copy renew the state that the program itself derived from entropy.
-func (c *capture) prepareNativeGenerators() error {
+// It may return entropy.ErrUnclassifiedStates.
+func (c *capture) prepareNativeGenerators() (err error) {
+	scanWords := func(within entropy.Span, windowWords int, visit func(address uint64, window []uint64)) {
+		for index := range c.areas {
+			if part, isWithin := c.areas[index].Intersect(Range{within.Address, within.Address + within.Length}); err == nil && isWithin && c.areas[index].isPrivateData() {
+				err = c.scanPrivateWords(part, windowWords, visit)
+			}
+		}
+	}
 	var spans []entropy.Span
-	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(c.memory)
+	spans, c.process.EntropyCallSites = c.mask.Entropy.Finish(entropy.StoppedProcess{
+		Memory: c.memory, ScanWords: scanWords, Comparison: c.target.SeedComparison, HasBootstrap: c.target.HasBootstrap,
+	})
 	for _, span := range spans {
 		c.process.RandomSeeds = append(c.process.RandomSeeds, Range{span.Address, span.Address + span.Length})
 	}
-	return nil
+	return cmp.Or(err, c.target.SeedComparison.EndInitialization())
 }
 
 func (c *capture) captureAttributes() (err error) {

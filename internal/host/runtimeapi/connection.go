@@ -162,6 +162,8 @@ func (s *Session) route(poll Poll, request *http.Request, body []byte, isTooLarg
 		return s.acceptPoll(poll)
 	case "POST /init/entropy":
 		return s.acceptEntropyCallSites(body)
+	case "POST /init/generators":
+		return s.classifyGenerators(body)
 	case "POST /restore/hooks":
 		s.ReportHooksStarted()
 		return replyAccepted

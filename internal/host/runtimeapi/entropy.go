@@ -2,6 +2,8 @@ package runtimeapi
 
 import (
 	"encoding/json"
+	"net/http"
+	"slices"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/entropy"
 )
@@ -23,6 +25,31 @@ func (s *Session) acceptEntropyCallSites(body []byte) []byte {
 	s.entropyCallSites.Store(&callSites)
 	return replyAccepted
 }
+
+// SetSeedComparison sets what answers POST /init/generators. Without it, no state is variable.
+func (s *Session) SetSeedComparison(comparison *entropy.Comparison) {
+	s.seedComparison.Store(comparison)
+}
+
+// classifyGenerators takes a JSON array of digests of generators' states, and replies with the variable ones.
+func (s *Session) classifyGenerators(body []byte) []byte {
+	s.mu.Lock()
+	isInitializing := s.state == stateInitializing
+	s.mu.Unlock()
+	var digests []string
+	switch {
+	case !isInitializing:
+		return replyInvalidState
+	case len(body) > maxEntropyReportBytes || json.Unmarshal(body, &digests) != nil:
+		return replyMalformed
+	}
+	comparison := s.seedComparison.Load()
+	encoded, _ := json.Marshal(slices.DeleteFunc(digests, func(digest string) bool { return !comparison.IsVariable([]byte(digest)) })) // strings always encode
+	return formatReply(http.StatusOK, encoded)
+}
+
+// HasReportedEntropy reports whether the process has posted to /init/entropy.
+func (s *Session) HasReportedEntropy() bool { return s.entropyCallSites.Load() != nil }
 
 // EntropyCallSites returns what the process has posted to /init/entropy.
 func (s *Session) EntropyCallSites() []entropy.CallSite {

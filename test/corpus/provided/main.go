@@ -27,6 +27,8 @@ var programs = map[string]func() handler{
 	"random":             newRandom,
 	"variable_seeds":     newVariableSeeds,
 	"constant_seeds":     newConstantSeeds,
+	"unknown_seeds":      newUnknownSeeds,
+	"unused_pcg":         newUnusedPCG,
 	"pools":              newPools,
 	"unknown_state":      newUnknownState,
 	"large_heap":         newLargeHeap,

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"math/rand"
+	randv2 "math/rand/v2"
 	"runtime"
 	"time"
 )
@@ -60,4 +62,48 @@ func newConstantSeeds() handler {
 	constant, reseeded := rand.New(rand.NewSource(1<<50)), rand.New(rand.NewSource(time.Now().UnixNano()))
 	reseeded.Seed(1 << 40)
 	return func(int) any { return []any{checksum() == expected, constant.Uint32(), reseeded.Uint32()} }
+}
+
+var (
+	clockPCG, constantPCG, derivedPCG *randv2.Rand
+	keptGenerators                    []*randv2.Rand
+)
+
+// newUnknownSeeds draws from generators whose seeds differ between processes in ways that no breakpoint shows.
+func newUnknownSeeds() handler {
+	var entropy uint32
+	check(binary.Read(cryptorand.Reader, binary.LittleEndian, &entropy))
+	nanosecond, short := rand.New(rand.NewSource(int64(time.Now().Nanosecond()))), rand.New(rand.NewSource(int64(entropy)))
+	constant, reference := rand.New(rand.NewSource(7)), make([]byte, 7)
+	must(rand.New(rand.NewSource(7)).Read(reference))
+	clockPCG, constantPCG = randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)), randv2.New(randv2.NewPCG(1, 2))
+	derivedPCG = randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano())*31, 1))
+	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().Unix()), 1)))
+	for range 1000 {
+		keptGenerators[0].Uint64()
+	}
+	readers := map[string]func([]byte) (int, error){"top-level Read": rand.Read, "Read": nanosecond.Read} //nolint:staticcheck // programs still call it
+	for _, read := range []func([]byte) (int, error){readers["top-level Read"], readers["Read"], constant.Read} {
+		must(read(make([]byte, 1))) // leaves 6 bytes
+	}
+	return func(int) any {
+		values := map[string]any{"uint32": short.Int63(), "clock PCG": clockPCG.Int64(), "derived PCG": derivedPCG.Int64(), "used PCG": keptGenerators[0].Int64()}
+		for name, read := range readers {
+			unread := make([]byte, 6)
+			must(read(unread))
+			values[name] = unread
+		}
+		values["Nanosecond"] = nanosecond.Int63()
+		unread := make([]byte, 6)
+		must(constant.Read(unread))
+		if !bytes.Equal(unread, reference[1:]) || constantPCG.Uint64() != randv2.NewPCG(1, 2).Uint64() {
+			panic("a generator with a constant seed has changed")
+		}
+		return values
+	}
+}
+
+func newUnusedPCG() handler {
+	keptGenerators = append(keptGenerators, randv2.New(randv2.NewPCG(uint64(time.Now().UnixNano()), 0)))
+	return func(int) any { return keptGenerators[0].Uint64() }
 }

@@ -3,8 +3,8 @@ package entropy
 import (
 	"encoding/binary"
 	"math"
-	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,9 +28,11 @@ var goFunctions = [tracee.BreakpointCount][]string{
 
 // goObserver follows a Go program.
 type goObserver struct {
+	pid             int
 	program         *GoProgram
 	breakpoints     breakpoints
 	hasReaderMethod bool // bytesBreakpoint is in readerMethod
+	startedAt       time.Time
 
 	draws     []draw
 	sources   map[uint64]source // by address
@@ -48,8 +50,8 @@ type draw struct {
 	drawSizes
 }
 
-func newGoObserver(program *GoProgram) *goObserver {
-	o := &goObserver{program: program, sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
+func newGoObserver(pid int, program *GoProgram) *goObserver {
+	o := &goObserver{pid: pid, program: program, startedAt: time.Now(), sources: map[uint64]source{}, pools: map[uint64]pool{}, suppliedSeeds: map[uint64]int{}}
 	for index, names := range goFunctions {
 		o.breakpoints[index] = program.FindFunction(names...).Address
 	}
@@ -106,17 +108,22 @@ func (o *goObserver) handleHit(thread *tracee.Thread, index int, registers unix.
 	return err
 }
 
-func (o *goObserver) finish(memory *os.File) (renewed []Span, callSites []CallSite) {
+func (o *goObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
+	memory, renewedSources := process.Memory, map[uint64]bool{}
 	for _, found := range o.variables {
 		renewed = append(renewed, found.locate(memory)...)
 	}
 	for address, seeded := range o.sources {
-		renewed = append(renewed, o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)...)
+		spans := o.markRenewed(seeded.locate(memory, address), seeded.drawIndexes)
+		if len(spans) > 0 && (!seeded.mayBeConstant || process.Comparison.IsVariable(binary.LittleEndian.AppendUint64(nil, uint64(seeded.seed)))) {
+			renewed, renewedSources[address] = append(renewed, spans...), true
+		}
 	}
 	for address, filled := range o.pools {
 		renewed = append(renewed, o.markRenewed(filled.locate(memory, address), filled.drawIndexes)...)
 	}
-	return renewed, o.listCallSites()
+	pcgStates, callSites := o.findPCGs(process)
+	return slices.Concat(renewed, pcgStates, o.findUnreadBytes(process, renewedSources)), append(o.listCallSites(), callSites...)
 }
 
 // markRenewed returns spans. If there are any, they cover the draws with these indexes.

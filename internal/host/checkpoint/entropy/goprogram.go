@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
 	"debug/gosym"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	maxFrameCount = 64
+	maxFrameCount    = 64
+	maxConstantBytes = 1 << 30
 	// Indexes of the words of runtime.moduledata.
 	moduleTableWord = 0
 	moduleTextWord  = 22
@@ -27,6 +29,8 @@ type GoProgram struct {
 	table      *gosym.Table // empty if it cannot be read
 	mainModule string
 	loadBias   uint64
+	// constants covers the segments' contents in the file, which include the method tables.
+	constants Span
 }
 
 // openGoProgram returns nil unless the executable is a Go program. entryPoint is its address in the process.
@@ -44,6 +48,10 @@ func openGoProgram(executablePath string, entryPoint uint64) (opened *GoProgram)
 	defer executable.Close()
 	opened.loadBias = entryPoint - executable.Entry
 	for _, segment := range executable.Progs {
+		if segment.Type == elf.PT_LOAD { // these are in ascending order
+			opened.constants.Address = cmp.Or(opened.constants.Address, segment.Vaddr+opened.loadBias)
+			opened.constants.Length = min(segment.Vaddr+opened.loadBias+segment.Filesz-opened.constants.Address, maxConstantBytes)
+		}
 		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W != 0 {
 			opened.Data = append(opened.Data, Span{(segment.Vaddr + opened.loadBias) &^ 7, segment.Memsz &^ 7})
 		}

@@ -26,10 +26,12 @@ const (
 	searchRangeBytes = 4 << 20
 )
 
-// source is a math/rand.rngSource whose seed differs between fresh processes.
+// source is a math/rand.rngSource.
 type source struct {
 	seed   int64
 	isULID bool
+	// mayBeConstant is set unless the seed is known to differ between fresh processes.
+	mayBeConstant bool
 	// drawIndexes select the elements of goObserver.draws that its renewal covers.
 	drawIndexes []int
 }
@@ -46,6 +48,7 @@ func (o *goObserver) recordSeed(address uint64, seed int64, frames []frame) {
 	if origin, isDrawn := o.findOrigin(seed, frames[0]); isDrawn {
 		seeded.drawIndexes = append(seeded.drawIndexes, origin)
 	} else if !isClockReading(seed) {
+		o.sources[address] = source{seed: seed, isULID: seeded.isULID, mayBeConstant: true}
 		return
 	}
 	o.sources[address] = seeded

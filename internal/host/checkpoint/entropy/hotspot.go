@@ -16,6 +16,7 @@ const (
 	classPointerOffset, firstFieldOffset, arrayDataOffset = 8, 12, 16
 	// These bound the walks through structures that the function controls.
 	maxEntryCount, maxClassCount, maxObjectBytes = 1 << 13, 1 << 20, 512
+	maxStaticFieldBytes, maxSuperclassCount      = 192, 64
 )
 
 // hotSpot reads the classes and the heap of a stopped Java virtual machine. It takes the layout of the machine's
@@ -97,11 +98,35 @@ func (vm *hotSpot) findInstances(className string, mappings []*procfs.ProcMap) (
 func (vm *hotSpot) listReferences(object, byteCount uint64, className string) (targets []uint64) {
 	for offset := uint64(firstFieldOffset); offset < min(byteCount, maxObjectBytes); offset += 4 {
 		target := vm.objectBase + vm.readUint32(object+offset)<<vm.objectShift
-		if vm.classBase+vm.readUint32(target+classPointerOffset)<<vm.classShift == vm.classes[className] && !slices.Contains(targets, target) {
+		if vm.getClass(target) == vm.classes[className] && !slices.Contains(targets, target) {
 			targets = append(targets, target)
 		}
 	}
 	return targets
+}
+
+func (vm *hotSpot) getClass(object uint64) uint64 {
+	return vm.classBase + vm.readUint32(object+classPointerOffset)<<vm.classShift
+}
+
+// isInstance reports whether object is of className or of a subclass.
+func (vm *hotSpot) isInstance(object uint64, className string) bool {
+	class := vm.getClass(object)
+	for index := 0; index < maxSuperclassCount && class != vm.classes[className]; index++ {
+		class = vm.readField(class, "Klass::_super")
+	}
+	return class == vm.classes[className]
+}
+
+// getMirror returns the Class object of className, which ends in the static fields.
+func (vm *hotSpot) getMirror(className string) uint64 {
+	return readWord(vm.memory, vm.readField(vm.classes[className], "Klass::_java_mirror"))
+}
+
+// listStaticReferences returns the objects of className in the static fields of ownerName.
+func (vm *hotSpot) listStaticReferences(ownerName, className string) []uint64 {
+	count := uint64(uint16(vm.readField(vm.classes[ownerName], "InstanceKlass::_static_oop_field_count")))
+	return vm.listReferences(vm.getMirror(ownerName), vm.getInstanceBytes("java/lang/Class")+4*count, className)
 }
 
 // listByteArrays returns the contents of the byte arrays in the fields of an instance of className.

@@ -2,18 +2,14 @@ package entropy
 
 import (
 	"debug/elf"
-	"io"
 	"slices"
 
 	"github.com/prometheus/procfs"
 )
 
 const (
-	sha1Generator   = "sun/security/provider/SecureRandom"
-	sha1StateBytes  = 20
-	mathRandomOwner = "java/lang/Math$RandomNumberGeneratorHolder"
-	// The 48 bits of a java.util.Random are the low bytes of an AtomicLong's value.
-	atomicLongValueOffset, randomSeedBytes = 16, 6
+	sha1Generator  = "sun/security/provider/SecureRandom"
+	sha1StateBytes = 20
 )
 
 // javaGenerator is an algorithm of SecureRandom that keeps its state in the heap.
@@ -34,9 +30,9 @@ var javaGenerators = []javaGenerator{
 	}},
 }
 
-// findJavaGenerators returns the state of each SecureRandom and of Math.random. library is the code of libjvm.so.
-func findJavaGenerators(memory io.ReaderAt, pid int, library *procfs.ProcMap, mappings []*procfs.ProcMap) (renewed []Span, callSites []CallSite) {
-	symbols := readSymbols(pid, library, elf.STT_OBJECT)
+// findJavaGenerators returns the state of the JDK's generators. library is the code of libjvm.so.
+func findJavaGenerators(process StoppedProcess, pid int, library *procfs.ProcMap, mappings []*procfs.ProcMap) (renewed []Span, callSites []CallSite) {
+	memory, symbols := process.Memory, readSymbols(pid, library, elf.STT_OBJECT)
 	var tableAddress uint64
 	if index := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == "gHotSpotVMStructs" }); index >= 0 {
 		tableAddress = readWord(memory, symbols[index].Value)
@@ -52,13 +48,8 @@ func findJavaGenerators(memory io.ReaderAt, pid int, library *procfs.ProcMap, ma
 			callSites = append(callSites, CallSite{"SecureRandom " + generator.algorithm, problem})
 		}
 	}
-	if vm.classes[mathRandomOwner] != 0 {
-		spans := locateMathRandom(vm)
-		if renewed = append(renewed, spans...); len(spans) == 0 {
-			callSites = append(callSites, CallSite{"Math.random", unknownLayout})
-		}
-	}
-	return renewed, callSites
+	spans, unrenewed := findJavaRandoms(vm, mappings, process.Comparison)
+	return append(renewed, spans...), append(callSites, unrenewed...)
 }
 
 const unknownLayout = "a generator in a heap without compressed references, or with compact object headers"
@@ -80,16 +71,4 @@ func (g javaGenerator) locate(vm *hotSpot, mappings []*procfs.ProcMap) (renewed 
 		return nil, unknownLayout
 	}
 	return renewed, problem
-}
-
-// locateMathRandom follows the holder's only static field, which is stored at the end of its Class object.
-func locateMathRandom(vm *hotSpot) (renewed []Span) {
-	const random = "java/util/Random"
-	mirror := readWord(vm.memory, vm.readField(vm.classes[mathRandomOwner], "Klass::_java_mirror"))
-	for _, generator := range vm.listReferences(mirror, vm.getInstanceBytes("java/lang/Class")+4, random) {
-		for _, seed := range vm.listReferences(generator, vm.getInstanceBytes(random), "java/util/concurrent/atomic/AtomicLong") {
-			renewed = append(renewed, Span{seed + atomicLongValueOffset, randomSeedBytes})
-		}
-	}
-	return renewed
 }

@@ -2,7 +2,7 @@ package entropy
 
 import (
 	"debug/elf"
-	"os"
+	"encoding/binary"
 	"path"
 	"regexp"
 	"slices"
@@ -33,7 +33,7 @@ var (
 	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
 	// managedGenerators has, by the file of a virtual machine, the generators whose use cannot be observed.
 	managedGenerators = map[string]string{
-		"libjvm.so":     "Java's ThreadLocalRandom and kept Random objects, if initialization has used them",
+		"libjvm.so":     "Java's SplittableRandom and subclasses of Random, if initialization has created them",
 		"libcoreclr.so": ".NET's Random.Shared and kept Random objects, if initialization has used them (RandomNumberGenerator and Guid are safe)",
 	}
 )
@@ -43,8 +43,9 @@ type libcObserver struct {
 	pid         int
 	breakpoints breakpoints
 	calls       map[uint64]*nativeCall // by return address
-	// hasClockSeed is set if the last call of srandom passed the time.
-	hasClockSeed bool
+	// seed is the argument of the last call of srandom, if hasSeed is set.
+	seed                  uint32
+	hasSeed, hasClockSeed bool
 	// isInterpreter is set for a bundled Python or Node.js. Its system calls are traced only once it has
 	// opened a tracedPath, because tracing them all would triple the time of a small deploy.
 	isInterpreter, hasOpenedTracedPath  bool
@@ -70,7 +71,8 @@ func (o *libcObserver) handleHit(thread *tracee.Thread, index int, registers uni
 		return nil
 	}
 	if index == srandomBreakpoint {
-		o.hasClockSeed = isClockReading(int64(uint32(registers.Rdi)))
+		o.seed, o.hasSeed = uint32(registers.Rdi), true
+		o.hasClockSeed = isClockReading(int64(o.seed))
 		return nil
 	}
 	returnAddress := readWord(tracee.Memory(thread.ID), registers.Rsp)
@@ -88,7 +90,7 @@ func (o *libcObserver) recordSyscall(thread *tracee.Thread, registers unix.Ptrac
 	case registers.Rip-o.syscallFunction.Value < o.syscallFunction.Size:
 		o.recordCall(readWord(memory, registers.Rsp), registers.Rsi)
 	case o.isInterpreter && registers.Rip-o.getentropyFunction.Value < o.getentropyFunction.Size:
-		mappings := o.listMappings()
+		mappings := listMappings(o.pid)
 		for index := range uint64(getentropyFrameWords) {
 			word := readWord(memory, registers.Rsp+8*index)
 			if slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Perms.Execute && contains(mapping, word) }) {
@@ -108,7 +110,7 @@ func (o *libcObserver) findFunctions() {
 	if o.isInterpreter {
 		functions = interpreterFunctions
 	}
-	for _, mapping := range o.listMappings() {
+	for _, mapping := range listMappings(o.pid) {
 		if !mapping.Perms.Execute {
 			continue
 		}
@@ -128,15 +130,19 @@ func (o *libcObserver) findFunctions() {
 	}
 }
 
-func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []CallSite) {
-	mappings, isClockSeedRenewed := o.listMappings(), false
+func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
+	memory, mappings, isSeedRenewed := process.Memory, listMappings(o.pid), false
+	hasVariableSeed := o.hasClockSeed || o.hasSeed && process.Comparison.IsVariable(binary.LittleEndian.AppendUint32(nil, o.seed))
+	if !process.HasBootstrap {
+		callSites = o.listInterpreterGenerators(mappings)
+	}
 	for _, mapping := range mappings {
 		if mapping.Pathname == "[heap]" {
-			o.ruby.resetGenerators(memory, mapping)
+			o.ruby.resetGenerators(process, mapping)
 		}
-		if o.hasClockSeed && isLibc(mapping) && mapping.Perms.Write {
+		if hasVariableSeed && isLibc(mapping) && mapping.Perms.Write {
 			spans := locateRandomTable(memory, mapping)
-			renewed, isClockSeedRenewed = append(renewed, spans...), isClockSeedRenewed || len(spans) > 0
+			renewed, isSeedRenewed = append(renewed, spans...), isSeedRenewed || len(spans) > 0
 		}
 		if !mapping.Perms.Execute {
 			continue
@@ -144,7 +150,7 @@ func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []Call
 		name := path.Base(mapping.Pathname)
 		if name == "libjvm.so" {
 			o.isJava = true
-			spans, unrenewed := findJavaGenerators(memory, o.pid, mapping, mappings)
+			spans, unrenewed := findJavaGenerators(process, o.pid, mapping, mappings)
 			renewed, callSites = append(renewed, spans...), append(callSites, unrenewed...)
 		}
 		if warning, isManaged := managedGenerators[name]; isManaged {
@@ -154,8 +160,8 @@ func (o *libcObserver) finish(memory *os.File) (renewed []Span, callSites []Call
 			callSites = append(callSites, o.listCallSites(mapping)...)
 		}
 	}
-	if o.hasClockSeed && !isClockSeedRenewed {
-		callSites = append(callSites, CallSite{"srand", "a generator that was seeded with the time"})
+	if hasVariableSeed && !isSeedRenewed {
+		callSites = append(callSites, CallSite{"srand", "a generator whose seed differs between processes"})
 	}
 	return renewed, callSites
 }
@@ -165,13 +171,17 @@ func isLibc(mapping *procfs.ProcMap) bool {
 }
 
 // listMappings returns nothing if the process has exited.
-func (o *libcObserver) listMappings() (mappings []*procfs.ProcMap) {
-	if process, err := procfs.NewProc(o.pid); err == nil {
+func listMappings(pid int) (mappings []*procfs.ProcMap) {
+	if process, err := procfs.NewProc(pid); err == nil {
 		mappings, _ = process.ProcMaps()
 	}
 	return mappings
 }
 
+func getSpan(mapping *procfs.ProcMap) Span {
+	return Span{uint64(mapping.StartAddr), uint64(mapping.EndAddr - mapping.StartAddr)}
+}
+
 func contains(mapping *procfs.ProcMap, address uint64) bool {
-	return uint64(mapping.StartAddr) <= address && address < uint64(mapping.EndAddr)
+	return getSpan(mapping).contains(address)
 }

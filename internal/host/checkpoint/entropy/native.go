@@ -22,7 +22,7 @@ const generatorSeedBytes = 32
 // nativeCall summarizes the draws that return to one address.
 type nativeCall struct {
 	drawSizes
-	drawsSeed bool
+	drawsSeed, drawsPythonSeed bool
 }
 
 func (o *libcObserver) recordCall(returnAddress, byteCount uint64) {
@@ -32,6 +32,7 @@ func (o *libcObserver) recordCall(returnAddress, byteCount uint64) {
 	if call := o.calls[returnAddress]; call != nil {
 		call.add(byteCount)
 		call.drawsSeed = call.drawsSeed || byteCount == generatorSeedBytes
+		call.drawsPythonSeed = call.drawsPythonSeed || byteCount == pythonSeedBytes
 	}
 }
 
@@ -50,7 +51,7 @@ func (o *libcObserver) listCallSites(mapping *procfs.ProcMap) (callSites []CallS
 		location = strings.ToValidUTF8(fmt.Sprintf("%.*s (%s)", maxNameBytes, location, path.Base(mapping.Pathname)), "?")
 		site := CallSite{location, o.calls[address].describePool()}
 		// Ruby draws on behalf of the program, which wants a key, and mimalloc only randomizes its free lists.
-		if o.calls[address].drawsSeed && !IsRubyInterpreter(mapping.Pathname) && !o.linksMimalloc(mapping) {
+		if o.calls[address].drawsSeed && !IsRubyInterpreter(mapping.Pathname) && !containsText(o.pid, mapping, "mimalloc: ") {
 			site.State = "the seed of a generator"
 		}
 		callSites = append(callSites, site)
@@ -58,14 +59,15 @@ func (o *libcObserver) listCallSites(mapping *procfs.ProcMap) (callSites []CallS
 	return callSites
 }
 
-func (o *libcObserver) linksMimalloc(mapping *procfs.ProcMap) bool {
-	file, err := os.Open(getMappedPath(o.pid, mapping))
+// containsText searches the file of a mapping.
+func containsText(pid int, mapping *procfs.ProcMap, text string) bool {
+	file, err := os.Open(getMappedPath(pid, mapping))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	content, _ := io.ReadAll(io.LimitReader(file, maxTableBytes)) // a part is enough
-	return bytes.Contains(content, []byte("mimalloc: "))
+	return bytes.Contains(content, []byte(text))
 }
 
 // locateRandomTable finds the state of rand and random in glibc's data, by the end of its struct random_data:

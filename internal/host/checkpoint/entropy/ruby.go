@@ -1,6 +1,7 @@
 package entropy
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 	"path"
@@ -23,6 +24,7 @@ const (
 	rubyStateLength  = 624
 	rubyStateBytes   = 4 * rubyStateLength
 	rubyDigitsOffset = 16 // in a Bignum
+	maxRubyZeroCount = 64 // a state has 10 zero bytes on average
 	heapBlockBytes   = 1 << 20
 )
 
@@ -31,7 +33,7 @@ func IsRubyInterpreter(file string) bool {
 	return strings.HasPrefix(strings.TrimPrefix(path.Base(file), "lib"), "ruby")
 }
 
-// rubySeeds tells the generators that Ruby has seeded from those that the program has seeded.
+// rubySeeds recognizes the generators that Ruby has seeded through getrandom or getentropy, which need no Comparison.
 type rubySeeds struct {
 	code []*procfs.ProcMap
 	// secondWords has that word of each supplied seed. Ruby combines it with the time in seconds.
@@ -60,14 +62,20 @@ func (r *rubySeeds) isSupplied(memory *os.File, seed uint64) bool {
 }
 
 // resetGenerators finds each generator by its next, which points into the state before it.
-func (r *rubySeeds) resetGenerators(memory *os.File, heap *procfs.ProcMap) {
-	for start := uint64(heap.StartAddr); len(r.secondWords) > 0 && start < uint64(heap.EndAddr); start += heapBlockBytes {
+func (r *rubySeeds) resetGenerators(process StoppedProcess, heap *procfs.ProcMap) {
+	memory := process.Memory
+	for start := uint64(heap.StartAddr); len(r.code) > 0 && start < uint64(heap.EndAddr); start += heapBlockBytes {
 		block := readBytes(memory, start, heapBlockBytes+8)
 		for offset := 0; offset < heapBlockBytes; offset += 8 {
 			address := start + uint64(offset)
 			state := address - rubyStateBytes
 			usedBytes, left := binary.LittleEndian.Uint64(block[offset:])-state, uint64(binary.LittleEndian.Uint32(block[offset+8:]))
-			if usedBytes <= rubyStateBytes && usedBytes/4+left == rubyStateLength+1 && r.isSupplied(memory, readWord(memory, state-8)) {
+			if usedBytes > rubyStateBytes || usedBytes/4+left != rubyStateLength+1 {
+				continue
+			}
+			// An empty list's head that is followed by 1 has the same two fields, but no random bytes before them.
+			content := readBytes(memory, state, rubyStateBytes)
+			if bytes.Count(content, []byte{0}) <= maxRubyZeroCount && (r.isSupplied(memory, readWord(memory, state-8)) || process.Comparison.IsVariable(content)) {
 				_, _ = memory.WriteAt(make([]byte, 8), int64(address)) // was just read
 			}
 		}

@@ -30,6 +30,20 @@ const (
 // Span is a range of the process's memory.
 type Span struct{ Address, Length uint64 }
 
+func (s Span) contains(address uint64) bool { return address-s.Address < s.Length }
+
+// StoppedProcess is a process at its checkpoint.
+type StoppedProcess struct {
+	// Memory is its /proc/PID/mem, open for writing too.
+	Memory *os.File
+	// ScanWords passes visit every sequence of windowWords words in the private pages that the process has written.
+	ScanWords func(within Span, windowWords int, visit func(address uint64, window []uint64))
+	// Comparison is nil if every seed of an unknown origin counts as constant.
+	Comparison *Comparison
+	// HasBootstrap is set if a bootstrap renews the generators of the process's interpreter.
+	HasBootstrap bool
+}
+
 // breakpoints are addresses. 0 is unused.
 type breakpoints = [tracee.BreakpointCount]uint64
 
@@ -40,7 +54,7 @@ type observer interface {
 	getHitLimit(index int) int
 	// handleHit may change the breakpoints and the thread's registers.
 	handleHit(thread *tracee.Thread, index int, registers unix.PtraceRegs) error
-	finish(memory *os.File) (renewed []Span, callSites []CallSite)
+	finish(process StoppedProcess) (renewed []Span, callSites []CallSite)
 }
 
 // Tracker follows one process. The zero value is ready. Its methods must be called on the tracer's thread.
@@ -69,7 +83,7 @@ func (t *Tracker) Reset(thread *tracee.Thread) error {
 		pid: thread.ID, isInterpreter: isInterpreter, breakpoints: breakpoints{entryBreakpoint: entryPoint}, calls: map[uint64]*nativeCall{},
 	}}
 	if t.GoProgram = openGoProgram(procfile.Path(thread.ID, "exe"), entryPoint); t.GoProgram != nil {
-		t.observer = newGoObserver(t.GoProgram)
+		t.observer = newGoObserver(thread.ID, t.GoProgram)
 	}
 	return t.SetBreakpoints(thread)
 }
@@ -114,9 +128,10 @@ func (t *Tracker) HandleTrap(thread *tracee.Thread) error {
 }
 
 // Finish returns the memory that each copy must fill with random bytes, and the call sites that remain.
-// The process must be stopped. memory is its /proc/PID/mem, which Finish may write to.
-func (t *Tracker) Finish(memory *os.File) (renewed []Span, callSites []CallSite) {
-	renewed, callSites = t.observer.finish(memory)
+// It may write to the process's memory.
+func (t *Tracker) Finish(process StoppedProcess) (renewed []Span, callSites []CallSite) {
+	renewed, callSites = t.observer.finish(process)
+	renewed = append(renewed, findSQLiteGenerators(process, t.pid)...)
 	if len(t.deviceReads) > 0 {
 		callSites = append(callSites, CallSite{"a read of /dev/urandom", t.describeDeviceBuffer()})
 	}

@@ -8,6 +8,7 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
     "garbage_collection" => NewGarbageCollection(),
     "threads" => SumOnThreadPool,
     "random" => Draw,
+    "kept_random" => NewKeptRandom(),
     "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
@@ -40,6 +41,12 @@ static Func<int, object> NewGarbageCollection()
         GC.Collect();
         return rows.Values.Sum(row => row.Length);
     };
+}
+
+static Func<int, object> NewKeptRandom()
+{
+    var generator = new Random();
+    return _ => generator.NextInt64();
 }
 
 // Keeps 100 MB, and replaces it 10 times.

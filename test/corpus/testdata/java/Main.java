@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 
 /** The Java programs of the corpus. _HANDLER selects one. */
@@ -83,6 +85,14 @@ public final class Main {
     draws.put("SecureRandom", secure::nextLong);
     draws.put("new Random", () -> new Random().nextLong());
     draws.put("Math.random", Math::random);
+    draws.put("StrictMath.random", StrictMath::random);
+    draws.put("kept Random", new Random()::nextLong);
+    draws.put("Random from the clock", new Random(System.currentTimeMillis())::nextLong);
+    Callable<Object> drawLocal = () -> ThreadLocalRandom.current().nextLong();
+    var pool = Executors.newSingleThreadExecutor();
+    draws.put("ThreadLocalRandom", drawLocal);
+    draws.put("ThreadLocalRandom of a kept thread", () -> pool.submit(drawLocal).get());
+    draws.put("ThreadLocalRandom of a new thread", () -> Executors.newSingleThreadExecutor().submit(drawLocal).get());
     draws.put("KeyPairGenerator", () -> HexFormat.of().formatHex(keys.generateKeyPair().getPublic().getEncoded()));
     draws.put("SHA1PRNG", SecureRandom.getInstance("SHA1PRNG")::nextLong);
     for (var mechanism : List.of("Hash_DRBG", "Hash_DRBG,SHA-512", "HMAC_DRBG", "CTR_DRBG")) {
@@ -97,6 +107,16 @@ public final class Main {
       System.gc(); // leaves unreachable copies of the generators
       return fields;
     };
+  }
+
+  static Handler newConstantSeeds() {
+    var generator = new Random(42);
+    return step -> generator.nextInt();
+  }
+
+  static Handler newSplittable() {
+    var generator = new SplittableRandom();
+    return step -> generator.nextLong();
   }
 
   /** The generator is seeded for a key that only a handler derives. */
@@ -118,6 +138,8 @@ public final class Main {
           case "threads" -> newThreads();
           case "faults" -> newFaults();
           case "random" -> newRandom();
+          case "constant_seeds" -> newConstantSeeds();
+          case "splittable" -> newSplittable();
           case "key_derivation" -> newKeyDerivation();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
           default -> throw new IllegalArgumentException("unknown _HANDLER");

@@ -35,12 +35,15 @@ PROGRAMS = {
   "random" => lambda do
     require "bson"
     generator = Random.new
+    seeded = [Random.new(Time.now.to_i), Random.new(SecureRandom.random_number(2**64))]
     draw = lambda do |_step|
       {
         "BSON::ObjectId" => BSON::ObjectId.new.to_s[8..],
         "Kernel#rand" => rand(2**64).to_s,
         "Array#shuffle" => (1..30).to_a.shuffle,
         "kept Random" => generator.rand(2**64).to_s,
+        "Random from the clock" => seeded[0].rand(2**64).to_s,
+        "Random from entropy" => seeded[1].rand(2**64).to_s,
         "SecureRandom.uuid" => SecureRandom.uuid,
         "Random.new" => Random.new.rand(2**64).to_s,
         "OpenSSL::Random" => OpenSSL::Random.random_bytes(16).unpack1("H*"),

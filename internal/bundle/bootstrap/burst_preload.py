@@ -1,0 +1,55 @@
+"""Runs in a sandbox's main process before sitecustomize and any other code of the function.
+
+A provided script has no bootstrap, so this module also renews its generators around its first poll.
+"""
+
+from __future__ import annotations
+
+import os
+import select
+import socket
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import burst_fork
+import burst_reseed
+from burst_client import INVOCATION_NEXT, RESTORE_NEXT, Client, connect
+
+_POLL_PREFIXES = tuple(request.partition(b"HTTP/")[0] for request in (INVOCATION_NEXT, RESTORE_NEXT))
+
+
+def _is_poll(data: object) -> bool:
+    return isinstance(data, (bytes, bytearray, memoryview)) and bytes(data[:64]).startswith(_POLL_PREFIXES)
+
+
+def _send_first_poll(connection: socket.socket, request: bytes) -> None:
+    """Return once the reply is readable, which is in a copy."""
+    del socket.socket.send, socket.socket.sendall
+    with connect() as own_connection:
+        reseeders = burst_reseed.prepare_snapshot(Client(own_connection))
+    connection.sendall(request)
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    poller.poll()
+    for reseed in reseeders:
+        reseed()
+    burst_fork.run_child_hooks()
+
+
+def _watch_for_poll(name: str) -> None:
+    original: Callable[..., Any] = getattr(socket.socket, name)
+
+    def send(connection: socket.socket, data: Any, *args: int) -> Any:
+        if name not in vars(socket.socket) or not _is_poll(data) or not bytes(data).endswith(b"\r\n\r\n"):
+            return original(connection, data, *args)
+        _send_first_poll(connection, bytes(data))
+        return len(data) if name == "send" else None
+
+    setattr(socket.socket, name, send)
+
+
+burst_reseed.start_tracking()
+if sys.argv[0] != os.path.join(os.path.dirname(__file__), "bootstrap.py"):
+    _watch_for_poll("send")
+    _watch_for_poll("sendall")

@@ -1,0 +1,14 @@
+// Runs before the preloads of NODE_OPTIONS and any other code of the function, in each thread.
+"use strict";
+
+const { isMainThread } = require("node:worker_threads");
+
+// A subprocess inherits NODE_OPTIONS, and is no part of the snapshot.
+if (!isMainThread) {
+  require("./draws.js").startWorkerTracking();
+} else if (process.ppid <= 1) {
+  require("./reseed.js").startTracking();
+  if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
+    require("./provided.js").watchForPoll();
+  }
+}

@@ -1,0 +1,162 @@
+package entropy
+
+import (
+	"encoding/binary"
+	"io"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// itabMethodOffset is that of the first method in an interface value's method table.
+	itabMethodOffset = 24
+	// math/rand.Rand is two interface values with the same source, and then the bytes that Read has left, with their count.
+	secondSourceOffset, unreadBytesOffset, unreadCountOffset, maxUnreadCount = 24, 32, 40, 6
+	// lockedSourceOffset is that of the pointer to the rngSource in a math/rand.lockedSource.
+	lockedSourceOffset = 8
+	pcgStateBytes      = 16
+	// The seed of a PCG is searched for in this many earlier states. Fewer are searched for a seed of which only one
+	// word is recognizable, because a random state would match too often.
+	maxPCGStepCount, maxPCGStepCountForOneWord = 1 << 20, 64
+	// maxRewoundPCGCount bounds the time of those searches.
+	maxRewoundPCGCount = 256
+)
+
+// interfaceValue is a value of an interface type in the process's memory.
+type interfaceValue struct{ address, data uint64 }
+
+// findInterfaceValues returns the values whose first method is one of methodNames, by that name. It includes
+// unreachable ones, whose data may have been freed.
+func (o *goObserver) findInterfaceValues(process StoppedProcess, methodNames ...string) map[string][]interfaceValue {
+	namesByAddress, namesByTable, found := map[uint64]string{}, map[uint64]string{}, map[string][]interfaceValue{}
+	for _, name := range methodNames {
+		if address := o.program.FindFunction(name).Address; address != 0 {
+			namesByAddress[address] = name
+		}
+	}
+	if len(namesByAddress) == 0 {
+		return nil
+	}
+	visit := func(address uint64, words []uint64) {
+		if !o.program.constants.contains(words[0]) {
+			return
+		}
+		name, isKnown := namesByTable[words[0]]
+		if !isKnown {
+			name = namesByAddress[readWord(process.Memory, words[0]+itabMethodOffset)]
+			if len(namesByTable) < maxComparedStateCount {
+				namesByTable[words[0]] = name
+			}
+		}
+		if name != "" && len(found[name]) < maxComparedStateCount {
+			found[name] = append(found[name], interfaceValue{address, words[1]})
+		}
+	}
+	for _, mapping := range listMappings(o.pid) {
+		// A mapping of a data file may reach past its end, where it cannot be read.
+		if span := getSpan(mapping); mapping.Inode == 0 || o.program.constants.contains(span.Address) {
+			process.ScanWords(span, 2, visit)
+		}
+	}
+	return found
+}
+
+// findUnreadBytes returns what Read has left in each math/rand.Rand whose source differs between copies.
+// renewedSources has the addresses of the rngSource values that do.
+func (o *goObserver) findUnreadBytes(process StoppedProcess, renewedSources map[uint64]bool) (renewed []Span) {
+	const runtimeMethod, lockedMethod, plainMethod = "math/rand.(*runtimeSource).Int63", "math/rand.(*lockedSource).Int63", "math/rand.(*rngSource).Int63"
+	if o.program.FindFunction("math/rand.read").Address == 0 {
+		return nil
+	}
+	for method, values := range o.findInterfaceValues(process, runtimeMethod, lockedMethod, plainMethod) {
+		for _, value := range values {
+			source, count := value.data, readWord(process.Memory, value.address+unreadCountOffset)
+			if method == lockedMethod {
+				source = readWord(process.Memory, source+lockedSourceOffset)
+			}
+			// The top-level Rand has two runtimeSource values, behind two method tables.
+			isRand := readWord(process.Memory, value.address+secondSourceOffset) == value.data ||
+				slices.ContainsFunc(values, func(next interfaceValue) bool { return method == runtimeMethod && next.address == value.address+16 })
+			if isRand && (method == runtimeMethod || renewedSources[source]) && 0 < count && count <= maxUnreadCount &&
+				readWord(process.Memory, value.address+unreadBytesOffset)>>(8*count+7) == 0 {
+				renewed = append(renewed, Span{value.address + unreadBytesOffset, count})
+			}
+		}
+	}
+	return renewed
+}
+
+// findPCGs returns the state of each math/rand/v2.PCG that copies must renew. Its constructor is inlined, so no
+// breakpoint sees the seed. Freed memory must not be written, so a PCG is renewed only if a package variable
+// refers to it, or if its state follows from a clock reading.
+func (o *goObserver) findPCGs(process StoppedProcess) (renewed []Span, callSites []CallSite) {
+	const method = "math/rand/v2.(*PCG).Uint64"
+	values := o.findInterfaceValues(process, method)[method]
+	isReachable := o.findReachableData(process, values)
+	rewoundCount := 0
+	for address, isLive := range isReachable {
+		stepCount, hasClockSeed := 0, false
+		if rewoundCount++; rewoundCount <= maxRewoundPCGCount {
+			stepCount, hasClockSeed = findPCGClockSeed(process.Memory, address, o.startedAt)
+		}
+		switch {
+		case hasClockSeed && (isLive || stepCount > 0), isLive && process.Comparison.IsVariable(readBytes(process.Memory, address, pcgStateBytes)):
+			renewed = append(renewed, Span{address, pcgStateBytes})
+		case hasClockSeed: // this could also be a timestamp in the memory of a freed generator
+			callSites = []CallSite{{"math/rand/v2.NewPCG", "a generator that was seeded with the time and is not in a package variable"}}
+		}
+	}
+	return renewed, callSites
+}
+
+// findReachableData reports for the data of each of values whether a package variable is the value, points to
+// it or points to its data.
+func (o *goObserver) findReachableData(process StoppedProcess, values []interfaceValue) map[uint64]bool {
+	isReachable, dataByAddress := map[uint64]bool{}, map[uint64]uint64{}
+	for _, value := range values {
+		if value.data != 0 {
+			isReachable[value.data], dataByAddress[value.address], dataByAddress[value.data] = false, value.data, value.data
+		}
+	}
+	for _, segment := range o.program.Data {
+		if len(isReachable) == 0 {
+			break
+		}
+		process.ScanWords(segment, 1, func(_ uint64, words []uint64) {
+			if data, isFound := dataByAddress[words[0]]; isFound {
+				isReachable[data] = true
+			}
+		})
+	}
+	return isReachable
+}
+
+// findPCGClockSeed runs the generator at address backward until its state has a reading of the clock since startedAt.
+func findPCGClockSeed(memory io.ReaderAt, address uint64, startedAt time.Time) (stepCount int, isFound bool) {
+	// The constants of state = state*multiplier + increment, with the multiplier's inverse modulo 2^128.
+	const inverseHigh, inverseLow, incrementHigh, incrementLow = 0x7dda22b93979860, 0x98abc8b0716eac8d, 6364136223846793005, 1442695040888963407
+	now := time.Now()
+	var readings []Span
+	for _, unit := range []int64{1, 1e3, 1e6, 1e9} {
+		first := startedAt.UnixNano() / unit
+		readings = append(readings, Span{uint64(first), uint64(now.UnixNano()/unit - first + 1)})
+	}
+	isReading := func(word uint64) bool {
+		return slices.ContainsFunc(readings, func(span Span) bool { return span.contains(word) })
+	}
+	isRecognizable := func(word uint64) bool { return word <= math.MaxUint32 || isReading(word) }
+	state := readBytes(memory, address, pcgStateBytes)
+	high, low := binary.LittleEndian.Uint64(state), binary.LittleEndian.Uint64(state[8:])
+	for stepCount := range maxPCGStepCount {
+		if (isReading(high) || isReading(low)) && (stepCount < maxPCGStepCountForOneWord || isRecognizable(high) && isRecognizable(low)) {
+			return stepCount, true
+		}
+		previousLow, borrow := bits.Sub64(low, incrementLow, 0)
+		previousHigh, _ := bits.Sub64(high, incrementHigh, borrow)
+		high, low = bits.Mul64(previousLow, inverseLow)
+		high += previousHigh*inverseLow + previousLow*inverseHigh
+	}
+	return 0, false
+}

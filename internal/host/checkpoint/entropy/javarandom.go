@@ -1,0 +1,92 @@
+package entropy
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	javaRandom, javaAtomicLong = "java/util/Random", "java/util/concurrent/atomic/AtomicLong"
+	threadLocalRandom          = "java/util/concurrent/ThreadLocalRandom"
+	mathRandomOwner            = "java/lang/Math$RandomNumberGeneratorHolder"
+	// The 48 bits of a java.util.Random are the low bytes of an AtomicLong's value.
+	atomicLongValueOffset, randomSeedBytes = 16, 6
+	maxJavaThreadCount                     = 1 << 16
+)
+
+// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom and of each Random with a variable seed.
+func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Comparison) (renewed []Span, callSites []CallSite) {
+	// Every process has String.CASE_INSENSITIVE_ORDER.
+	hasKnownLayout := len(vm.listStaticReferences("java/lang/String", "java/lang/String$CaseInsensitiveComparator")) > 0
+	if !hasKnownLayout && vm.classes[javaRandom] != 0 {
+		callSites = append(callSites, CallSite{"java.util.Random and ThreadLocalRandom", unknownLayout})
+	}
+	if vm.classes[mathRandomOwner] != 0 {
+		if renewed = vm.locateRandomSeeds(vm.listStaticReferences(mathRandomOwner, javaRandom)); len(renewed) == 0 {
+			callSites = append(callSites, CallSite{"Math.random", unknownLayout})
+		}
+	}
+	for _, seed := range vm.locateRandomSeeds(vm.findInstances(javaRandom, mappings)) {
+		// An unreachable Random may refer to the address of another AtomicLong, such as a counter or a timestamp.
+		value := readWord(vm.memory, seed.Address)
+		isState := math.MaxUint16 < value && value < 1<<(8*randomSeedBytes) && !isClockReading(int64(value))
+		if isState && !slices.Contains(renewed, seed) && comparison.IsVariable(binary.LittleEndian.AppendUint64(nil, value)) {
+			renewed = append(renewed, seed)
+		}
+	}
+	spans, isRenewed := locateThreadLocalRandom(vm)
+	if !isRenewed && hasKnownLayout {
+		callSites = append(callSites, CallSite{"ThreadLocalRandom", unknownLayout})
+	}
+	return append(renewed, spans...), callSites
+}
+
+func (vm *hotSpot) locateRandomSeeds(generators []uint64) []Span {
+	seeds := map[Span]bool{}
+	for _, generator := range generators {
+		for _, seed := range vm.listReferences(generator, vm.getInstanceBytes(javaRandom), javaAtomicLong) {
+			seeds[Span{seed + atomicLongValueOffset, randomSeedBytes}] = true
+		}
+	}
+	return slices.Collect(maps.Keys(seeds))
+}
+
+// locateThreadLocalRandom returns the static seeder of new threads, and the seed in each running Thread.
+func locateThreadLocalRandom(vm *hotSpot) (renewed []Span, isRenewed bool) {
+	if vm.classes[threadLocalRandom] == 0 {
+		return nil, true
+	}
+	// The static fields SEED, PROBE and SECONDARY hold the offsets of a long and of two adjacent ints in a Thread.
+	var seedOffset uint64
+	statics, threadBytes := vm.getMirror(threadLocalRandom)+vm.getInstanceBytes("java/lang/Class"), vm.getInstanceBytes("java/lang/Thread")
+	for address := statics; address < statics+maxStaticFieldBytes && seedOffset == 0; address += 8 {
+		seed, probe, secondary := readWord(vm.memory, address), readWord(vm.memory, address+8), readWord(vm.memory, address+16)
+		if seed%8 == 0 && seed < probe && probe+4 == secondary && secondary < threadBytes {
+			seedOffset = seed
+		}
+	}
+	for _, seeder := range vm.listStaticReferences(threadLocalRandom, javaAtomicLong) {
+		renewed = append(renewed, Span{seeder + atomicLongValueOffset, 8})
+	}
+	if seedOffset == 0 {
+		return nil, len(renewed) == 0 // the class may be loaded and not initialized
+	}
+	threads := vm.readField(0, "ThreadsSMRSupport::_java_thread_list")
+	threadCount := min(vm.readUint32(threads+vm.fields["ThreadsList::_length"]), maxJavaThreadCount)
+	if len(renewed) != 1 || threadCount == 0 {
+		return nil, false
+	}
+	for index := range threadCount {
+		handle := vm.readField(readWord(vm.memory, vm.readField(threads, "ThreadsList::_threads")+8*index), "JavaThread::_threadObj")
+		if object := readWord(vm.memory, handle); vm.isInstance(object, "java/lang/Thread") {
+			renewed = append(renewed, Span{object + seedOffset, 8})
+		} else if object = handle; vm.isInstance(object, "java/lang/Thread") { // before Java 16, the field is no handle
+			renewed = append(renewed, Span{object + seedOffset, 8})
+		}
+	}
+	return renewed, len(renewed) > 1
+}

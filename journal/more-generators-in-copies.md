@@ -1,0 +1,25 @@
+# Generators that repeated in every copy although the deploy passed
+
+**Found by** an earlier review, and shown by an independent tester (a model) of the functions: one value in ten copies for each row
+but the last two. **Cause:** no tracker knew these generators.
+
+| Generator | Now | Test |
+| --- | --- | --- |
+| Java's `Random` | Found in the heap, and renewed if [two initializations differ](unrecognized-seeds.md) | `TestLibrariesDrawUniqueValues/java` |
+| `ThreadLocalRandom` | The seed in each running thread and the seeder of new ones are renewed. The class's own static fields give the offset. | The same |
+| SQLite's `randomblob` | Found in a library's static data as a ChaCha20 state that is followed by its own block | `TestCopiesRenewSQLitesGenerator` |
+| Go's `NewPCG` | Found through interface values. Renewed if a package variable refers to it and it differs, or if running it backward reaches a reading of the clock. | `TestCopiesRenewSeedsOfUnknownOrigin` |
+| An unused `NewPCG` from the clock, elsewhere | Refused: it looks like a timestamp in a freed generator's memory, which must not be overwritten. | `TestGoDeployRefusesAClockSeededPCGThatMayBeFreed` |
+| A pool in a Node.js worker | Refused: a worker may resume anywhere, so no callback could renew it in time. | `TestDeployRefusesAPoolInALiveNodeWorker` |
+| A function's own generator with a short seed | Open | `TestCopiesRenewAGeneratorThatLooksLikeAKey` |
+| .NET's `Random` | Open; not attempted | `TestDotnetCopiesRenewRandom` |
+| Java's `SplittableRandom` | Open; not attempted | `TestJavaCopiesRenewSplittableRandom` |
+
+**Why a short seed stays open.** `HMAC(secret, counter)` with 32 random bytes is a generator of codes. It is also a signer of
+numbered messages, whose key initialization may have registered elsewhere. The code, the draws and the memory are the same, so renewal
+breaks the second program, and a refusal hits every session secret: 13 of 24 ordinary applications in
+[refusing-random-state.md](refusing-random-state.md). The deploy lists the call site.
+
+The tester's cases were rerun: three are renewed, the worker's pool is refused, and the short seed still repeats.
+
+**Cost.** A Java function with a `Random` in its heap initializes twice in a deploy. A deploy reads each library's static data once more.

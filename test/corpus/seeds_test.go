@@ -1,0 +1,211 @@
+package corpus
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/burst-runtime/burst/internal/bundle"
+	"github.com/burst-runtime/burst/internal/knownfailure"
+)
+
+// fewCopyCount is enough where a fault makes every copy repeat.
+const fewCopyCount = 10
+
+func (f *function) withFile(name, content string) *function {
+	path := filepath.Join(f.directory, "root", bundle.TaskRoot, name)
+	require.NoError(f.t, os.RemoveAll(path)) // it may be a link to the suite's file
+	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o755))
+	return f
+}
+
+func (f *function) withVariable(name, value string) *function {
+	f.spec.Env[name] = value
+	return f
+}
+
+func newScriptSuite(interpreter string) *suite {
+	return newSuite(bundle.Options{Runtime: bundle.RuntimeProvided}, func(directory string) error {
+		return os.WriteFile(filepath.Join(directory, "bootstrap"), []byte("#!/usr/bin/env "+interpreter+"\n"), 0o755)
+	})
+}
+
+var pythonScripts, nodeScripts = newScriptSuite("python3"), newScriptSuite("node")
+
+func TestCopiesRenewSeedsOfUnknownOrigin(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
+import ctypes, datetime, hashlib, os, random, time
+libc = ctypes.CDLL(None)
+libc.srand(int.from_bytes(os.urandom(4), "little"))
+random.seed(str(datetime.datetime.now()))
+generators = {
+    "text of the time": random, "digest": random.Random(hashlib.sha256(os.urandom(8)).digest()), "draw": random.Random(random.random()),
+    "part of the seconds": random.Random(int(time.time()) % 100_000),
+}
+constant = random.Random(42)
+def handler(event, context):
+    assert constant.random() == random.Random(42).random()
+    return {"rand": [libc.rand(), libc.rand()], **{name: generator.random() for name, generator in generators.items()}}`), fewCopyCount)
+	requireUniqueDrawsFrom(t, golang.newFunction(t, "unknown_seeds"), fewCopyCount)
+}
+
+func TestDeployInitializesTwiceOnlyForASeedThatMayBeConstant(t *testing.T) {
+	t.Parallel()
+	for seed, expectedCount := range map[string]int32{"": 1, "time.time()": 1, "42": 2} {
+		var initializationCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { initializationCount.Add(1) }))
+		t.Cleanup(server.Close)
+		f := python.newInlineFunction(t, ".py", `
+import os, random, time, urllib.request
+urllib.request.urlopen(os.environ["URL"]).read()
+generator = random.Random(`+seed+`)
+def handler(event, context): pass`).withVariable("URL", server.URL)
+		f.spec.AllowEgress = []string{server.Listener.Addr().String()}
+		f.takeSnapshot()
+		require.Equal(t, expectedCount, initializationCount.Load(), "seed %q", seed)
+	}
+}
+
+// A signer with a random key and a generator with a random seed can be the same program.
+func TestCopiesRenewAGeneratorThatLooksLikeAKey(t *testing.T) {
+	t.Parallel()
+	restore := node.newInlineFunction(t, ".js", `
+const { createHmac, randomBytes } = require("node:crypto");
+const seed = randomBytes(32);
+let counter = 0;
+exports.handler = async () => createHmac("sha256", seed).update(String(counter++)).digest("hex");`).takeSnapshot()
+	expectRepeatedDraw(t, "a function's own generator with a short seed repeats in every copy", restore)
+}
+
+func expectRepeatedDraw(t *testing.T, issue string, restore func() process) {
+	first, second := restore().call("0"), restore().call("0")
+	knownfailure.Expect(t, issue, func(t require.TestingT) { require.NotEqual(t, first, second) })
+}
+
+// One uuid4 in 64 equals its draw, and only such a seed used to be recognized.
+func TestPythonDeployRecognizesEverySeedFromUUID4(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, python.newInlineFunction(t, ".py", `
+import random, uuid
+generators = [random.Random(uuid.uuid4().int) for _ in range(300)]
+def handler(event, context): pass`).listEntropyCallSites())
+}
+
+func TestPythonCopiesRenewWhatSitecustomizeCreated(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
+import sitecustomize
+def handler(event, context): return {"Random": sitecustomize.generator.random(), "fork hook": sitecustomize.names}`).withFile("sitecustomize.py", `
+import os, random
+generator, names = random.Random(), []
+os.register_at_fork(after_in_child=lambda: names.append(os.urandom(8).hex()))`).withVariable("PYTHONPATH", bundle.TaskRoot), fewCopyCount)
+}
+
+func newPreloadedFunction(t *testing.T) *function {
+	return node.newInlineFunction(t, ".mjs", `
+import { execSync } from "node:child_process";
+import library from "./library.cjs";
+import { randomInt, randomUUID } from "node:crypto";
+export const handler = async () => ({
+  ...library.draw(), imported: randomUUID(), integer: randomInt(2 ** 47), subprocess: String(execSync("node -p 'Math.random()'")),
+});
+await handler();`).withFile("agent.mjs", `import "node:crypto"; import "./library.cjs";`).withFile("library.cjs", `
+const { randomUUID } = require("node:crypto"), { random } = Math;
+exports.draw = () => ({ random: random(), required: randomUUID() });
+exports.draw();`)
+}
+
+func TestNodeCopiesRenewWhatPreloadsUsed(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"--import /var/task/agent.mjs", "--require /var/task/library.cjs"} {
+		requireUniqueDrawsFrom(t, newPreloadedFunction(t).withVariable("NODE_OPTIONS", options), fewCopyCount)
+	}
+	withWrapper := func(options string) *function {
+		return newPreloadedFunction(t).withVariable("AWS_LAMBDA_EXEC_WRAPPER", "/var/task/wrapper").
+			withFile("wrapper", "#!/bin/sh\nexport NODE_OPTIONS=\""+options+"\"\nexec \"$@\"")
+	}
+	requireUniqueDrawsFrom(t, withWrapper("$NODE_OPTIONS -r /var/task/library.cjs"), fewCopyCount)
+	require.Contains(t, strings.Join(withWrapper("-r /var/task/library.cjs").listEntropyCallSites(), "\n"), "library.cjs: a preload that runs before")
+}
+
+const pythonScript = `
+import json, os, random, urllib.request
+base = "http://" + os.environ["AWS_LAMBDA_RUNTIME_API"] + "/2018-06-01/runtime/"
+generator, constant = random.Random(), random.Random(42)
+if os.environ["_HANDLER"] == "restore":
+    urllib.request.urlopen(base + "restore/next").read()
+while True:
+    event = urllib.request.urlopen(base + "invocation/next")
+    event.read()
+    assert constant.random() == random.Random(42).random()
+    body = json.dumps({"random": random.random(), "Random": generator.random()}).encode()
+    urllib.request.urlopen(base + "invocation/" + event.headers["Lambda-Runtime-Aws-Request-Id"] + "/response", body).read()
+    constant.seed(42)
+`
+
+func TestProvidedScriptsRenewTheirGenerators(t *testing.T) {
+	t.Parallel()
+	for _, firstPoll := range []string{"invocation", "restore"} {
+		requireUniqueDrawsFrom(t, pythonScripts.newFunction(t, firstPoll).withFile("bootstrap", "#!/usr/bin/env python3"+pythonScript), fewCopyCount)
+	}
+	for _, client := range []string{"fetch", "http"} {
+		requireUniqueDrawsFrom(t, nodeScripts.newFunction(t, client).withFile("bootstrap", `#!/usr/bin/env node
+const { randomBytes, randomUUID } = require("node:crypto");
+const base = "http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runtime/invocation/", header = "lambda-runtime-aws-request-id";
+const draw = () => JSON.stringify({ random: Math.random(), uuid: randomUUID(), bytes: randomBytes(16) });
+const poll = {
+  fetch: () => fetch(base + "next").then(async (event) => (await event.text(), event.headers.get(header))),
+  http: () => new Promise((resolve) => require("node:http").get(base + "next", (event) => resolve(event.resume().headers[header]))),
+}[process.env._HANDLER];
+draw();
+(async () => { for (;;) await fetch(base + (await poll()) + "/response", { method: "POST", body: draw() }); })();`), fewCopyCount)
+	}
+}
+
+func TestDeployRefusesAScriptThatBypassesThePreload(t *testing.T) {
+	t.Parallel()
+	withoutSite := pythonScripts.newFunction(t, "").withFile("bootstrap", "#!/var/lang/bin/python3 -S"+pythonScript)
+	require.Contains(t, strings.Join(withoutSite.listEntropyCallSites(), "\n"), "Python's random: a generator")
+	withoutOptions := nodeScripts.newFunction(t, "").withFile("bootstrap", `#!/bin/sh
+NODE_OPTIONS= exec node -e 'fetch("http://" + process.env.AWS_LAMBDA_RUNTIME_API + "/2018-06-01/runtime/invocation/next")'`)
+	require.Contains(t, strings.Join(withoutOptions.listEntropyCallSites(), "\n"), "Math.random and node:crypto: a generator")
+}
+
+func TestCopiesRenewSQLitesGenerator(t *testing.T) {
+	t.Parallel()
+	requireUniqueDrawsFrom(t, python.newInlineFunction(t, ".py", `
+import sqlite3
+database = sqlite3.connect(":memory:")
+def handler(event, context):
+    return dict(zip(("unread output", "next block"), database.execute("select random(), substr(hex(randomblob(128)), -32)").fetchone()))
+handler(None, None)`), fewCopyCount)
+}
+
+func TestDeployRefusesAPoolInALiveNodeWorker(t *testing.T) {
+	t.Parallel()
+	newFunction := func(ending string) *function {
+		return node.newInlineFunction(t, ".mjs", `
+import { once } from "node:events";
+import { Worker } from "node:worker_threads";
+const worker = new Worker("/var/task/pool.cjs");
+await once(worker, "message");
+export const handler = async () => {};`+ending).withFile("pool.cjs", `const { parentPort } = require("node:worker_threads");
+globalThis.pool = require("node:crypto").randomBytes(1024);
+for (let index = 0; index < 2000; index++) require("node:crypto").randomBytes(1024);
+parentPort.on("message", () => {}).postMessage(0);`)
+	}
+	require.Equal(t, []string{"pool.cjs:2:42 from worker 1: a pool of 1024 random bytes", "pool.cjs:3:67 from worker 1"}, newFunction("").listEntropyCallSites())
+	require.Empty(t, newFunction("await worker.terminate();").listEntropyCallSites())
+}
+
+func TestGoDeployRefusesAClockSeededPCGThatMayBeFreed(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, strings.Join(golang.newFunction(t, "unused_pcg").listEntropyCallSites(), "\n"), "NewPCG: a generator that was seeded with the time")
+}
