@@ -3,22 +3,16 @@ package host
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/burst-runtime/burst/internal/delivery/origin"
-	"github.com/burst-runtime/burst/internal/host/sandbox"
 	"github.com/burst-runtime/burst/internal/membership"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
-const (
-	catalogTimeout = 5 * time.Second
-	// selfTestHookTimeout is short, because reaching the hooks is all that the test needs.
-	selfTestHookTimeout = 100 * time.Millisecond
-)
+const catalogTimeout = 5 * time.Second
 
 // restoreAndKill returns nil once a copy has asked for an event, or has failed or hangs in the function's own code.
 func (h *Host) restoreAndKill(ctx context.Context, version *wire.Version) error {
@@ -28,11 +22,7 @@ func (h *Host) restoreAndKill(ctx context.Context, version *wire.Version) error 
 	}
 	defer restored.WaitExit()
 	defer restored.Kill()
-	err = restored.WaitIdle(ctx, selfTestHookTimeout, func() time.Duration { return 0 })
-	if _, isInHooks := errors.AsType[*sandbox.InitError](err); isInHooks || errors.Is(err, context.DeadlineExceeded) && restored.IsRunningItsOwnCode() {
-		return nil
-	}
-	return err
+	return restored.CheckStart(ctx)
 }
 
 // drawCurrentVersion returns nil if the catalog does not answer.

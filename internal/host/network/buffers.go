@@ -7,10 +7,14 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/burst-runtime/burst/internal/host/procfile"
 )
 
 // The host creates a sandbox's TCP and UDP sockets, so no cgroup of the sandbox is charged for their buffers. The
@@ -100,16 +104,20 @@ func (n *Network) measureBuffers() {
 	if n.namespace == nil {
 		return
 	}
-	var socketCount int
-	var totalBytes int64
+	// unlistedCount is left with the sockets that have neither an address nor a connection yet.
+	socketCount, unlistedCount, totalBytes := 0, -len(n.allowlist.rules), int64(0) // each gate has a raw socket
 	add := func(socket *netlink.Socket) {
-		if !n.isHostAddress(socket.ID.Source, socket.ID.SourcePort) {
-			if socketCount++; socket.State != unix.BPF_TCP_LISTEN { // a listener's queues count connections
-				totalBytes += int64(socket.RQueue) + int64(socket.WQueue)
-			}
+		if unlistedCount--; n.isHostAddress(socket.ID.Source, socket.ID.SourcePort) {
+			return
+		}
+		if socketCount++; socket.State != unix.BPF_TCP_LISTEN { // a listener's queues count connections
+			totalBytes += int64(socket.RQueue) + int64(socket.WQueue)
 		}
 	}
-	err := n.namespace.run(func() (err error) {
+	err := n.namespace.run(func() error {
+		statistics, err := procfile.ReadFields("/proc/thread-self/net/sockstat")
+		usedCount, _ := strconv.Atoi(strings.TrimPrefix(statistics.GetText("sockets"), "used "))
+		unlistedCount += usedCount
 		for _, family := range addressFamilies {
 			streams, streamsErr := netlink.SocketDiagTCP(uint8(family))
 			var datagrams []*netlink.Socket
@@ -131,7 +139,7 @@ func (n *Network) measureBuffers() {
 		n.bufferLimit.OnExceeded()
 	}
 	n.socketCount, n.isQueued = 0, false
-	n.countSocketsLocked(socketCount)
+	n.countSocketsLocked(socketCount + max(0, unlistedCount))
 }
 
 // isHostAddress reports the local address of a socket that belongs to the host, and has limits of its own.

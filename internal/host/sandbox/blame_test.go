@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/burst-runtime/burst/internal/bundle"
 	"github.com/burst-runtime/burst/internal/host/procfile"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 )
 
 func requireExitError(t *testing.T, s *Sandbox, event, expectedMessage string) {
@@ -110,8 +113,18 @@ def fill_connections(count):
             pass`)
 	fixture.spec.MemoryMB = 48
 	s := restore(t, fixture.openImage(t))
-	invoke[any](t, s, "fill_connections(10); time.sleep(0.5)")
+	invoke[any](t, s, "fill_connections(5); time.sleep(0.5)")
 	requireExitError(t, s, "fill_connections(300); time.sleep(600)", "out of memory")
+
+	// These sockets are in no table of the kernel when they are first measured.
+	requireExitError(t, restore(t, s.image), `
+listener, clients = socket.create_server(("127.0.0.1", 0), backlog=500), [socket.socket() for _ in range(300)]
+time.sleep(1)
+for client in clients:
+    client.connect(listener.getsockname()); client.setblocking(False)
+    while not get_errno(client.send, bytes(1 << 16)):
+        pass
+time.sleep(600)`, "out of memory")
 }
 
 func TestMemoryShareLowersTheOOMScore(t *testing.T) {
@@ -126,17 +139,49 @@ func TestMemoryShareLowersTheOOMScore(t *testing.T) {
 	}
 }
 
-func TestCopyThatHangsBeforeItsFirstPollIsRunningItsOwnCode(t *testing.T) {
+func TestCopyThatHangsBeforeItsFirstPollIsNotTheHostsFault(t *testing.T) {
 	t.Parallel()
 	directory := python.withInit(pythonPrelude + "signal.signal(signal.SIGALRM, lambda *_: time.sleep(600)); signal.alarm(1800)").snapshot(t)
 	image, err := sharedManager.OpenIsolatedImage(directory, os.DirFS(directory), nil) // its timers are overdue
 	require.NoError(t, err)
 	t.Cleanup(image.Close)
 	s := restore(t, image)
-	require.Eventually(t, s.IsRunningItsOwnCode, testTimeout, time.Millisecond)
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, s.WaitReady(ctx), context.DeadlineExceeded)
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		return s.CheckStart(ctx) == nil
+	}, testTimeout, time.Millisecond)
 	s.Kill()
-	require.False(t, s.IsRunningItsOwnCode())
+	require.ErrorIs(t, s.CheckStart(t.Context()), errKilled)
+}
+
+var goTable = newRuntimeFixture(bundle.RuntimeProvided, "", func() (string, error) { return buildGoFunction("gotable") })
+
+// It is not parallel, because it counts the allocations of the whole process.
+func TestSnapshotDoesNotReadUntouchedGlobalArrays(t *testing.T) {
+	_, err := goTable.getRoot()
+	require.NoError(t, err)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	goTable.snapshot(t)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(256<<20))
+}
+
+func TestOutsideSignalIsSeenIfTheHandlerBlocksIt(t *testing.T) {
+	t.Parallel()
+	s := restore(t, python.withInit(pythonPrelude).openImage(t))
+	invoke[any](t, s, "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})")
+	err := invokeAndSignal(t, s, "os._exit(signal.sigwait({signal.SIGTERM}))", testTimeout, s.process.PID, syscall.SIGTERM)
+	knownfailure.Expect(t, "an outside signal that is never delivered is not seen", func(t require.TestingT) { require.ErrorIs(t, err, errOutsideSignal) })
+}
+
+func TestWriteThatIsBlockedAtTheCheckpointIsCompleted(t *testing.T) {
+	t.Parallel()
+	s := restore(t, python.withInit(pythonPrelude+`
+reader, writer = os.pipe()
+threading.Thread(target=lambda: (os.write(writer, bytes(1 << 20)), os.close(writer)), daemon=True).start()
+select.select([reader], [], [])`).openImage(t))
+	byteCount := invoke[int](t, s, `return len(open(reader, "rb").read())`)
+	knownfailure.Expect(t, "the checkpoint shortens a blocked write", func(t require.TestingT) { require.Equal(t, 1<<20, byteCount) })
 }

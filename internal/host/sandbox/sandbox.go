@@ -209,9 +209,16 @@ func (s *Sandbox) Invoke(ctx context.Context, invocation runtimeapi.Invocation) 
 // IsGoClientPolling reports whether aws-lambda-go would receive an idle sandbox's next event.
 func (s *Sandbox) IsGoClientPolling() bool { return s.session.IsGoClientPolling() }
 
-// IsRunningItsOwnCode reports a copy that has resumed and that waits for no page.
-func (s *Sandbox) IsRunningItsOwnCode() bool {
-	return s.hasResumed.Load() && !s.isKilled.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked
+// CheckStart returns nil if the host has done its part of a start: the copy asks for an event, or fails in the
+// function's own code, or is still in that code and waits for no page at the deadline of ctx.
+func (s *Sandbox) CheckStart(ctx context.Context) error {
+	const hookTimeout = 100 * time.Millisecond // reaching the hooks is enough
+	err := s.WaitIdle(ctx, hookTimeout, nil)
+	_, hasFailedItself := errors.AsType[*InitError](err)
+	if hasFailedItself || errors.Is(err, context.DeadlineExceeded) && s.hasResumed.Load() && !threadstate.Read(s.ListThreadIDs()).IsBlocked {
+		return nil
+	}
+	return err
 }
 
 // HostUserID returns the user that runs the sandbox's processes, and no others.
