@@ -165,3 +165,20 @@ func BenchmarkNewPlan(b *testing.B) {
 		})
 	}
 }
+
+// Eight even shares, the bound above, are all stripes in a cell of up to eight hosts.
+func TestJoinMovesOneShareInASmallCell(t *testing.T) {
+	for size := 2; size <= 8; size++ {
+		hosts := buildCells(size)[0].Hosts
+		for index := range hosts {
+			before, after := newCellLayout(slices.Delete(slices.Clone(hosts), index, index+1), DefaultShape.StripeCount), newCellLayout(hosts, DefaultShape.StripeCount)
+			movedCount := 0
+			for stripe := range after.owners {
+				if before.getOwner(stripe) != after.getOwner(stripe) {
+					movedCount++
+				}
+			}
+			require.Less(t, float64(movedCount*size)/float64(DefaultShape.StripeCount), 1.2, "even shares that move in a cell of %d hosts", size)
+		}
+	}
+}

@@ -105,6 +105,7 @@ func TestDemandReportsDoNotGrowWithTheBurst(t *testing.T) {
 		return w.demandReportCount
 	}
 	require.LessOrEqual(t, countReports(10_000), countReports(500)*3/2)
+	require.LessOrEqual(t, countReports(20_000), countReports(2000)*11/10)
 }
 
 func TestHostsFillOneVersionEachWithin600Milliseconds(t *testing.T) {
