@@ -121,7 +121,7 @@ paths:
       - $ref: "#/components/parameters/Function"
     patch:
       operationId: update
-      summary: Build a new version from the current one, with the named settings changed
+      summary: Change the named settings; a new version is built unless all of them are caps, reservations, URL, CORS or retry settings
       parameters:
         - $ref: "#/components/parameters/ChangeID"
       requestBody:
@@ -216,7 +216,7 @@ paths:
       - $ref: "#/components/parameters/Function"
     post:
       operationId: rollBack
-      summary: Make a retained version current, by default the previous one
+      summary: Make a retained version current, or by default undo the last deploy, update or rollback
       parameters:
         - $ref: "#/components/parameters/ChangeID"
       requestBody:
@@ -409,7 +409,7 @@ components:
         Burst-Host: {schema: {type: string}}
         Burst-Attempt: {schema: {type: integer, minimum: 1}}
         Burst-Start: {schema: {enum: [restore, reuse]}}
-        Burst-Start-Latency-Ms: {description: From arrival at the gateway to the first delivery to a handler., schema: {type: number}}
+        Burst-Start-Latency-Ms: {description: "From arrival at the gateway to the handler's entry; for a rerun, or a provided runtime without aws-lambda-go, to the first read of the event.", schema: {type: number}}
         Burst-Host-Clock-Offset-Ns: {description: Cluster time minus the wall clock that the handler saw., schema: {type: integer}}
       content:
         application/json: {schema: {}}
@@ -506,6 +506,22 @@ components:
         origin_read_bytes: {type: integer, description: Only in the response of getVersion.}
         created_at: {type: string, format: date-time}
         config: {$ref: "#/components/schemas/FunctionConfig"}
+        report:
+          type: object
+          description: Only in the response to a deploy.
+          properties:
+            output: {type: string, description: The last 64 KiB that initialization printed.}
+            closed_connections: {type: array, items: {type: string}}
+            entropy_call_sites: {type: array, items: {type: string}}
+            warmup_failures:
+              type: array
+              items:
+                type: object
+                properties:
+                  event_number: {type: integer, minimum: 1}
+                  error_type: {type: string}
+                  error_object: {type: string}
+                  output: {type: string}
     Status:
       type: object
       properties:

@@ -68,7 +68,7 @@ func hasProblem(text string) func(api.Status) bool {
 // smallDiskCluster has the function "padding", and one store on a disk of smallDiskBytes.
 type smallDiskCluster struct {
 	*testCluster
-	freeBytes, minFreeBytes atomic.Int64
+	freeBytes, minFreeBytes, maxTableBytes atomic.Int64
 }
 
 const (
@@ -107,6 +107,7 @@ func startSmallDiskCluster(t *testing.T, retention string) *smallDiskCluster {
 		for stat := new(unix.Statfs_t); t.Context().Err() == nil && unix.Statfs(disk, stat) == nil; time.Sleep(pollInterval / 10) {
 			c.freeBytes.Store(int64(stat.Bavail) * stat.Frsize)
 			c.minFreeBytes.Store(min(c.minFreeBytes.Load(), c.freeBytes.Load()))
+			c.maxTableBytes.Store(max(c.maxTableBytes.Load(), c.countTableBytes(smallDiskStore)))
 		}
 	}()
 	t.Cleanup(func() {
@@ -136,11 +137,13 @@ func TestTwoSmallDisksRefuseNewWorkUntilResultsExpire(t *testing.T) {
 	c := startSmallDiskCluster(t, "40s")
 	c.moveToSmallDisk(t, "store-2")
 	ids := c.fillResultSpace(t, event, "the disk of store store-")
-	require.Greater(t, c.countTableBytes(smallDiskStore), int64(10*resultBytes))
 	c.requireResultSizes(t, ids[len(ids)/2:], resultBytes)
 
-	// With no new invocation, only expiry writes to the disk. Slow hosts let more be accepted than fit, so the bound is on what remains.
-	require.Eventually(t, func() bool { return c.countTableBytes(smallDiskStore) < 5*resultBytes }, waitTimeout, pollInterval)
+	// With no new invocation, only expiry writes to the disk. Slow hosts let more be accepted than fit, so the bound is on what remains:
+	// the log of each of the 12 shards keeps its first entry.
+	const remainingBytes = (12 + 2) * resultBytes
+	require.Eventually(t, func() bool { return c.countTableBytes(smallDiskStore) < remainingBytes }, waitTimeout, pollInterval)
+	require.Greater(t, c.maxTableBytes.Load(), int64(2*remainingBytes))
 	c.invoke(t, "padding", "", event)
 }
 
