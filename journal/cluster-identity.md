@@ -13,7 +13,7 @@ Only the stream between stores checked it. A restored catalog also kept the live
 | Origin | Who draws it |
 | --- | --- |
 | Bootstrap | The listed store with the lowest name, once all have answered that they are empty. An empty store joins the cluster of most listed stores. |
-| Restore | The same, at the first start, because each disk is restored offline. The identity records a random ID of each restored disk, so a store of an earlier restore cannot pass on its history. |
+| Restore | The same, at the first start, because each disk is restored offline. It waits for the stores of the restore, whatever its `--stores` lists (`TestRestoredStoreThatListsOnlyItselfWaitsForTheOthers`). The identity records a random ID of each restored disk, so a store of an earlier restore cannot pass on its history. |
 | Upgrade | The directory's leader commits it. |
 
 Announcements carry the ID, and every client states it in the TLS handshake, which covers all other streams at once. A process binds to one

@@ -62,7 +62,7 @@ func (d *discovery) run(ctx context.Context) error {
 				config.Logger.Warn("this store waits because the listed stores hold data of different clusters or restores: "+
 					"restore the same backup with the same flags on each, or empty the data directory of the one that is wrong", "stores", d.foreignNames)
 			} else if isAwaitingID(d.directory) {
-				config.Logger.Warn("this restored store waits for the first start of all stores in --stores", "silent", d.silentNames)
+				config.Logger.Warn("this restored store waits for the first start of all stores of the restore", "silent", d.silentNames)
 			} else if d.isEmpty {
 				config.Logger.Warn("this store has no data and waits for others: to join a cluster, --stores must name one of its running stores; "+
 					"to bootstrap one, all listed stores must run", "silent", d.silentNames)
@@ -162,7 +162,7 @@ func (d *discovery) selectCluster(targets []*wire.Store, answers []*wire.StoreDi
 	return d.directory
 }
 
-// evaluateRestoredRound is evaluateRound for a restored disk whose cluster has no ID yet. Once all listed stores have
+// evaluateRestoredRound is evaluateRound for a restored disk whose cluster has no ID yet. Once all initial stores have
 // answered, the restored one with the lowest name draws the ID, and records the disks from which the cluster starts.
 // The others accept an ID only with their own disk, so a store of an earlier restore cannot pass on its history.
 func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire.StoreDirectory) (isDone bool) {
@@ -171,7 +171,6 @@ func (d *discovery) evaluateRestoredRound(targets []*wire.Store, answers []*wire
 	var running []*wire.StoreDirectory
 	for i, answer := range answers {
 		switch {
-		case !d.isListed(targets[i]):
 		case answer == nil:
 			d.silentNames = append(d.silentNames, targets[i].Name)
 		case answer.Version == 0:
@@ -212,6 +211,9 @@ func (d *discovery) finish(ctx context.Context, db *database) *engine {
 // listQueryTargets returns the other stores that are listed or have called, unless all are in directory. Those
 // that are in it need not answer, but their directory may account for one that does not.
 func (n *Node) listQueryTargets(directory *wire.StoreDirectory) []*wire.Store {
+	if isAwaitingID(directory) {
+		return n.listOtherInitialStores(directory)
+	}
 	stores := slices.Clone(n.config.Stores)
 	for _, caller := range n.callers.Range {
 		if caller := caller.(*wire.Store); !slices.ContainsFunc(stores, func(store *wire.Store) bool { return store.Address == caller.Address }) {
@@ -219,8 +221,22 @@ func (n *Node) listQueryTargets(directory *wire.StoreDirectory) []*wire.Store {
 		}
 	}
 	stores = slices.DeleteFunc(stores, func(store *wire.Store) bool { return store.Name == n.config.Endpoint.Name() })
-	if !isAwaitingID(directory) && !slices.ContainsFunc(stores, func(store *wire.Store) bool { return findEntry(directory, getStoreID(store.Name)) == nil }) {
+	if !slices.ContainsFunc(stores, func(store *wire.Store) bool { return findEntry(directory, getStoreID(store.Name)) == nil }) {
 		return nil
+	}
+	return stores
+}
+
+// listOtherInitialStores returns the other stores of a restore, at their addresses in Config.Stores if it has them.
+func (n *Node) listOtherInitialStores(directory *wire.StoreDirectory) (stores []*wire.Store) {
+	for _, entry := range directory.Entries {
+		store := &wire.Store{Name: entry.Name, Address: entry.Address}
+		if index := slices.IndexFunc(n.config.Stores, func(listed *wire.Store) bool { return listed.Name == entry.Name }); index >= 0 {
+			store = n.config.Stores[index]
+		}
+		if entry.Name != n.config.Endpoint.Name() {
+			stores = append(stores, store)
+		}
 	}
 	return stores
 }

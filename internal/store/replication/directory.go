@@ -126,7 +126,8 @@ func (e *engine) adoptDirectory(directory *wire.StoreDirectory) {
 			continue
 		}
 		e.config.Logger.Info("store changed", "store", entry.Name, "address", entry.Address, "state", entry.State)
-		if isExpected(entry) && entry.Name != e.config.Endpoint.Name() {
+		// A live peer has stated its address itself, and the entry may be older.
+		if p := e.peers[getStoreID(entry.Name)]; isExpected(entry) && entry.Name != e.config.Endpoint.Name() && (p == nil || !p.isLive()) {
 			e.connectPeer(entry.Name, entry.Address)
 		}
 	}

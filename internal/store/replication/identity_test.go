@@ -199,3 +199,28 @@ func TestUpgradedClusterIgnoresAnEarlierInstallation(t *testing.T) {
 	c.waitForWarning("store-2 runs with the disk of another cluster")
 	c.requireAll(1, savedValue)
 }
+
+// The first store of a cluster that grew may still list only itself.
+func TestRestoredStoreThatListsOnlyItselfWaitsForTheOthers(t *testing.T) {
+	t.Parallel()
+	isRestored := false
+	c := startCluster(t, replicationtest.Config{}, func(store *replicationtest.Store) {
+		if isRestored && store.Index == 0 {
+			store.Config.Stores = store.Config.Stores[:1]
+		}
+	})
+	c.writeAll(1, savedValue)
+	backup := c.takeBackup()
+	for index := range 3 {
+		c.Kill(index)
+		c.restoreDisk(index, backup)
+	}
+	isRestored = true
+	c.Restart(0)
+	endpoint := c.Store(0).Endpoint
+	require.Never(t, func() bool { return endpoint.GetClusterID() != 0 }, unavailableTime, 10*time.Millisecond)
+	c.Restart(1)
+	c.Restart(2)
+	c.reconnect()
+	c.requireAll(1, savedValue)
+}

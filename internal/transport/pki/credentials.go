@@ -15,7 +15,7 @@ type KeyPair struct {
 	certificatePath, keyPath string
 	current                  atomic.Pointer[tls.Certificate]
 	// verify, if set, must accept a certificate that replaces the current one.
-	verify    func(*x509.Certificate) error
+	verify    func(tls.Certificate) error
 	reloadErr atomic.Pointer[error]
 }
 
@@ -30,7 +30,7 @@ func (p *KeyPair) Reload() (err error) {
 	defer p.reloadErr.Store(&err)
 	certificate, err := tls.LoadX509KeyPair(p.certificatePath, p.keyPath)
 	if err == nil && p.verify != nil {
-		err = p.verify(certificate.Leaf)
+		err = p.verify(certificate)
 	}
 	if err != nil {
 		return fmt.Errorf("load certificate %s: %w", p.certificatePath, err)
@@ -72,8 +72,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair.verify = func(certificate *x509.Certificate) error {
-		if _, err := certificate.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities}); err != nil {
+	pair.verify = func(certificate tls.Certificate) error {
+		intermediates := x509.NewCertPool()
+		for _, der := range certificate.Certificate[1:] {
+			intermediates.AppendCertsFromPEM(encodeCertificate(der))
+		}
+		if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: serverName, Roots: authorities, Intermediates: intermediates}); err != nil {
 			return fmt.Errorf("the other nodes would refuse it: %w", err)
 		}
 		return nil
