@@ -111,3 +111,15 @@ func TestChangeWithoutAnIDInAPausedGatewayUndoesNoLaterOne(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, versions[0].Config.MaxConcurrency)
 }
+
+func TestDeployWaitsForTheFirstHost(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1})
+	cluster.deployPython(t, "shop", constantSource)
+	name, config := cluster.NodeNames(api.RoleHost)[0], cluster.ClientConfig()
+	require.NoError(t, cluster.Kill(t.Context(), name))
+	cluster.waitForStatus(t, func(status api.Status) bool { return len(status.AbsentNodes) > 0 })
+	startTime := time.Now()
+	response := sendRawRequest(t, config.Endpoints[0], config.Token, http.MethodPatch, "/v1/functions/shop", `{"config": {"memory_mb": 200}}`)()
+	require.Contains(t, response, "no host is available")
+	require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second)
+}

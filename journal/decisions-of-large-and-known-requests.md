@@ -1,0 +1,20 @@
+# Large Lambda payloads and known IDs missed the decision deadline
+
+**Found by** independent testers (models) of the clients and of the known issues.
+
+## Large payloads
+
+A Lambda payload of 6 MB of numbers always got a 500. Checking that it is JSON took longer than the 35 ms of a decision, which had
+begun with the body's last byte. The time now starts after that check, as it does after a function URL's encoding.
+`TestAcceptedEventHasItsOwnAccountAndTheWholeTimeForItsDecision` shows it, and the tester's case passes. The cost is that
+`Burst-Accept-Latency-Ms` and its metric leave out the check.
+
+## Known IDs: not fixed
+
+With three stores and gateways on one saturated CPU, 5 to 17% of the submits of completed IDs get 503. The refusals' causes were
+recorded in one run: the leader's reply had not arrived by the deadline, or no leader was reachable. None was shed, since a store
+looks an ID up before it sheds.
+
+At its deadline a gateway cannot tell a known ID from a new one, so it must either answer 503 or wait for every ID, which would
+break the promise of a decision in 50 ms. It keeps that promise. A `GET` of the ID has a second more, and a retry gets the result.
+`TestCompletedIDGetsItsResultFromASaturatedStore` is expected to fail.
