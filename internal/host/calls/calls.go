@@ -122,6 +122,9 @@ func (s *Server) NewCaller(release *wire.ReleaseRequest) Caller {
 		config: release.Version.Config, depth: release.CallDepth, retryCount: release.RetryCount,
 		payloadBytes: semaphore.NewWeighted(maxPayloadBytes), usedIDs: newUsedIDs(release.CallIds), series: map[fingerprint]*series{},
 	}
+	if release.Attempt > release.RetryCount+1 {
+		c.usedIDs.add(formatLostRunMark(release.RetryCount))
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.getMux = sync.OnceValue(func() *http.ServeMux {
 		mux := http.NewServeMux()

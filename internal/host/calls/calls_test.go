@@ -26,7 +26,8 @@ const calleeTime = time.Second
 // fakeCluster is a shard and a host. Its callee returns its invocation ID after calleeTime and startDelay.
 type fakeCluster struct {
 	invoker.ShardRouter
-	server *Server
+	server       *Server
+	lostRunCount uint32
 
 	mu sync.Mutex
 	// refusal answers new IDs unless it is nil.
@@ -93,7 +94,8 @@ func (f *fakeCluster) getHandlerTime(ctx context.Context, _ string, request *wir
 
 func (f *fakeCluster) startRun(t *testing.T, retryCount uint32, callIDs []string) Caller {
 	run := f.server.NewCaller(&wire.ReleaseRequest{
-		Run: &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
+		Attempt: retryCount + 1 + f.lostRunCount,
+		Run:     &wire.RunID{Function: "shop", InvocationId: "order-1"}, ArrivalUnixNs: 1_700_000_000_000_000_000, RetryCount: retryCount, CallIds: callIDs,
 		Version: &wire.Version{Config: &wire.FunctionConfig{AllowInvoke: []string{"payment"}, TimeoutMs: 3000}},
 	})
 	t.Cleanup(func() { run.Close() })
@@ -214,6 +216,24 @@ func TestRetryKeepsTheIDOfAnExpiredCall(t *testing.T) {
 		expectedID := invoke(t.Context(), first)
 		f.update(func() { clear(f.acceptedAt) })
 		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, first.Close())))
+	})
+}
+
+func TestRetryKeepsTheIDOfAnExpiredCallOfALostRun(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		expectedID := invoke(t.Context(), f.startRun(t, 0, nil))
+		f.lostRunCount++
+		callIDs := f.startRun(t, 0, nil).Close() // It fails before the call.
+		f.update(func() { clear(f.acceptedAt) })
+		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, callIDs)))
+	})
+}
+
+func TestRerunOfARetryKeepsTheIDsOfItsRound(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fakeCluster) {
+		expectedID := invoke(t.Context(), f.startRun(t, 1, nil))
+		f.lostRunCount++
+		require.Equal(t, expectedID, invoke(t.Context(), f.startRun(t, 1, nil)))
 	})
 }
 

@@ -49,6 +49,13 @@ func (u *usedIDs) add(id string) (isNew bool) {
 	return !isKnown
 }
 
+func (u *usedIDs) has(id string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, isKnown := u.ids[id]
+	return isKnown
+}
+
 func (u *usedIDs) remove(id string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -89,8 +96,37 @@ func (s *series) findID(index int, round uint32, used *usedIDs, readOutcome func
 	if index < len(s.earlierIDs) {
 		return s.earlierIDs[index], nil
 	}
-	return formatID(s.formatPrefix(round), index), nil
+	id, isChosen := s.laterIDs[index]
+	if !isChosen {
+		var err error
+		if id, err = s.chooseLaterID(index, round, used, readOutcome); err != nil {
+			return "", err
+		}
+		s.laterIDs[index] = id
+	}
+	return id, nil
 }
+
+// chooseLaterID returns the ID of this round, unless a run that reported no IDs may have made the call, whose result has expired.
+func (s *series) chooseLaterID(index int, round uint32, used *usedIDs, readOutcome func(id string) (outcome, error)) (string, error) {
+	ownID := formatID(s.formatPrefix(round), index)
+	for earlierRound := range round {
+		id := formatID(s.formatPrefix(earlierRound), index)
+		if !used.has(formatLostRunMark(earlierRound)) || slices.Contains(s.earlierIDs, id) {
+			continue
+		}
+		if found, err := readOutcome(ownID); err != nil || found != outcomeUnknown {
+			return ownID, err
+		}
+		if found, err := readOutcome(id); err != nil || found != outcomeFailed {
+			return id, err
+		}
+	}
+	return ownID, nil
+}
+
+// formatLostRunMark returns the entry of usedIDs that shows that a round may have had a run which did not report.
+func formatLostRunMark(round uint32) string { return fmt.Sprint("lost-", round) }
 
 // listReusedIDs reads the IDs of each earlier round, from the first that it did not reuse itself, until one is unknown
 // to the shards and none of used is left.

@@ -29,6 +29,8 @@ type series struct {
 	// earlierMu guards earlierIDs, which is nil until the earlier rounds have been read.
 	earlierMu  sync.Mutex
 	earlierIDs []string
+	// laterIDs holds the IDs of the indexes after those. earlierMu guards it too.
+	laterIDs map[int]string
 }
 
 type openCall struct {
@@ -47,7 +49,9 @@ type try struct {
 	call *openCall
 }
 
-func newSeries(key fingerprint) *series { return &series{fingerprint: key, indexes: map[string]int{}} }
+func newSeries(key fingerprint) *series {
+	return &series{fingerprint: key, indexes: map[string]int{}, laterIDs: map[int]string{}}
+}
 
 // beginTry waits while another call is unanswered, because its client may have given up without the host having
 // noticed yet. If that call is answered, the two were parallel, which only mayBeParallel allows. The try is nil if

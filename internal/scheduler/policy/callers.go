@@ -48,8 +48,11 @@ func (s *shares) hasRoomForRecursion(cycle []*function, depth, slots int) bool {
 }
 
 // hasLostRoomForCallees reports whether the callers are too many for a call to start, even if all other runs end.
-// That follows a loss of slots.
+// That follows a loss of slots, until the callers from before it have ended. Otherwise a call only has to wait.
 func (s *shares) hasLostRoomForCallees(request *wire.CreditRequest, slots int) bool {
+	if slots >= s.settledSlots {
+		return false
+	}
 	if isCaller(request.Version) {
 		return !s.hasRoomForCallees(int(request.CallDepth), 0, slots)
 	}

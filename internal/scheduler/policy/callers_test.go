@@ -55,6 +55,17 @@ func TestDrainingHostTakesCallsOnlyWhileCallersFillTheOthers(t *testing.T) {
 	}
 }
 
+func TestHostThatWasDrainedBeforeTheLoadTakesNoCalls(t *testing.T) {
+	w := newWorld(t, 1, 2, 16)
+	cell, drained := w.getActiveScheduler().cells["cell-0"], w.hosts[1].member
+	cell.SetDraining(cell.hosts[1], true)
+	drained.Draining = true
+	require.Positive(t, w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("shop", "seats")}, 32).acceptedCount)
+	calls := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("seats", "payment"), Accepted: true, CallDepth: 1}, 32)
+	require.Positive(t, calls.acceptedCount)
+	require.Zero(t, calls.hostCounts[drained.Epoch])
+}
+
 func (w *world) publishVersions(versions ...*wire.Version) {
 	update := &wire.FunctionUpdate{}
 	for _, version := range versions {

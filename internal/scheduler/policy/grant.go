@@ -116,6 +116,9 @@ func (c *Cell) serveQueued(now time.Time) {
 }
 
 func (c *Cell) grantCredits(request *wire.CreditRequest, now time.Time) *wire.CreditGrant {
+	if c.shares.hasRoomForCallees(0, 0, c.total.slots) {
+		c.shares.settledSlots = c.total.slots
+	}
 	f := c.shares.getFunction(request.Version.Function)
 	g := grant{
 		Cell: c, request: request, function: f, now: now, answer: &wire.CreditGrant{RequestId: request.Id},

@@ -48,6 +48,8 @@ type shares struct {
 	reservedSlots, callerSlots int
 	// minCallerDepth is the least call depth of a caller in this cell.
 	minCallerDepth int
+	// settledSlots is the size of the cell when it last had room for another caller's arrival.
+	settledSlots int
 	// lastRequester and contendedUntil detect requests that interleave.
 	lastRequester  *function
 	contendedUntil time.Time
@@ -70,7 +72,7 @@ type function struct {
 }
 
 func newShares() shares {
-	return shares{functions: make(map[string]*function)}
+	return shares{functions: make(map[string]*function), settledSlots: math.MaxInt}
 }
 
 func (s *shares) getFunction(name string) *function {

@@ -29,9 +29,11 @@ func (c *Coordinator) maybeAcceptUnplaced(inv *invocation) bool {
 }
 
 // mayCallWaitForSlot reports whether inv is a nested call that is accepted even in a full fleet. It then queues for
-// the next free slot, which a call that is refused and repeated would lose to new arrivals.
+// the next free slot, which a call that is refused and repeated would lose to new arrivals. A call of a capped caller does not:
+// it would hold a token that a deeper call may need, while it waits for the callers that made that call.
 func (c *Coordinator) mayCallWaitForSlot(inv *invocation) bool {
-	return inv.isNested && c.unplacedCallCounts[inv.key.Function] < maxUnplacedCallCount
+	isCappedCaller := inv.pool != nil && len(inv.admission.version.GetConfig().GetAllowInvoke()) > 0
+	return inv.isNested && !isCappedCaller && c.unplacedCallCounts[inv.key.Function] < maxUnplacedCallCount
 }
 
 func (c *Coordinator) expireAdmission(inv *invocation) {
