@@ -108,6 +108,31 @@ generator, names = random.Random(), []
 os.register_at_fork(after_in_child=lambda: names.append(os.urandom(8).hex()))`).withVariable("PYTHONPATH", bundle.TaskRoot), fewCopyCount)
 }
 
+func TestPythonForkHooksRunOnceUnderAWrapperScript(t *testing.T) {
+	t.Parallel()
+	restore := python.newInlineFunction(t, ".py", `
+import os
+calls = []
+os.register_at_fork(before=lambda: calls.append("before"), after_in_child=lambda: calls.append("child"))
+def handler(event, context): return calls`).withVariable("AWS_LAMBDA_EXEC_WRAPPER", "/var/task/wrapper").
+		withFile("wrapper", "#!/var/lang/bin/python3\nimport runpy, sys\nrunpy.run_path(sys.argv[2], run_name='__main__')").takeSnapshot()
+	require.JSONEq(t, `["before", "child"]`, restore().call("0"))
+}
+
+func TestDeployFindsANativeGeneratorAfterManyDraws(t *testing.T) {
+	t.Parallel()
+	callSites := python.newInlineFunction(t, ".py", `
+import ctypes, os
+for _ in range(20_000): os.urandom(8)
+library = ctypes.CDLL(None)
+for _ in range(20_000): os.getppid()
+library.getrandom(ctypes.create_string_buffer(32), 32, 0)
+def handler(event, context): pass`).listEntropyCallSites()
+	knownfailure.Expect(t, "native draws after the first thousand are not seen", func(t require.TestingT) {
+		require.Contains(t, strings.Join(callSites, "\n"), "the seed of a generator")
+	})
+}
+
 func newPreloadedFunction(t *testing.T) *function {
 	return node.newInlineFunction(t, ".mjs", `
 import { execSync } from "node:child_process";

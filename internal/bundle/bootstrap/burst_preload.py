@@ -25,7 +25,6 @@ def _is_poll(data: object) -> bool:
 
 def _send_first_poll(connection: socket.socket, request: bytes) -> None:
     """Return once the reply is readable, which is in a copy."""
-    del socket.socket.send, socket.socket.sendall
     with connect() as own_connection:
         reseeders = burst_reseed.prepare_snapshot(Client(own_connection))
     connection.sendall(request)
@@ -41,7 +40,8 @@ def _watch_for_poll(name: str) -> None:
     original: Callable[..., Any] = getattr(socket.socket, name)
 
     def send(connection: socket.socket, data: Any, *args: int) -> Any:
-        if name not in vars(socket.socket) or not _is_poll(data) or not bytes(data).endswith(b"\r\n\r\n"):
+        # A wrapper may run the bootstrap, which prepares the snapshot itself, under another name.
+        if burst_reseed.is_snapshot_prepared or not _is_poll(data) or not bytes(data).endswith(b"\r\n\r\n"):
             return original(connection, data, *args)
         _send_first_poll(connection, bytes(data))
         return len(data) if name == "send" else None

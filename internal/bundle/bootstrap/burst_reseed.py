@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import importlib
 import json
 import os
 import sys
@@ -19,6 +20,7 @@ Reseeder = Callable[[], object]
 _SEED_BYTES = 32
 
 _get_random_bytes = os.urandom  # the function may replace it
+is_snapshot_prepared = False
 
 
 @functools.cache
@@ -34,6 +36,8 @@ def prepare_snapshot(client: Client) -> list[Reseeder]:
     The search runs before the snapshot, so that a copy pays only for what the
     function uses. A module that a copy imports later seeds itself.
     """
+    global is_snapshot_prepared
+    is_snapshot_prepared = True
     burst_fork.begin_fork()
     burst_draws.stop_tracking()
     reseeders = _find_reseeders(client)
@@ -42,13 +46,6 @@ def prepare_snapshot(client: Client) -> list[Reseeder]:
     client.send(format_post(b"/init/entropy", burst_draws.format_call_sites()))
     client.receive_reply()
     return reseeders + burst_fork.pause_event_loops()
-
-
-def _list_numbers(state: Any) -> tuple[object, ...]:
-    """Return the numbers in a generator's state. Their hash is the same in every process, unlike that of a str."""
-    if isinstance(state, dict):
-        return tuple(map(_list_numbers, state.values()))
-    return () if isinstance(state, str) else tuple(state.tolist()) if getattr(state, "ndim", 0) else (int(state),)
 
 
 def _select_variable(client: Client, candidates: list[tuple[object, Reseeder]]) -> list[Reseeder]:
@@ -124,7 +121,8 @@ def _find_numpy_reseeders(numpy_random: ModuleType, candidates: list[tuple[objec
         if is_variable:
             reseeders.append(reseed)
         else:
-            candidates.append((_list_numbers(generator.state), reseed))
+            # The hash of a tuple of numbers is the same in every process, unlike that of bytes.
+            candidates.append((tuple(importlib.import_module("pickle").dumps(generator.state)), reseed))
     return reseeders
 
 

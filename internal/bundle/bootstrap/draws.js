@@ -154,7 +154,9 @@ function startTracking() {
   observeCalls(crypto, "randomFill", { hasBytes: true });
   observeCalls(crypto, "randomFillSync", { hasBytes: true, isFilledInPlace: true });
   observeCalls(webCrypto, "getRandomValues", { hasBytes: true, isFilledInPlace: true });
-  observeCalls(Date, "now", { isDraw: false }); // uuid's v1 takes its node ID from a pool that is already full
+  if (isMainThread) {
+    observeCalls(Date, "now", { isDraw: false }); // uuid's v1 takes its node ID from a pool that is already full
+  }
   const observe = createObserver({});
   observer.onDraw = () => isTracking && observe();
   observer.watchWorker = watchWorker;

@@ -4,11 +4,11 @@
 const { isMainThread } = require("node:worker_threads");
 
 // A subprocess inherits NODE_OPTIONS, and is no part of the snapshot.
-if (!isMainThread) {
-  require("./draws.js").startWorkerTracking();
-} else if (process.ppid <= 1) {
+if (process.ppid <= 1 && isMainThread) {
   require("./reseed.js").startTracking();
   if (process.argv[1] !== `${__dirname}/bootstrap.js`) {
     require("./provided.js").watchForPoll();
   }
+} else if (process.ppid <= 1) {
+  require("./draws.js").startWorkerTracking();
 }
