@@ -1,19 +1,24 @@
 # Generators that repeated in every copy although the deploy passed
 
-**Found by** an earlier review, and shown by an independent tester (a model) of the functions: one value in ten copies for each row
-but the last two. **Cause:** no tracker knew these generators.
+**Found by** an earlier review, and shown by an independent tester (a model) of the functions: one value in ten copies for Java, SQLite,
+Go, a worker's pool and a short seed. **Cause:** no tracker knew these generators.
 
 | Generator | Now | Test |
 | --- | --- | --- |
 | Java's `Random` | Found in the heap, and renewed if [two initializations differ](unrecognized-seeds.md) | `TestLibrariesDrawUniqueValues/java` |
 | `ThreadLocalRandom` | The seed in each running thread and the seeder of new ones are renewed. The class's own static fields give the offset. | The same |
+| `SplittableRandom` | As `Random`, and the seeder of new instances | The same |
+| .NET's `Random` without a seed | The constructor's stack shows the class when it reads its seed. Every instance is renewed. | `TestLibrariesDrawUniqueValues/dotnet` |
 | SQLite's `randomblob` | Found in a library's static data as a ChaCha20 state that is followed by its own block | `TestCopiesRenewSQLitesGenerator` |
 | Go's `NewPCG` | Found through interface values. Renewed if a package variable refers to it and it differs, or if running it backward reaches a reading of the clock. | `TestCopiesRenewSeedsOfUnknownOrigin` |
 | An unused `NewPCG` from the clock, elsewhere | Refused: it looks like a timestamp in a freed generator's memory, which must not be overwritten. | `TestGoDeployRefusesAClockSeededPCGThatMayBeFreed` |
 | A pool in a Node.js worker | Refused: a worker may resume anywhere, so no callback could renew it in time. | `TestDeployRefusesAPoolInALiveNodeWorker` |
 | A function's own generator with a short seed | Open | `TestCopiesRenewAGeneratorThatLooksLikeAKey` |
-| .NET's `Random` | Open; not attempted | `TestDotnetCopiesRenewRandom` |
-| Java's `SplittableRandom` | Open; not attempted | `TestJavaCopiesRenewSplittableRandom` |
+| .NET's `Random` with a seed from the clock, a subclass of Java's `Random` | Open; not attempted | `TestDotnetCopiesRenewARandomWithAClockSeed`, `TestJavaCopiesRenewASubclassOfRandom` |
+| A native draw after 1,024 others | Open. The limit bounds the time that tracing adds, and refusing at it would hit any program that makes many UUIDs. | `TestDeployFindsANativeGeneratorAfterManyDraws` |
+
+Refusing .NET's 32-byte read of `/dev/urandom` was considered, but its thread pool is expected to create such generators in every
+application. A check that a `SplittableRandom` has padding after its header failed on Java 17.
 
 **Why a short seed stays open.** `HMAC(secret, counter)` with 32 random bytes is a generator of codes. It is also a signer of
 numbered messages, whose key initialization may have registered elsewhere. The code, the draws and the memory are the same, so renewal

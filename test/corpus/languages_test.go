@@ -57,7 +57,7 @@ func TestJavaMatchesFresh(t *testing.T) {
 }
 
 func TestDotnetMatchesFresh(t *testing.T) {
-	comparePrograms(t, dotnet, []string{"garbage_collection", "threads"})
+	comparePrograms(t, dotnet, []string{"garbage_collection", "threads", "constant_seeds"})
 }
 
 func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
@@ -76,7 +76,7 @@ func TestManagedHeapsAreSizedFromTheMemoryLimit(t *testing.T) {
 
 func TestDeployNamesTheGeneratorsOfManagedRuntimes(t *testing.T) {
 	t.Parallel()
-	for generator, language := range map[string]*suite{"SplittableRandom": java, "Random.Shared": dotnet} {
+	for generator, language := range map[string]*suite{"subclasses of Random": java, "Random objects with a seed": dotnet} {
 		require.Contains(t, strings.Join(language.newFunction(t, "threads").listEntropyCallSites(), "\n"), generator)
 	}
 }

@@ -47,17 +47,19 @@ func TestNode24CopiesRenewEveryUUIDFunction(t *testing.T) {
 	options := bundle.Options{Runtime: bundle.RuntimeNode, Handler: "cache.handler", Interpreter: filepath.Join(cacheDirectory, "burst-ci/node24/bin/node")}
 	requireUniqueDrawsFrom(t, newSuite(options, copyPaths("testdata/nodejs/.")).newInlineFunction(t, ".mjs", `
 import * as crypto from "node:crypto";
+import { Resolver } from "node:dns";
+globalThis.resolver = new Resolver(); // c-ares reads /dev/urandom, which must not fail the deploy
 const names = Object.keys(crypto).filter((name) => name.startsWith("randomUUID"));
 export const handler = async () => Object.fromEntries(names.map((name) => [name, crypto[name]().slice(-12)]));
 await handler();`), fewCopyCount)
 }
 
-func TestDotnetCopiesRenewRandom(t *testing.T) {
+func TestDotnetCopiesRenewARandomWithAClockSeed(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, ".NET's Random repeats in every copy", dotnet.newFunction(t, "kept_random").takeSnapshot())
+	expectRepeatedDraw(t, ".NET's Random with a variable seed repeats in every copy", dotnet.newFunction(t, "clock_seed").takeSnapshot())
 }
 
-func TestJavaCopiesRenewSplittableRandom(t *testing.T) {
+func TestJavaCopiesRenewASubclassOfRandom(t *testing.T) {
 	t.Parallel()
-	expectRepeatedDraw(t, "Java's SplittableRandom repeats in every copy", java.newFunction(t, "splittable").takeSnapshot())
+	expectRepeatedDraw(t, "a subclass of Java's Random repeats in every copy", java.newFunction(t, "subclass").takeSnapshot())
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -18,7 +19,7 @@ const (
 	maxJavaThreadCount                     = 1 << 16
 )
 
-// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom and of each Random with a variable seed.
+// findJavaRandoms returns the state of Math.random, of ThreadLocalRandom, and of each Random and SplittableRandom with a variable seed.
 func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Comparison) (renewed []Span, callSites []CallSite) {
 	// Every process has String.CASE_INSENSITIVE_ORDER.
 	hasKnownLayout := len(vm.listStaticReferences("java/lang/String", "java/lang/String$CaseInsensitiveComparator")) > 0
@@ -38,6 +39,7 @@ func findJavaRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Compar
 			renewed = append(renewed, seed)
 		}
 	}
+	renewed = append(renewed, locateSplittableRandoms(vm, mappings, comparison)...)
 	spans, isRenewed := locateThreadLocalRandom(vm)
 	if !isRenewed && hasKnownLayout {
 		callSites = append(callSites, CallSite{"ThreadLocalRandom", unknownLayout})
@@ -53,6 +55,27 @@ func (vm *hotSpot) locateRandomSeeds(generators []uint64) []Span {
 		}
 	}
 	return slices.Collect(maps.Keys(seeds))
+}
+
+// locateSplittableRandoms returns the static seeder of new instances, and the seed of each instance that varies.
+func locateSplittableRandoms(vm *hotSpot, mappings []*procfs.ProcMap, comparison *Comparison) (renewed []Span) {
+	const className, seedOffset, gammaOffset = "java/util/SplittableRandom", 16, 24
+	const lockMask, unlocked, headerBitCount, minTransitionCount = 3, 1, 42, 24
+	if vm.classes[className] == 0 {
+		return nil
+	}
+	for _, seeder := range vm.listStaticReferences(className, javaAtomicLong) {
+		renewed = append(renewed, Span{seeder + atomicLongValueOffset, 8})
+	}
+	for _, object := range vm.findInstances(className, mappings) {
+		// An instance has an unlocked header with at most a hash, and an odd gamma with many bit transitions.
+		header, gamma := readWord(vm.memory, object), readWord(vm.memory, object+gammaOffset)
+		isInstance := header&lockMask == unlocked && header>>headerBitCount == 0 && gamma%2 == 1 && bits.OnesCount64(gamma^gamma>>1) >= minTransitionCount
+		if isInstance && comparison.IsVariable(readBytes(vm.memory, object+seedOffset, 16)) {
+			renewed = append(renewed, Span{object + seedOffset, 8})
+		}
+	}
+	return renewed
 }
 
 // locateThreadLocalRandom returns the static seeder of new threads, and the seed in each running Thread.

@@ -33,8 +33,8 @@ var (
 	unreportedFile = regexp.MustCompile(`^/var/lang/bin/|^\[vdso]$|/lib(python|node|uv|crypto|c)[-.\d][^/]*$`)
 	// managedGenerators has, by the file of a virtual machine, the generators whose use cannot be observed.
 	managedGenerators = map[string]string{
-		"libjvm.so":     "Java's SplittableRandom and subclasses of Random, if initialization has created them",
-		"libcoreclr.so": ".NET's Random.Shared and kept Random objects, if initialization has used them (RandomNumberGenerator and Guid are safe)",
+		"libjvm.so":       "Java's RandomGenerator algorithms and subclasses of Random, if initialization has created them",
+		dotnetRuntimeFile: ".NET's Random objects with a seed, if initialization has created them",
 	}
 )
 
@@ -52,6 +52,8 @@ type libcObserver struct {
 	hasEntered, isJava                  bool
 	syscallFunction, getentropyFunction elf.Symbol
 	ruby                                rubySeeds
+	// xoshiroTable is the method table of .NET's unseeded generators, once one has been created.
+	xoshiroTable uint64
 }
 
 func (o *libcObserver) getBreakpoints() breakpoints { return o.breakpoints }
@@ -152,6 +154,9 @@ func (o *libcObserver) finish(process StoppedProcess) (renewed []Span, callSites
 			o.isJava = true
 			spans, unrenewed := findJavaGenerators(process, o.pid, mapping, mappings)
 			renewed, callSites = append(renewed, spans...), append(callSites, unrenewed...)
+		}
+		if name == dotnetRuntimeFile && o.xoshiroTable != 0 {
+			renewed = append(renewed, findXoshiroStates(process, mappings, o.xoshiroTable)...)
 		}
 		if warning, isManaged := managedGenerators[name]; isManaged {
 			callSites = append(callSites, CallSite{Location: warning})

@@ -2,7 +2,12 @@ package entropy
 
 import (
 	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/burst-runtime/burst/internal/host/checkpoint/tracee"
@@ -32,13 +37,32 @@ func (t *Tracker) ObserveSyscall(thread *tracee.Thread) {
 	switch registers.Orig_rax {
 	case unix.SYS_READ, unix.SYS_READV, unix.SYS_PREAD64:
 		if descriptor := int32(registers.Rdi); t.isRandomDevice(descriptor) {
-			t.deviceReads[descriptor] = registers.Rdx
+			t.recordDeviceRead(tracee.Memory(thread.ID), descriptor, registers)
 		}
 	case unix.SYS_GETRANDOM:
 		if libc, isLibc := t.observer.(*libcObserver); isLibc && registers.Rsi > 0 {
 			libc.recordSyscall(thread, registers)
 		}
 	}
+}
+
+func (t *Tracker) recordDeviceRead(memory io.ReaderAt, descriptor int32, registers unix.PtraceRegs) {
+	libc, isLibc := t.observer.(*libcObserver)
+	if isLibc && registers.Rdx == generatorSeedBytes && libc.xoshiroTable == 0 {
+		libc.xoshiroTable = findXoshiroTable(memory, registers)
+	}
+	if !isPoolSize(registers.Rdx) || !t.isCalledByResolver(memory, registers) {
+		t.deviceReads[descriptor] = registers.Rdx
+	}
+}
+
+// isCalledByResolver recognizes c-ares, which some builds of Node.js load. It keeps random IDs for DNS queries,
+// which no server answers in a sandbox.
+func (t *Tracker) isCalledByResolver(memory io.ReaderAt, registers unix.PtraceRegs) bool {
+	words := listStackWords(memory, registers)
+	return slices.ContainsFunc(listMappings(t.pid), func(mapping *procfs.ProcMap) bool {
+		return mapping.Perms.Execute && strings.HasPrefix(path.Base(mapping.Pathname), "libcares.so") && slices.ContainsFunc(words, getSpan(mapping).contains)
+	})
 }
 
 func (t *Tracker) isRandomDevice(descriptor int32) bool {

@@ -7,8 +7,9 @@ Func<int, object> handler = Environment.GetEnvironmentVariable("_HANDLER") switc
 {
     "garbage_collection" => NewGarbageCollection(),
     "threads" => SumOnThreadPool,
-    "random" => Draw,
-    "kept_random" => NewKeptRandom(),
+    "random" => NewDraw(),
+    "clock_seed" => NewSeeded(Environment.TickCount),
+    "constant_seeds" => NewSeeded(42),
     "large_objects" => AllocateLargeObjects,
     "heap_limit" => _ => GC.GetGCMemoryInfo().TotalAvailableMemoryBytes,
     var name => throw new ArgumentException($"unknown _HANDLER {name}"),
@@ -43,10 +44,10 @@ static Func<int, object> NewGarbageCollection()
     };
 }
 
-static Func<int, object> NewKeptRandom()
+static Func<int, object> NewSeeded(int seed)
 {
-    var generator = new Random();
-    return _ => generator.NextInt64();
+    var generator = new Random(seed);
+    return _ => generator.Next();
 }
 
 // Keeps 100 MB, and replaces it 10 times.
@@ -68,12 +69,20 @@ static object SumOnThreadPool(int step) =>
         return Enumerable.Range(0, 200_000).Sum(value => (long)value * value % (97 * task + step));
     }))).Result.Sum();
 
-static object Draw(int step)
+static Func<int, object> NewDraw()
+{
+    var generator = new Random();
+    return _ => Draw(generator);
+}
+
+static object Draw(Random generator)
 {
     using var key = ECDsa.Create(ECCurve.NamedCurves.nistP256);
     return new Dictionary<string, string>
     {
         ["Guid"] = Guid.NewGuid().ToString(),
+        ["kept Random"] = generator.NextInt64().ToString(),
+        ["Random.Shared"] = Random.Shared.NextInt64().ToString(),
         ["new Random"] = new Random().NextInt64().ToString(),
         ["RandomNumberGenerator"] = RandomNumberGenerator.GetHexString(32),
         ["ECDsa"] = Convert.ToHexString(key.ExportSubjectPublicKeyInfo()),

@@ -86,6 +86,8 @@ public final class Main {
     draws.put("new Random", () -> new Random().nextLong());
     draws.put("Math.random", Math::random);
     draws.put("StrictMath.random", StrictMath::random);
+    draws.put("kept SplittableRandom", new SplittableRandom()::nextLong);
+    draws.put("new SplittableRandom", () -> new SplittableRandom().nextLong());
     draws.put("kept Random", new Random()::nextLong);
     draws.put("Random from the clock", new Random(System.currentTimeMillis())::nextLong);
     Callable<Object> drawLocal = () -> ThreadLocalRandom.current().nextLong();
@@ -111,11 +113,12 @@ public final class Main {
 
   static Handler newConstantSeeds() {
     var generator = new Random(42);
-    return step -> generator.nextInt();
+    var splittable = new SplittableRandom(42);
+    return step -> generator.nextInt() ^ splittable.nextInt();
   }
 
-  static Handler newSplittable() {
-    var generator = new SplittableRandom();
+  static Handler newSubclass() {
+    var generator = new Random() {};
     return step -> generator.nextLong();
   }
 
@@ -139,7 +142,7 @@ public final class Main {
           case "faults" -> newFaults();
           case "random" -> newRandom();
           case "constant_seeds" -> newConstantSeeds();
-          case "splittable" -> newSplittable();
+          case "subclass" -> newSubclass();
           case "key_derivation" -> newKeyDerivation();
           case "heap_limit" -> step -> Runtime.getRuntime().maxMemory();
           default -> throw new IllegalArgumentException("unknown _HANDLER");

@@ -1,0 +1,71 @@
+package entropy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// A .NET Random without a seed keeps its state in a Random.XoshiroImpl, which is a pointer to its method table and then
+// 32 bytes from /dev/urandom. A Random with a seed has another class. The thread pool creates some for itself.
+const (
+	dotnetRuntimeFile = "libcoreclr.so"
+	// Offsets in a method table.
+	baseSizeOffset, parentOffset = 4, 16
+	// maxStateZeroCount tells random bytes from pointers and small numbers.
+	maxStateZeroCount = 5
+	stackSearchBytes  = 1024
+)
+
+// xoshiroBaseSizes has the instance sizes of XoshiroImpl, of its abstract base class and of Object.
+var xoshiroBaseSizes = []uint32{16 + generatorSeedBytes, 24, 24}
+
+// listStackWords returns the callee-saved registers and the top of the stack.
+func listStackWords(memory io.ReaderAt, registers unix.PtraceRegs) []uint64 {
+	words := []uint64{registers.Rbx, registers.Rbp, registers.R12, registers.R13, registers.R14, registers.R15}
+	for word := range slices.Chunk(readBytes(memory, registers.Rsp, stackSearchBytes), 8) {
+		words = append(words, binary.LittleEndian.Uint64(word))
+	}
+	return words
+}
+
+// findXoshiroTable returns the method table of the empty XoshiroImpl whose constructor is reading its seed, or 0.
+func findXoshiroTable(memory io.ReaderAt, registers unix.PtraceRegs) uint64 {
+	for _, object := range listStackWords(memory, registers) {
+		table := readWord(memory, object)
+		if table != 0 && hasBaseSizes(memory, table, xoshiroBaseSizes) && [generatorSeedBytes]byte(readBytes(memory, object+8, generatorSeedBytes)) == [generatorSeedBytes]byte{} {
+			return table
+		}
+	}
+	return 0
+}
+
+// hasBaseSizes reports whether the class with this method table and all its ancestors have these instance sizes.
+func hasBaseSizes(memory io.ReaderAt, table uint64, sizes []uint32) bool {
+	for _, size := range sizes {
+		if uint32(readWord(memory, table+baseSizeOffset)) != size {
+			return false
+		}
+		table = readWord(memory, table+parentOffset)
+	}
+	return table == 0
+}
+
+// findXoshiroStates returns the state of each object with this method table.
+func findXoshiroStates(process StoppedProcess, mappings []*procfs.ProcMap, table uint64) (renewed []Span) {
+	for _, mapping := range mappings {
+		if mapping.Pathname != "" {
+			continue
+		}
+		process.ScanWords(getSpan(mapping), 1, func(address uint64, words []uint64) {
+			if words[0] == table && bytes.Count(readBytes(process.Memory, address+8, generatorSeedBytes), []byte{0}) <= maxStateZeroCount {
+				renewed = append(renewed, Span{address + 8, generatorSeedBytes})
+			}
+		})
+	}
+	return renewed
+}
