@@ -78,8 +78,8 @@ func (l *deployLoop) deployNext(ctx context.Context) error {
 	deploy.Return = l.getElapsed()
 	if err == nil {
 		deploy.Version = version.Version
-		l.originReads.addVersion(version)
 		l.caller.invokeEverywhere(ctx, function.Name)
+		l.originReads.addVersion(ctx, version)
 	} else {
 		deploy.Error = err.Error()
 	}

@@ -38,10 +38,22 @@ type trackedVersion struct {
 	err error
 }
 
-func (t *originReadTracker) addVersion(version api.Version) {
+// addVersion returns after the first read, so that later deploys cannot remove a version that was never read.
+func (t *originReadTracker) addVersion(ctx context.Context, version api.Version) {
+	tracked := &trackedVersion{version: version, err: errOriginUseUnread}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.versions = append(t.versions, &trackedVersion{version: version, err: errOriginUseUnread})
+	t.versions = append(t.versions, tracked)
+	t.mu.Unlock()
+	_ = t.readWithRetries(ctx, tracked, time.Now().Add(serviceTimeout)) // tracked.err has the error.
+}
+
+// readWithRetries returns nil also for a version that no longer exists.
+func (t *originReadTracker) readWithRetries(ctx context.Context, tracked *trackedVersion, deadline time.Time) error {
+	for {
+		if err := ignoreNotFound(t.readVersion(ctx, tracked)); err == nil || time.Now().After(deadline) || !probe.Sleep(ctx, 5*retryDelay) {
+			return err
+		}
+	}
 }
 
 func (t *originReadTracker) listVersions() []*trackedVersion {
@@ -85,10 +97,7 @@ func (t *originReadTracker) readVersion(ctx context.Context, tracked *trackedVer
 func (t *originReadTracker) completeDeploys(ctx context.Context, deploys []history.Deploy, timeout time.Duration) {
 	deadline := time.Now().Add(timeout)
 	for _, tracked := range t.versions {
-		err := ignoreNotFound(t.readVersion(ctx, tracked))
-		for err != nil && time.Now().Before(deadline) && probe.Sleep(ctx, 5*retryDelay) {
-			err = ignoreNotFound(t.readVersion(ctx, tracked))
-		}
+		err := t.readWithRetries(ctx, tracked, deadline)
 		deploy := &deploys[slices.IndexFunc(deploys, func(deploy history.Deploy) bool { return deploy.Version == tracked.version.Version })]
 		deploy.Use = tracked.use
 		if err = errors.Join(err, tracked.err); err != nil {

@@ -31,7 +31,7 @@ func TestTrackerKeepsTheHighestCountAndReportsUnreadOnes(t *testing.T) {
 		}}
 		deploys := []history.Deploy{{Version: "reset"}, {Version: "deleted"}, {Version: "unavailable"}, {Version: "never read"}}
 		for _, deploy := range deploys {
-			tracker.addVersion(api.Version{Version: deploy.Version})
+			tracker.addVersion(t.Context(), api.Version{Version: deploy.Version})
 		}
 		loadCtx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()

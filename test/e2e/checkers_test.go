@@ -83,3 +83,14 @@ func TestKilledCoreKeepsItsRolesInTheStatus(t *testing.T) {
 		return index >= 0 && status.Nodes[index].URL == "" && len(status.Nodes[index].Roles) == 3
 	})
 }
+
+func TestGatewayThatStartsWithoutAQuorumReportsUnknownMembers(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Hosts: 1, Gateways: 1, Schedulers: 1})
+	for _, name := range []string{"gateway-0", "store-1", "store-2"} {
+		require.NoError(t, cluster.Kill(t.Context(), name))
+	}
+	require.NoError(t, cluster.Restart(t.Context(), "gateway-0"))
+	status := cluster.waitForStatus(t, func(status api.Status) bool { return status.IsMembershipUnknown })
+	require.True(t, hasFinding(status, "hosts are unknown"), status.Findings)
+	require.False(t, hasFinding(status, "no scheduler is up"), status.Findings)
+}

@@ -14,8 +14,9 @@ const (
 	DecisionLimit    = 50 * time.Millisecond
 	OriginRatioLimit = 3
 	startLimitMs     = 300
-	// Larger events get their replication time on top of DecisionLimit.
-	smallEventBytes = 256 << 10
+	// Larger events get their replication time on top of DecisionLimit: three transfers at a third of 1 Gbit/s.
+	smallEventBytes        = 256 << 10
+	replicationTimePerByte = 72 * time.Nanosecond
 )
 
 // The names of the profiles.

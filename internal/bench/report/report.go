@@ -100,15 +100,18 @@ func (r *Report) addAllTraffic(samples []*Sample) {
 		if replacedAtMs, isReplaced := r.ReplacedAtMs[sample.Version]; isReplaced && ToMilliseconds(sample.Scheduled) > replacedAtMs+clockErrorMs {
 			r.StaleCount++
 		}
-		if sample.Decision > DecisionLimit && !r.hasReplicationAllowance(sample) {
+		if sample.Decision > DecisionLimit+r.getReplicationAllowance(sample) {
 			r.SlowDecisionCount++
 		}
 	}
 }
 
-// hasReplicationAllowance reports whether the sample's event was large and had to be replicated.
-func (r *Report) hasReplicationAllowance(sample *Sample) bool {
-	return sample.Class == ClassMain && r.Settings.EventBytes > smallEventBytes && sample.FirstStatus != http.StatusTooManyRequests
+// getReplicationAllowance is zero unless the sample's event was large and had to be replicated.
+func (r *Report) getReplicationAllowance(sample *Sample) time.Duration {
+	if sample.Class != ClassMain || r.Settings.EventBytes <= smallEventBytes || sample.FirstStatus == http.StatusTooManyRequests {
+		return 0
+	}
+	return time.Duration(r.Settings.EventBytes) * replicationTimePerByte
 }
 
 func (r *Report) addMainTraffic(samples []*Sample) {

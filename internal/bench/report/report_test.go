@@ -90,7 +90,10 @@ func TestGetViolationNamesThePromise(t *testing.T) {
 		}},
 		"starts of payment":    {change: func(r *Recording) { r.Samples[0] = Sample{Class: ClassMain, Example: "payment"} }},
 		"decisions over 50 ms": {func(r *Recording) { r.Samples[0].Decision = 51 * ms }, true},
-		"p99 start":            {func(r *Recording) { r.Samples[0].Start, r.Samples[1].Start = 300*ms, 300*ms }, true},
+		"over 50 ms is 1": {func(r *Recording) {
+			r.Settings.EventBytes, r.Samples[0].Decision, r.Samples[1].Decision = 1e6, 122*ms, 123*ms
+		}, true},
+		"p99 start": {func(r *Recording) { r.Samples[0].Start, r.Samples[1].Start = 300*ms, 300*ms }, true},
 	}
 	for expected, test := range tests {
 		t.Run(expected, func(t *testing.T) {
