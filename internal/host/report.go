@@ -52,7 +52,8 @@ func (h schedulerInterface) GetVersionReport(manifest chunk.Hash) *wire.VersionR
 	counts, residency := h.slots.GetVersionCounts(manifest), h.versions.GetResidency(manifest)
 	return &wire.VersionReport{
 		Key: placement.KeyOf(manifest[:]), BusyCount: uint32(counts.Running), IdleCount: uint32(counts.Idle), PrewarmedCount: uint32(counts.Prewarmed),
-		State: wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
+		MakesNoCalls: counts.Running > 0 && len(h.slots.GetVersion(manifest).GetConfig().GetAllowInvoke()) == 0,
+		State:        wire.VersionState(h.versions.GetState(manifest)), Usage: h.versions.GetUsage(manifest),
 		StoredPermille: uint32(residency.StoredPermille), InstalledPermille: uint32(residency.InstalledPermille),
 	}
 }

@@ -676,8 +676,10 @@ type VersionReport struct {
 	InstalledPermille uint32 `protobuf:"varint,7,opt,name=installed_permille,json=installedPermille,proto3" json:"installed_permille,omitempty"`
 	// The part of idle_count that a prewarm holds.
 	PrewarmedCount uint32 `protobuf:"varint,20,opt,name=prewarmed_count,json=prewarmedCount,proto3" json:"prewarmed_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version has runs, and may call no function.
+	MakesNoCalls  bool `protobuf:"varint,21,opt,name=makes_no_calls,json=makesNoCalls,proto3" json:"makes_no_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionReport) Reset() {
@@ -764,6 +766,13 @@ func (x *VersionReport) GetPrewarmedCount() uint32 {
 		return x.PrewarmedCount
 	}
 	return 0
+}
+
+func (x *VersionReport) GetMakesNoCalls() bool {
+	if x != nil {
+		return x.MakesNoCalls
+	}
+	return false
 }
 
 type PlanEntry struct {
@@ -1099,7 +1108,7 @@ const file_placement_proto_rawDesc = "" +
 	"\bstall_us\x18\x05 \x01(\x04R\astallUs\x12\x1f\n" +
 	"\vended_count\x18\x06 \x01(\x04R\n" +
 	"endedCount\x12\x15\n" +
-	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\"\xbc\x02\n" +
+	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\"\xe2\x02\n" +
 	"\rVersionReport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1110,7 +1119,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x01(\v2\x16.burst.v1.VersionUsageR\x05usage\x12'\n" +
 	"\x0fstored_permille\x18\x06 \x01(\rR\x0estoredPermille\x12-\n" +
 	"\x12installed_permille\x18\a \x01(\rR\x11installedPermille\x12'\n" +
-	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\"\xad\x01\n" +
+	"\x0fprewarmed_count\x18\x14 \x01(\rR\x0eprewarmedCount\x12$\n" +
+	"\x0emakes_no_calls\x18\x15 \x01(\bR\fmakesNoCalls\"\xad\x01\n" +
 	"\tPlanEntry\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.burst.v1.VersionR\aversion\x12)\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x13.burst.v1.PlanLevelR\x05level\x12\x1a\n" +

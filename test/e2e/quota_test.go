@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/burst-runtime/burst/api"
+	"github.com/burst-runtime/burst/internal/knownfailure"
 	"github.com/burst-runtime/burst/internal/localcluster"
 )
 
@@ -48,4 +50,21 @@ func TestOneFunctionCannotTakeTheResultSpaceOfOthers(t *testing.T) {
 	c.fillResultSpace(t, `{"bytes": 10000}`, "--result-quota")
 	c.waitForStatus(t, hasProblem("padding"))
 	requireOtherRuns()
+}
+
+func TestFailingRequestsOfStrangersLeaveAFunctionOpen(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Hosts: 2, NodeFlags: []string{"--result-quota", "2MiB"}})
+	deployment := newPythonDeployment(t, "padding", paddingSource)
+	deployment.URL = api.URLPublic
+	c.deploy(t, deployment)
+	// Together they are twice the quota. Each is small enough to be accepted until the function's share is used up.
+	runInParallel(t, 1024, 8, func(context.Context, int) error {
+		c.sendRequest(t, http.MethodPost, api.URLPathPrefix+"padding", http.Header{"Authorization": {""}, "Content-Type": {"text/plain"}}, strings.Repeat("x", 4<<10))
+		return nil
+	})
+	_, body := c.sendRequest(t, http.MethodPost, "/v1/functions/padding/invocations", nil, `{"bytes": 4}`)
+	// Under load, requests are also refused for other causes, and then take no space.
+	knownfailure.ExpectIntermittent(t, "Failing requests to a public URL can use up its function's space", func(t require.TestingT) {
+		require.NotContains(t, body, "--result-quota")
+	})
 }

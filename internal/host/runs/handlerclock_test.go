@@ -11,6 +11,7 @@ import (
 
 	"github.com/burst-runtime/burst/internal/host/calls"
 	"github.com/burst-runtime/burst/internal/host/runtimeapi"
+	"github.com/burst-runtime/burst/internal/urlresponse"
 	"github.com/burst-runtime/burst/internal/wire"
 )
 
@@ -53,6 +54,25 @@ func TestSandboxThatMayHoldCallsIsNotReused(t *testing.T) {
 			}
 			require.Equal(t, test.isReused, f.outcomes[1].Result.Reused, "%+v", test)
 			require.Equal(t, test.functionError != "", len(f.outcomes[0].CallIds) > 0, "%+v", test)
+		})
+	}
+}
+
+// The fake sandbox's answer is no valid response of a function URL.
+func TestServerErrorOfAURLCountsAsTheCallersFailure(t *testing.T) {
+	for _, hasAbandonedCall := range []bool{false, true} {
+		runWithTable(t, func(t *testing.T, f *fixture) {
+			go f.Run(t.Context())
+			f.caller = &fakeCaller{stall: calls.Stall{HasAbandonedCall: hasAbandonedCall}}
+			for index, id := range []string{"a", "b"} {
+				request := newRequest(urlresponse.IDPrefix + id)
+				request.ReservationId, request.Version.Config.TimeoutMs = uint64(index+1), uint32(2*handlerTime.Milliseconds())
+				f.release(request)
+				finishRuns()
+			}
+			require.Equal(t, hasAbandonedCall, f.outcomes[1].Result == nil)
+			require.Equal(t, hasAbandonedCall, f.outcomes[1].Result.GetHttpError() == "")
+			require.False(t, f.outcomes[1].Result.GetReused())
 		})
 	}
 }

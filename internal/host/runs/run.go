@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -97,9 +98,7 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 		Host: t.config.Name, Attempt: request.Attempt, Reused: r.isReused,
 		StartedUnixNs: r.startedUnixNs.Load(), HostClockOffsetNs: int64(offset),
 	}
-	if result.FunctionError == "" {
-		outcome.Result.HttpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
-	} else {
+	if outcome.Result.HttpError = result.httpError; result.FunctionError != "" {
 		outcome.CallIds = callIDs
 	}
 	if request.CallDepth > 0 {
@@ -108,10 +107,16 @@ func (t *Table[S]) execute(ctx context.Context, r *run, request *wire.ReleaseReq
 	return outcome
 }
 
-func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (runtimeapi.Result, error) {
+// handlerResult adds the failure of a handler that has caught its error, as web frameworks do, and answered with a 5xx.
+type handlerResult struct {
+	runtimeapi.Result
+	httpError string
+}
+
+func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.ReleaseRequest, slot *slots.Claim[S], caller calls.Caller, onOutput func([]byte)) (handlerResult, error) {
 	sandbox, err := t.waitForSandbox(ctx, r, slot)
 	if err != nil {
-		return runtimeapi.Result{}, err
+		return handlerResult{}, err
 	}
 	restoredAt, initialStall := time.Now(), sandbox.StallTime()
 	t.observeStage("release_to_restored", restoredAt.Sub(r.releasedAt))
@@ -137,26 +142,30 @@ func (t *Table[S]) invokeHandler(ctx context.Context, r *run, request *wire.Rele
 			t.observeStage("restored_to_handler", deliveredAt.Sub(restoredAt))
 		},
 	}
-	result, err := sandbox.Invoke(ctx, invocation)
+	var result handlerResult
+	if result.Result, err = sandbox.Invoke(ctx, invocation); err == nil && result.FunctionError == "" {
+		result.httpError = urlresponse.DescribeFailure(request.Run.InvocationId, result.Body)
+	}
+	failure := cmp.Or(result.FunctionError, result.httpError)
 	// The SDK may still hold calls, which it would send under the identity of the sandbox's next invocation.
-	if caller != nil && (result.FunctionError != "" || caller.HasOpenCall()) {
+	if caller != nil && (failure != "" || caller.HasOpenCall()) {
 		result.Reusable = false
 	}
 	if err == nil {
-		err = clock.findCallFault(ctx, result.FunctionError)
+		err = clock.findCallFault(ctx, failure)
 	}
 	switch {
-	case err != nil || result.FunctionError == "":
+	case err != nil || failure == "":
 	case result.FunctionError == runtimeapi.ErrorTypeTimeout:
 		if getPageStall() == maxPageStall {
 			err = fmt.Errorf("the function timed out after waiting for pages for %s or more", maxPageStall)
 		}
 	case time.Since(result.DeliveredAt) >= invocation.Timeout && clock.getStall() >= invocation.Timeout/lateErrorStallDivisor:
-		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", result.FunctionError, clock.getStall())
+		err = fmt.Errorf("the function failed with %s after its deadline, of which the platform had taken %s", failure, clock.getStall())
 	default:
 		// The handler's own timers run on during a pause, while a reply to it waits in this process.
 		if pause := t.suspension.getLongTotal() - initialPause; pause >= minLongPause && request.Attempt <= maxDoubtedAttempt {
-			err = fmt.Errorf("the function failed with %s after the host had paused for %s", result.FunctionError, pause.Round(time.Millisecond))
+			err = fmt.Errorf("the function failed with %s after the host had paused for %s", failure, pause.Round(time.Millisecond))
 		}
 	}
 	return result, err

@@ -235,6 +235,16 @@ func (p *Pool[S]) GetVersionCounts(manifest chunk.Hash) Counts {
 	return Counts{}
 }
 
+// GetVersion returns nil for a version that has no slot.
+func (p *Pool[S]) GetVersion(manifest chunk.Hash) *wire.Version {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if group := p.groups[manifest]; group != nil {
+		return group.version
+	}
+	return nil
+}
+
 // CountRuns returns the number of running slots of each version that has any.
 func (p *Pool[S]) CountRuns() map[*wire.Version]int {
 	p.mutex.Lock()

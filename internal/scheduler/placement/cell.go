@@ -38,7 +38,7 @@ type Commander interface {
 
 // Cell is what the hosts of one cell hold, as they have reported it.
 type Cell struct {
-	// OnBusyChange is called when the busy and pending slots of a version change. descriptor is nil for a version that
+	// OnBusyChange is called when the busy and pending slots of a version change. descriptor is nil for a caller that
 	// only hosts have named, which a new scheduler meets after a deploy. It must not call back.
 	OnBusyChange func(descriptor *wire.Version, change int)
 	// FillCount counts the times that a host has joined a replica set.
@@ -100,6 +100,8 @@ type Version struct {
 	// function and descriptor are nil until a request or the catalog has named the version.
 	function   *function
 	descriptor *wire.Version
+	// makesNoCalls is what the host of the first run has reported.
+	makesNoCalls bool
 
 	holdings         map[*Host]*holding
 	busyCount        int
@@ -216,6 +218,9 @@ func (h *Host) ApplyReport(report *wire.HostReport, now time.Time) {
 	h.recordLoad(now)
 	for _, state := range report.Versions {
 		v := h.cell.getVersionByKey(state.Key)
+		if v.busyCount == 0 {
+			v.makesNoCalls = state.MakesNoCalls
+		}
 		h.updateHolding(v, func(held *holding) {
 			if previous != nil {
 				h.recordUsage(v, held, state.Usage, now)
@@ -273,9 +278,16 @@ func (h *Host) updateHolding(v *Version, change func(*holding)) {
 	h.cell.changedVersions[v] = struct{}{}
 }
 
+// unnamedVersion stands for the versions without a descriptor that make no calls. No function has its name.
+var unnamedVersion = &wire.Version{Function: "?"}
+
 func (v *Version) addToFunction(busyChange, pendingChange int) {
+	descriptor := v.descriptor
+	if descriptor == nil && v.makesNoCalls {
+		descriptor = unnamedVersion
+	}
 	if busyChange+pendingChange != 0 {
-		v.cell.OnBusyChange(v.descriptor, busyChange+pendingChange)
+		v.cell.OnBusyChange(descriptor, busyChange+pendingChange)
 	}
 	if busyChange != 0 && v.function != nil && v.cell.isActive {
 		v.cell.planner.addDemand(v.function, busyChange, 0, time.Time{})

@@ -36,6 +36,16 @@ func TestStandbyCountsTheCallersThatItDidNotPlace(t *testing.T) {
 	}
 }
 
+func TestStandbyTakesNoOtherRunsForCallers(t *testing.T) {
+	w := newWorld(t, 1, 2, 16)
+	require.Equal(t, 24, w.submitAll(&wire.PlaceRequest{Version: newTestVersion("report")}, 24).acceptedCount)
+	w.advanceTime(time.Second)
+	w.getActiveScheduler().isSilent = true
+	shop := w.submitAll(&wire.PlaceRequest{Version: newCallerVersion("shop", "payment")}, 2)
+	w.advanceTime(time.Second)
+	require.Equal(t, 2, shop.acceptedCount)
+}
+
 func TestDrainingHostTakesCallsOnlyWhileCallersFillTheOthers(t *testing.T) {
 	for _, version := range []*wire.Version{newCallerVersion("shop", "payment"), newTestVersion("report")} {
 		w := newWorld(t, 1, 2, 16)

@@ -230,6 +230,7 @@ func (h *testHost) sendReport() {
 		freeBytes -= count * int(GetMemoryCharge(version, int64(h.usedBytes[version.Function])))
 		report.Versions = append(report.Versions, &wire.VersionReport{
 			Key: placement.KeyOf(version.Manifest), State: wire.VersionState_VERSION_STATE_OPEN, BusyCount: uint32(count), IdleCount: uint32(h.idleCounts[version]),
+			MakesNoCalls: !isCaller(version),
 		})
 	}
 	report.Load.FreeMemoryBytes = uint64(max(0, freeBytes))
