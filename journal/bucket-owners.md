@@ -16,6 +16,10 @@ is the data: a cluster with versions may claim a prefix that holds one of them, 
 covers upgrades, restores, replaced stores and a copied bucket. A store also needs a majority of stores with its value before it takes chunks,
 and does not start if its data directory shows the other kind of origin.
 
+A later tester (a model) broke the first version of this rule: a trial restore beside a source that still ran the previous release became the
+sole owner, because it looked like that cluster's upgrade, and collected the source's newer chunks. `burst restore` now records the owner `unknown`
+when it finds chunks without an owner that no restore has put there (`TestRestoreRecordsTheOwnerOfEarlierChunks`).
+
 | Rejected | Why |
 | --- | --- |
 | A restore takes the prefix over | A trial restore would then delete the live cluster's newer chunks. |

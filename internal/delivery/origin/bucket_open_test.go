@@ -42,9 +42,9 @@ func startMockBucket(t *testing.T) *mockBucket {
 		case strings.HasPrefix(r.URL.Path, "/absent/"):
 			w.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(w, "<Error><Code>NoSuchBucket</Code><Message>The specified bucket does not exist</Message></Error>")
-		case r.Method == http.MethodGet:
+		case r.Method == http.MethodGet && r.URL.Query().Has("prefix"):
 			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
-		case r.Method == http.MethodHead:
+		case r.Method == http.MethodHead, r.Method == http.MethodGet:
 			w.WriteHeader(http.StatusNotFound)
 		case r.Method == http.MethodDelete:
 			w.WriteHeader(http.StatusNoContent)
@@ -126,6 +126,7 @@ func TestDeniedUploadIsNotRetriedUntilItsTimeout(t *testing.T) {
 	bucket := startMockBucket(t)
 	setDummyKeys(t)
 	cluster := origintest.StartCluster(t, origintest.Config{URL: bucket.url})
+	cluster.WaitFullyReplicated() // The stores have claimed the prefix, so the denied request is that of the chunk.
 	bucket.deniedMethod.Store(http.MethodPut)
 	ctx, cancel := context.WithTimeout(t.Context(), origintest.WaitTimeout)
 	defer cancel()

@@ -135,15 +135,38 @@ func (b *bucket) checkMajorityLocation(ctx context.Context) error {
 	return refusalError{fmt.Errorf("only %d of %d stores have --origin %s; give every store the same value", equalCount, len(statuses), b.getLocation())}
 }
 
+func (b *bucket) hasChunks(ctx context.Context) (bool, error) {
+	for _, err := range b.listObjects(ctx, b.getChunkPrefix()) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// prepareRestore records the unknown owner of chunks that precede a restore. The restored cluster could not tell
+// them from its own, and would collect those of a source that runs an earlier release.
+func (b *bucket) prepareRestore(ctx context.Context) error {
+	// This object precedes the chunks of a restore onto an empty prefix, which the other stores' restores then find.
+	markerKey := b.prefix + "/restored"
+	hasChunks, err := b.hasChunks(ctx)
+	if err != nil {
+		return err
+	} else if !hasChunks {
+		return b.putObject(ctx, markerKey, nil)
+	}
+	if hasMarker, err := b.hasObject(ctx, markerKey); err != nil || hasMarker {
+		return err
+	}
+	if owners, err := b.listOwners(ctx); err != nil || len(owners) > 0 {
+		return err
+	}
+	return b.putObject(ctx, b.getOwnerPrefix()+unknownOwner, nil)
+}
+
 func (b *bucket) addOwner(ctx context.Context, self string) error {
 	// The owners are listed last. Another store of this cluster writes the owner object before any chunk.
-	hasChunks := false
-	for _, err := range b.listObjects(ctx, b.getChunkPrefix()) {
-		if err != nil {
-			return err
-		}
-		hasChunks = true
-		break
+	hasChunks, err := b.hasChunks(ctx)
+	if err != nil {
+		return err
 	}
 	stored, err := listStoredVersions(ctx, b.config, nil)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/burst-runtime/burst/internal/delivery/origin"
 	"github.com/burst-runtime/burst/internal/delivery/origin/origintest"
 	"github.com/burst-runtime/burst/internal/transport/transporttest"
+	"github.com/burst-runtime/burst/internal/wire"
 )
 
 const (
@@ -171,4 +172,18 @@ func TestLateDeletionRemovesNoChunkOfALaterUpload(t *testing.T) {
 
 	cluster.SetRoots(listRoots())
 	require.Eventually(t, func() bool { return len(bucket.ListKeys(chunkKeyPrefix)) == 0 }, origintest.WaitTimeout, pollInterval)
+}
+
+func TestRestoreRecordsTheOwnerOfEarlierChunks(t *testing.T) {
+	bucket := origintest.StartMemoryBucket(t)
+	earlier, restored := chunktest.GenerateSet(1, 1, 100), chunktest.GenerateSet(2, 1, 100)
+	bucket.SetObject(chunkKeyPrefix+earlier.Hashes[0].String(), earlier.Stored[0])
+	for prefix, expected := range map[string][]string{"prefix": {"prefix/v1/owners/unknown"}, "empty": nil} {
+		for range 3 { // Each store is restored.
+			importer, err := origin.NewImporter(origin.Config{URL: bucket.GetURL(prefix)})
+			require.NoError(t, err)
+			require.NoError(t, importer.Import(t.Context(), &wire.ChunkBatch{Hashes: restored.Hashes[0][:], Stored: restored.Stored}))
+		}
+		require.ElementsMatch(t, expected, bucket.ListKeys(prefix+"/v1/owners/"))
+	}
 }

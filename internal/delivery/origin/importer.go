@@ -18,6 +18,8 @@ type Importer struct {
 	// One of replica and bucket is set.
 	replica *replica
 	bucket  *bucket
+	// isPrepared is set once bucket.prepareRestore has succeeded.
+	isPrepared bool
 }
 
 // NewImporter opens the origin that config's DataDirectory and URL name.
@@ -46,11 +48,21 @@ func (i *Importer) Import(ctx context.Context, batch *wire.ChunkBatch) error {
 	}
 	// The client repeats neither a truncated listing nor an upload that was corrupted on its way.
 	for delays, attempt := retry.NewBackoff(minUploadRetryDelay, maxUploadRetryDelay), 1; ; attempt++ {
-		err := i.bucket.upload(ctx, chunks)
+		err := i.upload(ctx, chunks)
 		if err == nil || attempt == bucketRetryCount || status.Code(err) == codes.PermissionDenied || !delays.Sleep(ctx) {
 			return err
 		}
 	}
+}
+
+func (i *Importer) upload(ctx context.Context, chunks []storedChunk) error {
+	if !i.isPrepared {
+		if err := i.bucket.prepareRestore(ctx); err != nil {
+			return i.bucket.reportUploadError(ctx, err)
+		}
+		i.isPrepared = true
+	}
+	return i.bucket.upload(ctx, chunks)
 }
 
 // Close releases the store's files.
